@@ -1,0 +1,33 @@
+package dev.tidemark.core.protocol;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one node should hold of one collection. It replaces the one before. The node takes its
+ * references for the new one before it drops those of the old.
+ *
+ * @param spec given in the session's first assignment of the collection, and whenever it changes
+ * @param current built on no version, or on the last assignment's current or next
+ * @param next built on this assignment's current, or on the last assignment's next
+ * @param slices the slices to hold. One that the node lacks is loaded if it is of current or next,
+ *     and otherwise passed over.
+ * @param staged objects to load that no version uses yet
+ * @param offer a route, always at {@code current}, to admit searches at from now on. It is sent
+ *     once.
+ * @param entry false once the node is to stop admitting searches
+ */
+public record Assignment(
+    String collection,
+    @Nullable CollectionSpec spec,
+    VersionDelta current,
+    @Nullable VersionDelta next,
+    List<SliceId> slices,
+    List<Staged> staged,
+    @Nullable Route offer,
+    boolean entry) {
+  /** This node's objects of a waiting change: a seal that loads ahead, or a staged replacement. */
+  public record Staged(long change, List<StoredObject> objects) {}
+}

@@ -1,0 +1,170 @@
+package dev.tidemark.core.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.NodeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to the leading coordinator. It answers with a value of {@link #replyType} or refuses
+ * with a {@link TidemarkException}. Every call is safe to repeat.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Call<R> {
+  Class<R> replyType();
+
+  /** A call about one collection that answers with its status. */
+  sealed interface OnCollection extends Call<CollectionStatus> {
+    @Override
+    default Class<CollectionStatus> replyType() {
+      return CollectionStatus.class;
+    }
+  }
+
+  /** A call about query nodes that answers with their status. */
+  sealed interface OnNodes extends Call<Nodes> {
+    @Override
+    default Class<Nodes> replyType() {
+      return Nodes.class;
+    }
+  }
+
+  /**
+   * Creates a collection from a valid spec, whose id is ignored, and answers once it can be
+   * searched. For one that exists with the same shards and fields, it sets the copies.
+   *
+   * @param expectedBytes how large one copy is expected to grow, to guide its first placement, or 0
+   */
+  record Create(CollectionSpec spec, long expectedBytes) implements OnCollection {}
+
+  record SetCopies(String collection, int copies) implements OnCollection {}
+
+  record SetIndex(String collection, String field, IndexSettings settings)
+      implements OnCollection {}
+
+  /** Has every segment saved so far rewritten. */
+  record CompactAll(String collection) implements OnCollection {}
+
+  /** Answers with the collection's last status. */
+  record Drop(String collection) implements OnCollection {}
+
+  record Status(String collection) implements OnCollection {}
+
+  record ListNodes() implements OnNodes {}
+
+  /** Starts or stops moving every copy off a node. */
+  record Drain(String node, boolean draining) implements OnNodes {}
+
+  /** Forgets a node that is down and holds no copies. */
+  record Forget(String node) implements OnNodes {}
+
+  record Nodes(List<NodeStatus> nodes) {}
+
+  /**
+   * Saves a change.
+   *
+   * @param key makes a repeat the same change. Without one, the change's first file serves.
+   * @param digest of what the caller sent. The same key with another digest is a conflict.
+   * @param external whether a user's pipeline built the objects, and so might submit them again
+   */
+  record Submit(
+      String collection,
+      long collectionId,
+      @Nullable String key,
+      long digest,
+      Change change,
+      boolean external)
+      implements Call<Saved> {
+    @Override
+    public Class<Saved> replyType() {
+      return Saved.class;
+    }
+  }
+
+  /**
+   * A saved change.
+   *
+   * @param repeated whether an earlier call saved it, so that this one's own upload may be unused
+   */
+  record Saved(long change, boolean repeated) {}
+
+  /**
+   * Reads current through the log: each answer was current at some moment after the call arrived.
+   */
+  record Confirm(List<String> collections) implements Call<Confirmed> {
+    @Override
+    public Class<Confirmed> replyType() {
+      return Confirmed.class;
+    }
+  }
+
+  /**
+   * Each collection's current version, in the order asked, with 0 where there is no such
+   * collection.
+   */
+  record Confirmed(List<Long> versions) {}
+
+  /** Asks how to build a collection's segments. The answer may be kept for ten seconds. */
+  record Describe(String collection) implements Call<BuildRules> {
+    @Override
+    public Class<BuildRules> replyType() {
+      return BuildRules.class;
+    }
+  }
+
+  record Locate(String collection) implements Call<Located> {
+    @Override
+    public Class<Located> replyType() {
+      return Located.class;
+    }
+  }
+
+  record Located(List<NodeInfo> entries) {}
+
+  /** Asks for a retained version. */
+  record GetVersion(String collection, long version) implements Call<Version> {
+    @Override
+    public Class<Version> replyType() {
+      return Version.class;
+    }
+  }
+
+  record ListCollections() implements Call<Summaries> {
+    @Override
+    public Class<Summaries> replyType() {
+      return Summaries.class;
+    }
+  }
+
+  record Summaries(List<CollectionSummary> collections) {}
+
+  /**
+   * The planner leaves the leader and the members blank, for the coordinator process to fill in.
+   */
+  record Cluster() implements Call<ClusterStatus> {
+    @Override
+    public Class<ClusterStatus> replyType() {
+      return ClusterStatus.class;
+    }
+  }
+
+  /** Asks which files are neither in use nor possible to commit. */
+  record Unused(List<String> files) implements Call<FileList> {
+    @Override
+    public Class<FileList> replyType() {
+      return FileList.class;
+    }
+  }
+
+  record FileList(List<String> files) {}
+}

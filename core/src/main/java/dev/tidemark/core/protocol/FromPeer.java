@@ -1,0 +1,62 @@
+package dev.tidemark.core.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.Memory;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes and workers send to the leading coordinator. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface FromPeer {
+  /**
+   * Asks for a session. A node repeats it at every heartbeat while it has none: at start, after a
+   * gap, and on hearing of a later term.
+   *
+   * @param incarnation differs for every start of the process
+   * @param last the session that it last took, so that the planner can tell a late Hello from a new
+   *     request
+   */
+  record Hello(NodeInfo node, long incarnation, Session last) implements FromPeer {}
+
+  /**
+   * What a node holds. Report 0 lists every collection, and later ones those that changed. One goes
+   * out after every command that assigned or released something, as soon as anything changes, and
+   * at every heartbeat.
+   *
+   * @param applied the last command of this session that it reflects, or -1
+   * @param emptied collections of which it now holds nothing at all, not even an unfreed object
+   * @param directoryRevision the {@link DirectoryUpdate#revision} that it has, or 0
+   * @param heat about once a second, the CPU microseconds per second that each collection's
+   *     searches took here, leaving out idle ones
+   */
+  record Report(
+      Session session,
+      long sequence,
+      long applied,
+      Memory memory,
+      List<Holding> holdings,
+      List<String> emptied,
+      long directoryRevision,
+      @Nullable Map<String, Long> heat)
+      implements FromPeer {}
+
+  /**
+   * A worker's heartbeat.
+   *
+   * @param slots how many long jobs it runs at once. It takes as many quick ones beside them.
+   * @param running its unfinished jobs of {@code term}
+   */
+  record WorkerBeat(String address, int slots, long term, List<Long> running) implements FromPeer {}
+
+  /**
+   * A job has ended, and its change, if any, has been submitted.
+   *
+   * @param failure why it failed, if it did
+   * @param lost the input that is missing or corrupt in the store, if that is why
+   */
+  record JobEnded(long term, long id, @Nullable String failure, @Nullable StoredObject lost)
+      implements FromPeer {}
+}

@@ -1,0 +1,47 @@
+package dev.tidemark.core.protocol;
+
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one node holds of one collection.
+ *
+ * @param ready the assigned slices that are open and verified
+ * @param loading the assigned slices that are not yet
+ * @param stagedReady the staged changes whose objects are all resident
+ * @param missingBytes what its assigned slices and staged changes still need loaded
+ * @param supersededBytes resident bytes that neither current, next nor a staged change uses
+ * @param failedFrees how many of those objects failed their last free
+ * @param troubles the wanted objects that it cannot load at present
+ * @param admitting the route that it admits searches at as an entry, which acknowledges the offer
+ * @param pins the older routes that its running searches and cursors use
+ * @param waste the segments whose count of hidden rows has grown by a thirty-second of their rows
+ *     since it was last given in this session
+ */
+public record Holding(
+    String collection,
+    List<SliceId> ready,
+    List<SliceId> loading,
+    List<Long> stagedReady,
+    long missingBytes,
+    long supersededBytes,
+    int failedFrees,
+    List<Trouble> troubles,
+    @Nullable Pin admitting,
+    List<Pin> pins,
+    List<Waste> waste) {
+  public record Pin(long route, long version) {}
+
+  /** How many rows of a one-shard segment are hidden by later rows. */
+  public record Waste(long segment, int hiddenRows) {}
+
+  /**
+   * A load that is not progressing. The node keeps retrying it.
+   *
+   * @param lost true if the store lacks the object or has it corrupt; false if it has been failing
+   *     or hanging for {@link Timing#STALL_MS}. Waiting for a turn on the link or for room is
+   *     neither.
+   */
+  public record Trouble(StoredObject object, boolean lost, String detail) {}
+}

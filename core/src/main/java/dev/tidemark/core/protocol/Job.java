@@ -1,0 +1,65 @@
+package dev.tidemark.core.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Background work that the planner gives to a worker. A job that is lost is simply planned again.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface Job {
+  /** Whether it is small, and so runs beside the long jobs instead of behind them. */
+  boolean quick();
+
+  /**
+   * Rewrites {@code inputs} without the rows that they or {@code context} hide, and submits a
+   * {@link Change.Compact} of exactly those inputs.
+   *
+   * @param context all other pieces of current for the same shards, or null if the job does not
+   *     look at them. It may drop a delete only if it has them and none holds the id.
+   * @param gather true for one output that spans the inputs' shards; false for a single shard's
+   *     rows, in as few outputs as the rules allow
+   */
+  record Compact(
+      BuildRules rules,
+      List<Piece> inputs,
+      @Nullable List<Piece> context,
+      boolean gather,
+      boolean quick)
+      implements Job {}
+
+  /**
+   * Keeps the newest row or delete of each id of waiting seals, and submits a {@link Change.Fold}.
+   */
+  record Fold(BuildRules rules, List<Segment> inputs, boolean quick) implements Job {}
+
+  /**
+   * Builds one index from the rows alone, with the rules' settings, and submits a {@link
+   * Change.Swap}.
+   */
+  record Rebuild(BuildRules rules, Segment segment, String field, boolean quick) implements Job {}
+
+  /** Deletes files for which the catalog has no use. */
+  record Delete(List<String> files) implements Job {
+    @Override
+    public boolean quick() {
+      return true;
+    }
+  }
+
+  /**
+   * Lists the store, passes the files of upload epochs below {@code uploadFloor} to {@link
+   * Call.Unused} a page at a time, and deletes those that come back.
+   */
+  record Sweep(long uploadFloor) implements Job {
+    @Override
+    public boolean quick() {
+      return false;
+    }
+  }
+}

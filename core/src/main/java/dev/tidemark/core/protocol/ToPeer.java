@@ -1,0 +1,44 @@
+package dev.tidemark.core.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the leading coordinator sends. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface ToPeer {
+  /**
+   * Says that the sender leads. A peer sends everything to the coordinator with the highest term
+   * that it has heard of. It goes to every peer on connection and on election, and is repeated.
+   */
+  record Leading(long term) implements ToPeer {}
+
+  /**
+   * Opens a session. A node takes it only if it names this incarnation and is later than the
+   * session it last took. It then ignores all earlier ones, keeps all that it holds, and sends
+   * report 0.
+   */
+  record Open(Session session, long incarnation) implements ToPeer {}
+
+  /**
+   * What a node should hold. Command 0 lists every collection, and the node lets go of all others.
+   * Later commands list those that changed. A node ignores a repeat, and after a gap it ignores the
+   * rest of the session and says {@link FromPeer.Hello}. An empty one is a heartbeat.
+   *
+   * @param released collections of which the node should now hold nothing
+   * @param restore objects that the store has lost, for the node to put back
+   * @param directory news of the cluster, if there is any
+   */
+  record Command(
+      Session session,
+      long sequence,
+      List<Assignment> assignments,
+      List<String> released,
+      List<StoredObject> restore,
+      @Nullable DirectoryUpdate directory)
+      implements ToPeer {}
+
+  /** Gives a worker a job. It ignores one that it has been given already. */
+  record Work(long term, long id, Job job) implements ToPeer {}
+}

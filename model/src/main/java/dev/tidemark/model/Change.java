@@ -1,0 +1,63 @@
+package dev.tidemark.model;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.List;
+
+/** One atomic entry of a collection's catalog. Its objects are durable before it is submitted. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+public sealed interface Change {
+  /** The objects that it brings in. */
+  List<StoredObject> objects();
+
+  /** Adds rows. No id occurs twice among its segments. */
+  @JsonTypeName("seal")
+  record Seal(List<Content> segments) implements Change {
+    @Override
+    public List<StoredObject> objects() {
+      return objectsOf(segments);
+    }
+  }
+
+  /**
+   * Replaces parts of current by segments with the same visible rows.
+   *
+   * @param gather whether this only gathers small segments, for a later compaction to merge into
+   *     each shard's own
+   */
+  @JsonTypeName("compact")
+  record Compact(List<Input> inputs, List<Content> outputs, boolean gather) implements Change {
+    @Override
+    public List<StoredObject> objects() {
+      return objectsOf(outputs);
+    }
+  }
+
+  /** The rows that a compaction takes from one segment: all that it has for {@code shards}. */
+  record Input(long segment, ShardSet shards) {}
+
+  /** Replaces one index of a segment of current. */
+  @JsonTypeName("swap")
+  record Swap(long segment, Index index) implements Change {
+    @Override
+    public List<StoredObject> objects() {
+      return List.of(index.object());
+    }
+  }
+
+  /**
+   * Replaces a run of waiting seals, given by the ids of all their segments, with one that enters
+   * whole. It keeps every delete.
+   */
+  @JsonTypeName("fold")
+  record Fold(List<Long> inputs, List<Content> outputs) implements Change {
+    @Override
+    public List<StoredObject> objects() {
+      return objectsOf(outputs);
+    }
+  }
+
+  private static List<StoredObject> objectsOf(List<Content> segments) {
+    return segments.stream().flatMap(content -> content.objects().stream()).toList();
+  }
+}

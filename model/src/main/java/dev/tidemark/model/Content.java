@@ -1,0 +1,45 @@
+package dev.tidemark.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a builder uploads for one segment: its rows and one index for each text and vector field.
+ *
+ * @param shards the shards that it has rows for. A small segment may span many.
+ * @param rowCount all its rows, deletes included
+ */
+public record Content(
+    ShardSet shards, int rowCount, int deleteCount, StoredObject rows, List<Index> indexes) {
+  public Content {
+    indexes = List.copyOf(indexes);
+  }
+
+  public List<StoredObject> objects() {
+    var objects = new ArrayList<StoredObject>(1 + indexes.size());
+    objects.add(rows);
+    indexes.forEach(index -> objects.add(index.object()));
+    return objects;
+  }
+
+  /** What its objects count against a node's budget. */
+  public long charge() {
+    long charge = rows.charge();
+    for (Index index : indexes) {
+      charge += index.object().charge();
+    }
+    return charge;
+  }
+
+  public Optional<Index> index(String field) {
+    return indexes.stream().filter(index -> index.field().equals(field)).findFirst();
+  }
+
+  /** The same rows with {@code index} in place of that field's present one. */
+  public Content with(Index index) {
+    List<Index> swapped =
+        indexes.stream().map(old -> old.field().equals(index.field()) ? index : old).toList();
+    return new Content(shards, rowCount, deleteCount, rows, swapped);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tidemark.model;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** Why a call failed. Its name in lower case is the {@code code} that clients see. */
+public enum ErrorCode {
+  BAD_REQUEST(400),
+  UNAUTHENTICATED(401),
+  FORBIDDEN(403),
+  NOT_FOUND(404),
+  METHOD_NOT_ALLOWED(405),
+  /** The call contradicts what is saved: a reused key, a replaced input, another definition. */
+  CONFLICT(409),
+  CURSOR_EXPIRED(410),
+  TOO_LARGE(413),
+  /** A queue is full. */
+  OVERLOADED(429),
+  /** Too many of the collection's seals are waiting to be served. */
+  BACKLOG(429),
+  INTERNAL(500),
+  /** The query nodes have no memory for it. */
+  NO_ROOM(503),
+  /** The coordinator that was asked does not lead. */
+  NOT_LEADER(503),
+  /** The entry has not reached the version or change that was asked for. */
+  BEHIND(503),
+  /** A node does not hold the view that was asked for. */
+  VIEW_NOT_HELD(503),
+  TIMEOUT(503),
+  UNAVAILABLE(503);
+
+  private final int httpStatus;
+
+  ErrorCode(int httpStatus) {
+    this.httpStatus = httpStatus;
+  }
+
+  public int httpStatus() {
+    return httpStatus;
+  }
+
+  /** Whether the same call may succeed later. */
+  public boolean retryable() {
+    return httpStatus == 429 || httpStatus == 503;
+  }
+
+  @JsonValue
+  public String code() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,12 @@
+package dev.tidemark.model;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** How a field's index is built. A change of settings rolls through the live segments. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)
+public sealed interface IndexSettings {
+  record Text(String analyzer) implements IndexSettings {}
+
+  /** An HNSW graph with {@code m} links a row, compared by cosine similarity. */
+  record Vector(int m, int efConstruction) implements IndexSettings {}
+}

@@ -1,0 +1,30 @@
+package dev.tidemark.model;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * Immutable rows that the catalog has taken in.
+ *
+ * @param id given by the catalog, and never given again within the collection
+ * @param change the number of the change that added it. For a {@link Origin#SEAL} this is also the
+ *     seal number of every row; the rows of any other segment carry their own.
+ */
+public record Segment(long id, long change, Origin origin, Content content) {
+  /** The kind of change that made a segment. */
+  public enum Origin {
+    @JsonProperty("seal")
+    SEAL,
+    /** Waiting seals, folded into one. */
+    @JsonProperty("fold")
+    FOLD,
+    /** Small segments of any shards, compacted into one that spans them. */
+    @JsonProperty("gather")
+    GATHER,
+    @JsonProperty("compact")
+    COMPACT
+  }
+
+  public Segment with(Index index) {
+    return new Segment(id, change, origin, content.with(index));
+  }
+}

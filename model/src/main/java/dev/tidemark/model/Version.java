@@ -1,0 +1,55 @@
+package dev.tidemark.model;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A target: the exact segments and indexes of every shard.
+ *
+ * @param through the newest seal it holds. It has the rows of all seals up to that one, and of none
+ *     after.
+ * @param views each shard's view, named by the version that last changed that shard
+ * @param pieces in order of segment id
+ */
+public record Version(long number, long through, List<Long> views, List<Piece> pieces) {
+  public Version {
+    views = List.copyOf(views);
+    pieces = List.copyOf(pieces);
+  }
+
+  public static Version empty(long number, int shards) {
+    return new Version(number, 0, Collections.nCopies(shards, number), List.of());
+  }
+
+  /**
+   * Names the views of several shards with one number: the version that last changed any of them.
+   * Every version descends from a line of currents and no number is used twice, so two versions
+   * with the same stamp have the same views of those shards.
+   */
+  public long stamp(ShardSet shards) {
+    long stamp = 0;
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      stamp = Math.max(stamp, views.get(shard));
+    }
+    return stamp;
+  }
+
+  /** What {@code shards} read, each piece cut down to those shards. */
+  public List<Piece> piecesOf(ShardSet shards) {
+    var result = new ArrayList<Piece>();
+    for (Piece piece : pieces) {
+      if (shards.containsAll(piece.shards())) {
+        result.add(piece);
+      } else if (shards.intersects(piece.shards())) {
+        result.add(new Piece(piece.segment(), piece.shards().intersection(shards)));
+      }
+    }
+    return result;
+  }
+
+  public Optional<Piece> piece(long segmentId) {
+    return pieces.stream().filter(piece -> piece.id() == segmentId).findFirst();
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.model.status;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that the planner knows of one collection. The fields that {@link CollectionSummary} also has
+ * mean the same.
+ *
+ * @param waits everything that promotion or freeing waits for, the most serious first
+ * @param retained the versions that some entry may still read, with current and next
+ * @param outdatedIndexes how many indexes of current lack the wanted settings
+ * @param entries the URLs of the live nodes that admit its searches
+ */
+public record CollectionStatus(
+    String name,
+    long id,
+    int shards,
+    int copies,
+    List<Field> fields,
+    Map<String, IndexSettings> indexes,
+    Target current,
+    @Nullable Target next,
+    long saved,
+    State state,
+    @Nullable Wait blocked,
+    long lagMs,
+    int segments,
+    long bytes,
+    List<Wait> waits,
+    List<Long> retained,
+    int outdatedIndexes,
+    List<CopyStatus> placement,
+    List<String> entries) {
+  /**
+   * One copy. The first in-sync copy of a shard is its leader.
+   *
+   * @param readable the newest of current and next that it can serve, or 0 for neither
+   */
+  public record CopyStatus(String node, ShardSet shards, CopyState state, long readable) {}
+
+  public enum CopyState {
+    @JsonProperty("in_sync")
+    IN_SYNC,
+    @JsonProperty("catching_up")
+    CATCHING_UP,
+    /** It serves until the copies that replace it are in sync. */
+    @JsonProperty("moving")
+    MOVING,
+    /** Replaced, and kept only while some entry may still route to it. */
+    @JsonProperty("leaving")
+    LEAVING,
+    @JsonProperty("down")
+    DOWN
+  }
+}

@@ -1,0 +1,10 @@
+package dev.tidemark.model.status;
+
+import dev.tidemark.model.Version;
+
+/** A version's number and watermark. */
+public record Target(long version, long through) {
+  public static Target of(Version version) {
+    return new Target(version.number(), version.through());
+  }
+}

@@ -1,0 +1,45 @@
+package dev.tidemark.model.status;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that promotion or freeing waits for.
+ *
+ * @param message what is awaited, in plain words
+ * @param remedy what would help
+ * @param bytes missing, for a lack of memory; otherwise still to load or free
+ * @param waitingMs for how long so far
+ */
+public record Wait(
+    Cause cause,
+    String message,
+    String remedy,
+    @Nullable Integer shard,
+    @Nullable String node,
+    @Nullable String object,
+    long bytes,
+    long waitingMs) {
+  public enum Cause {
+    /** A step does not fit on a node. */
+    MEMORY,
+    /** A shard has no copy on a live node. */
+    NO_COPY,
+    OBJECT_LOST,
+    LOAD_STALLED,
+    NO_WORKER,
+    LOADING,
+    BUILDING,
+    MOVING,
+    /** An entry's searches or cursors, or its silence, retain a superseded version. */
+    PIN,
+    FREEING,
+    FAILED_FREE;
+
+    @JsonValue
+    public String code() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}
