@@ -1,0 +1,126 @@
+package dev.tidemark.api;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.TidemarkException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The small guards that the requests share. Each throws a {@code bad_request}. */
+public final class Checks {
+  private static final int MAX_QUOTED = 80;
+  private static final Pattern COLLECTION = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
+  private static final Pattern FIELD = Pattern.compile("[A-Za-z][A-Za-z0-9_.-]*");
+
+  private Checks() {}
+
+  public static TidemarkException bad(String message) {
+    return new TidemarkException(ErrorCode.BAD_REQUEST, message);
+  }
+
+  /** A user's text as a message shows it: in quotes, short, and on one line. */
+  public static String quote(String text) {
+    var quoted = new StringBuilder("\"");
+    printable(text).codePoints().limit(MAX_QUOTED).forEach(quoted::appendCodePoint);
+    return quoted.append(quoted.length() <= text.length() ? "...\"" : "\"").toString();
+  }
+
+  static String printable(String text) {
+    var clean = new StringBuilder();
+    text.codePoints()
+        .map(c -> Character.isISOControl(c) || isSurrogate(c) ? '?' : c)
+        .forEach(clean::appendCodePoint);
+    return clean.toString();
+  }
+
+  public static String collectionName(String name) {
+    return name("collection", name, COLLECTION, "a letter or digit");
+  }
+
+  static String fieldName(String name) {
+    if (name.equals("id")) {
+      throw bad("\"id\" is part of every row and cannot be declared as a field");
+    }
+    return name("field", name, FIELD, "a letter");
+  }
+
+  private static String name(String kind, String name, Pattern form, String start) {
+    if (name.length() > Limits.MAX_NAME_CHARS || !form.matcher(name).matches()) {
+      throw bad(
+          "%s name %s must start with %s and have at most %d letters, digits, '_', '-' or '.'"
+              .formatted(kind, quote(name), start, Limits.MAX_NAME_CHARS));
+    }
+    return name;
+  }
+
+  static Field field(CollectionSpec spec, String key, String name) {
+    for (Field field : spec.fields()) {
+      if (field.name().equals(name)) {
+        return field;
+      }
+    }
+    throw bad(key + ": the collection has no field " + quote(name));
+  }
+
+  static void between(String key, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw bad("%s must be from %d to %d, not %d".formatted(key, min, max, value));
+    }
+  }
+
+  static void atMost(String key, int size, int max) {
+    if (size > max) {
+      throw bad("%s has a length of %d, and the limit is %d".formatted(key, size, max));
+    }
+  }
+
+  static <T> T required(String key, @Nullable T value) {
+    if (value == null) {
+      throw bad(key + " is required");
+    }
+    return value;
+  }
+
+  /** An immutable copy, in which a missing list is empty. */
+  static <T> List<T> list(String key, @Nullable List<T> values, int max) {
+    if (values == null) {
+      return List.of();
+    }
+    atMost(key, values.size(), max);
+    for (T value : values) {
+      if (value == null) {
+        throw bad(key + " cannot hold null");
+      }
+    }
+    return List.copyOf(values);
+  }
+
+  /** Text that UTF-8 can carry unchanged, in at most {@code maxBytes}. */
+  static String text(String key, String text, int maxBytes) {
+    for (int at = 0; at < text.length(); ) {
+      int c = text.codePointAt(at);
+      if (isSurrogate(c)) {
+        throw bad(key + " holds half of a surrogate pair");
+      }
+      at += Character.charCount(c);
+    }
+    if (text.length() > maxBytes / 3 && text.getBytes(StandardCharsets.UTF_8).length > maxBytes) {
+      throw bad(key + " is longer than " + maxBytes + " bytes");
+    }
+    return text;
+  }
+
+  static String id(String key, String id) {
+    if (id.isEmpty()) {
+      throw bad(key + " cannot be empty");
+    }
+    return text(key, id, Limits.MAX_ID_BYTES);
+  }
+
+  private static boolean isSurrogate(int codePoint) {
+    return codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+  }
+}

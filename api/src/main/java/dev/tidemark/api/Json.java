@@ -1,0 +1,90 @@
+package dev.tidemark.api;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.type.LogicalType;
+
+/** The snake_case JSON that users send and see. */
+public final class Json {
+  /** Reads requests strictly, within the limits, and writes everything. */
+  public static final JsonMapper MAPPER =
+      common(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNestingDepth(Limits.MAX_NESTING)
+                          .maxNumberLength(400)
+                          .maxNameLength(1024)
+                          .build())
+                  .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+          .build();
+
+  /** Reads replies, passing over keys that a later release may add. */
+  public static final JsonMapper REPLIES = common(new JsonFactory()).build();
+
+  private Json() {}
+
+  private static JsonMapper.Builder common(JsonFactory factory) {
+    return JsonMapper.builder(factory)
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .addMixIn(CollectionStatus.class, FieldsJson.InStatus.class);
+  }
+
+  /**
+   * Reads a request's body. An empty body stands for {@code {}}.
+   *
+   * @throws TidemarkException a {@code bad_request} that names the key at fault
+   */
+  public static <T> T read(byte[] body, Class<T> type) {
+    try (JsonParser in =
+        body.length == 0 ? MAPPER.createParser("{}") : parser(body, 0, body.length)) {
+      return Checks.required("a JSON object", MAPPER.readValue(in, type));
+    } catch (JacksonException e) {
+      throw Checks.bad(JsonErrors.describe(e));
+    }
+  }
+
+  public static byte[] write(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Decodes first, because Jackson would guess at the encoding and let overlong UTF-8 through. */
+  static JsonParser parser(byte[] bytes, int offset, int length) {
+    try {
+      CharBuffer text =
+          StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
+      return MAPPER.createParser(text.array(), text.arrayOffset(), text.limit());
+    } catch (CharacterCodingException e) {
+      throw new TidemarkException(ErrorCode.BAD_REQUEST, "the text is not valid UTF-8", e);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tidemark.api;
+
+/** The stated limits on input. Anything past one is refused before it is saved or searched. */
+public final class Limits {
+  /** A body of rows. */
+  public static final int MAX_WRITE_BYTES = 32 << 20;
+
+  /** Any other body. */
+  public static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  public static final int MAX_ROW_BYTES = 1 << 20;
+  public static final int MAX_BATCH_ROWS = 200_000;
+  public static final int MAX_ID_BYTES = 512;
+  public static final int MAX_KEYWORD_BYTES = 4096;
+  public static final int MAX_NESTING = 16;
+  public static final int MAX_IDEMPOTENCY_KEY_CHARS = 128;
+
+  public static final int MAX_NAME_CHARS = 64;
+  public static final int MAX_FIELDS = 128;
+  public static final int MAX_COPIES = 16;
+  public static final int MAX_DIMENSIONS = 1024;
+
+  public static final int MAX_HITS = 1_000;
+  public static final int MAX_TEXT_CHARS = 1_024;
+  public static final int MAX_FILTERS = 64;
+  public static final int MAX_IN_VALUES = 1_024;
+  public static final int MAX_IDS = 1_000;
+  public static final int MAX_SORTS = 4;
+  public static final int MAX_FACETS = 16;
+  public static final int MAX_FACET_SIZE = 10_000;
+  public static final int MAX_CANDIDATES = 10_000;
+  public static final int MAX_CURSOR_CHARS = 32 << 10;
+  public static final int MAX_TIMEOUT_MS = 10_000;
+
+  private Limits() {}
+}

@@ -1,0 +1,84 @@
+package dev.tidemark.api;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamWriteCapability;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+
+/**
+ * A JSON value kept as its UTF-8 bytes, which nobody may change. A row travels this way from its
+ * segment to the client, so that no node parses it. In a binary format it is a byte string.
+ */
+@JsonSerialize(using = RawJson.Writer.class)
+@JsonDeserialize(using = RawJson.Reader.class)
+public final class RawJson {
+  private final byte[] bytes;
+
+  public RawJson(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public JsonNode tree() {
+    return Json.REPLIES.readTree(bytes);
+  }
+
+  /** The value as one's own record or class, whose camelCase names match snake_case fields. */
+  public <T> T as(Class<T> type) {
+    return Json.REPLIES.readValue(bytes, type);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RawJson that && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  static final class Writer extends ValueSerializer<RawJson> {
+    @Override
+    public void serialize(RawJson value, JsonGenerator out, SerializationContext context) {
+      if (out.has(StreamWriteCapability.CAN_WRITE_BINARY_NATIVELY)) {
+        out.writeBinary(value.bytes);
+      } else {
+        out.writeRawValue(value.toString());
+      }
+    }
+  }
+
+  static final class Reader extends ValueDeserializer<RawJson> {
+    @Override
+    public RawJson deserialize(JsonParser in, DeserializationContext context) {
+      if (in.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
+        return new RawJson(in.getBinaryValue());
+      }
+      var bytes = new ByteArrayOutputStream(256);
+      try (JsonGenerator out = Json.REPLIES.createGenerator(bytes)) {
+        out.copyCurrentStructure(in);
+      }
+      return new RawJson(bytes.toByteArray());
+    }
+  }
+}

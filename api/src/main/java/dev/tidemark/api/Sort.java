@@ -1,0 +1,27 @@
+package dev.tidemark.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
+
+/** One key of the order of hits. Missing values come last either way, and ties break by id. */
+public record Sort(String field, Order order) {
+  public enum Order {
+    @JsonProperty("asc")
+    ASC,
+    @JsonProperty("desc")
+    DESC
+  }
+
+  public Sort(String field, @Nullable Order order) {
+    this.field = Checks.required("field", field);
+    this.order = order == null ? Order.ASC : order;
+  }
+
+  public static Sort asc(String field) {
+    return new Sort(field, Order.ASC);
+  }
+
+  public static Sort desc(String field) {
+    return new Sort(field, Order.DESC);
+  }
+}

@@ -1,0 +1,4 @@
+package dev.tidemark.api;
+
+/** The number of a saved change. */
+public record WriteResponse(long change) {}
