@@ -1,0 +1,27 @@
+package dev.tidemark.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Where the bytes are kept. A key is {@code folder/name}, and {@link ObjectStore} has checked it.
+ */
+interface Backend extends Closeable {
+  /** Returns once the bytes are durable. Readers see all of them or none. */
+  void put(String key, Payload payload) throws IOException;
+
+  /**
+   * Opens a range, or gives nothing if there is no such key. The stream ends early only if the file
+   * does; a broken transfer throws. It may go on past the range.
+   */
+  Optional<InputStream> open(String key, long offset, long length) throws IOException;
+
+  /** Deletes those of the keys that exist. */
+  void delete(List<String> keys) throws IOException;
+
+  /** The first {@code limit} keys that sort after {@code after}; fewer only at the end. */
+  List<String> list(String after, int limit) throws IOException;
+}

@@ -1,0 +1,167 @@
+package dev.tidemark.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * A directory that many processes share. A file is written under a temporary name, synced and
+ * renamed, and then its folder is synced, so that a power loss leaves it whole or absent.
+ */
+final class DirectoryBackend implements Backend {
+  /** An upload that has not been written to for this long was left by a crash. */
+  static final Duration STALE = Duration.ofHours(1);
+
+  private static final String UPLOADS = "uploads";
+
+  private final Path root;
+  private final Path uploads;
+
+  /** Folders whose own entry this process has synced: whoever made one may have died first. */
+  private final Set<Path> durableFolders = ConcurrentHashMap.newKeySet();
+
+  DirectoryBackend(Path directory) throws IOException {
+    root = directory.toAbsolutePath().normalize();
+    uploads = root.resolve(UPLOADS);
+    Path existing = root;
+    while (!Files.exists(existing)) {
+      existing = parent(existing);
+    }
+    Files.createDirectories(uploads);
+    for (Path made = root; !made.equals(existing); made = parent(made)) {
+      sync(parent(made));
+    }
+    deleteStaleUploads();
+  }
+
+  @Override
+  public void put(String key, Payload payload) throws IOException {
+    Path target = root.resolve(key);
+    Path upload = uploads.resolve(UUID.randomUUID() + ".tmp");
+    try {
+      try (FileChannel out = FileChannel.open(upload, CREATE_NEW, WRITE);
+          InputStream in = payload.opener().open()) {
+        if (in.transferTo(Channels.newOutputStream(out)) != payload.length()) {
+          throw new IOException("the bytes for " + key + " changed during the upload");
+        }
+        out.force(true);
+      }
+      Path folder = parent(target);
+      if (!durableFolders.contains(folder) || !Files.isDirectory(folder)) {
+        Files.createDirectories(folder);
+        sync(root);
+        durableFolders.add(folder);
+      }
+      Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
+      sync(folder);
+    } finally {
+      Files.deleteIfExists(upload);
+    }
+  }
+
+  @Override
+  public Optional<InputStream> open(String key, long offset, long length) throws IOException {
+    try {
+      FileChannel file = FileChannel.open(root.resolve(key), READ);
+      try {
+        return Optional.of(Channels.newInputStream(file.position(offset)));
+      } catch (IOException e) {
+        file.close();
+        throw e;
+      }
+    } catch (NoSuchFileException e) {
+      if (!Files.isDirectory(uploads)) {
+        // An unmounted volume must not make every object look lost.
+        throw new IOException("there is no store at " + root, e);
+      }
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void delete(List<String> keys) throws IOException {
+    for (String key : keys) {
+      Files.deleteIfExists(root.resolve(key));
+    }
+  }
+
+  /** A listing from the start belongs to a sweep, so it also clears what crashes left behind. */
+  @Override
+  public List<String> list(String after, int limit) throws IOException {
+    if (after.isEmpty()) {
+      deleteStaleUploads();
+    }
+    var keys = new ArrayList<String>();
+    String firstFolder = after.substring(0, after.indexOf('/') + 1);
+    for (String folder : sortedNames(root, "/", firstFolder)) {
+      Path path = root.resolve(folder);
+      if (keys.size() < limit && !path.equals(uploads) && Files.isDirectory(path)) {
+        sortedNames(path, "", "").stream()
+            .map(name -> folder + name)
+            .filter(key -> key.compareTo(after) > 0)
+            .limit(limit - keys.size())
+            .forEach(keys::add);
+      }
+    }
+    return keys;
+  }
+
+  @Override
+  public void close() {}
+
+  private static List<String> sortedNames(Path folder, String suffix, String from)
+      throws IOException {
+    try (Stream<Path> entries = Files.list(folder)) {
+      return entries
+          .map(entry -> entry.getFileName() + suffix)
+          .filter(name -> name.compareTo(from) >= 0)
+          .sorted()
+          .toList();
+    }
+  }
+
+  private void deleteStaleUploads() throws IOException {
+    Instant cutoff = Instant.now().minus(STALE);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(uploads, "*.tmp")) {
+      for (Path file : files) {
+        try {
+          if (Files.getLastModifiedTime(file).toInstant().isBefore(cutoff)) {
+            Files.delete(file);
+          }
+        } catch (NoSuchFileException e) {
+          // Its upload has just finished, or another process has cleared it.
+        }
+      }
+    }
+  }
+
+  private static void sync(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNull(path.getParent());
+  }
+}

@@ -1,0 +1,216 @@
+package dev.tidemark.store;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LostObjectException.Reason;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The object store. Calls block, may come from many threads, and end when their thread is
+ * interrupted. A {@link LostObjectException} means that the bytes are gone; any other {@link
+ * IOException} is worth a retry. A name that is not a {@link FileName} is refused with {@link
+ * ErrorCode#BAD_REQUEST}.
+ *
+ * <p>A node holds objects, not whole files, so it puts a lost object back as a file of its own in
+ * the folder {@code restored}. Reads fall back to it, and it is listed and deleted as part of the
+ * file that it came from.
+ */
+public final class ObjectStore implements Closeable {
+  /** Sorts after every collection's folder. */
+  private static final String RESTORED = "restored/";
+
+  private static final int PAGE = 1_000;
+
+  private final ConditionedBackend backend;
+
+  /** Consumes an object's bytes, to their end. It is called anew if they turn out to be corrupt. */
+  public interface Reader<T> {
+    T read(InputStream bytes) throws IOException;
+  }
+
+  /**
+   * Some of the store's files. One with restored objects may appear on two pages.
+   *
+   * @param next where the following page starts, or null after the last
+   */
+  public record Page(List<String> files, @Nullable String next) {}
+
+  private ObjectStore(Backend backend) {
+    this.backend = new ConditionedBackend(backend);
+  }
+
+  /**
+   * Opens a directory, which is created if need be, or {@code s3://bucket/prefix} with the options
+   * {@code ?endpoint=URL&region=NAME&credentials=SOURCE}.
+   *
+   * @throws IllegalArgumentException if the location is malformed
+   */
+  public static ObjectStore open(String location) throws IOException {
+    return new ObjectStore(
+        location.contains("://")
+            ? new S3Backend(S3Location.parse(location))
+            : new DirectoryBackend(Path.of(location)));
+  }
+
+  /** Slows or breaks this process's calls from now on, for benchmarks and fault tests. */
+  public void setConditions(StoreConditions conditions) {
+    backend.set(conditions);
+  }
+
+  /** Saves a whole file, and returns once it is durable. */
+  public void put(String file, Payload payload) throws IOException {
+    backend.put(checked(file), payload);
+  }
+
+  public byte[] read(StoredObject object) throws IOException {
+    return read(object, _ -> {}, InputStream::readAllBytes);
+  }
+
+  /**
+   * Writes an object to {@code target}, which is not synced, and is deleted on failure.
+   *
+   * @param progress as for {@link #read(StoredObject, LongConsumer, Reader)}
+   */
+  public void download(StoredObject object, Path target, LongConsumer progress) throws IOException {
+    try {
+      read(object, progress, in -> Files.copy(in, target, StandardCopyOption.REPLACE_EXISTING));
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(target);
+      throw e;
+    }
+  }
+
+  /**
+   * Streams an object, verified as {@link Checksums#verifying} describes. Bad bytes are read a
+   * second time before the object is called lost, since they may have been damaged on the way.
+   *
+   * @param progress is told the number of bytes that the present attempt has read
+   */
+  public <T> T read(StoredObject object, LongConsumer progress, Reader<T> reader)
+      throws IOException {
+    try {
+      return readEitherCopy(object, progress, reader);
+    } catch (LostObjectException e) {
+      if (e.reason() == Reason.MISSING) {
+        throw e;
+      }
+      return readEitherCopy(object, progress, reader);
+    }
+  }
+
+  private <T> T readEitherCopy(StoredObject object, LongConsumer progress, Reader<T> reader)
+      throws IOException {
+    try {
+      return readFrom(checked(object), object.offset(), object, progress, reader);
+    } catch (LostObjectException original) {
+      try {
+        return readFrom(restoredKey(object), 0, object, progress, reader);
+      } catch (LostObjectException restored) {
+        throw restored.reason() == Reason.MISSING ? original : restored;
+      }
+    }
+  }
+
+  private <T> T readFrom(
+      String key, long offset, StoredObject object, LongConsumer progress, Reader<T> reader)
+      throws IOException {
+    try (InputStream range =
+        backend
+            .open(key, offset, object.length())
+            .orElseThrow(
+                () -> new LostObjectException(object, Reason.MISSING, "is not in the store"))) {
+      return reader.read(Checksums.verifying(object, range, progress));
+    }
+  }
+
+  /**
+   * Puts a lost object back from a copy of its bytes alone.
+   *
+   * @throws LostObjectException if the copy is bad too. Nothing is then written.
+   */
+  public void restore(StoredObject object, Path copy) throws IOException {
+    if (!Checksums.matches(object, copy)) {
+      throw new LostObjectException(object, Reason.CORRUPT, "is corrupt in " + copy);
+    }
+    backend.put(restoredKey(object), Payload.of(copy));
+  }
+
+  /** Deletes files with their restored objects. It is no error if some are gone already. */
+  public void delete(Collection<String> files) throws IOException {
+    var keys = new ArrayList<String>();
+    files.forEach(file -> keys.add(checked(file)));
+    Set<String> doomed = Set.copyOf(files);
+    for (List<String> page = backend.list(RESTORED, PAGE);
+        !page.isEmpty();
+        page = backend.list(page.getLast(), PAGE)) {
+      page.stream().filter(key -> doomed.contains(fileOf(key))).forEach(keys::add);
+    }
+    backend.delete(keys);
+  }
+
+  /**
+   * Lists up to {@code limit} files, leaving out any that Tidemark would not have written. A page
+   * may be short, or empty, without being the last.
+   *
+   * @param from null for the first page, and then {@link Page#next}
+   */
+  public Page list(@Nullable String from, int limit) throws IOException {
+    if (limit < 1) {
+      throw new IllegalArgumentException("a page holds at least one file");
+    }
+    List<String> keys = backend.list(from == null ? "" : from, limit);
+    List<String> files =
+        keys.stream()
+            .map(ObjectStore::fileOf)
+            .filter(file -> FileName.parse(file).isPresent())
+            .distinct()
+            .toList();
+    return new Page(files, keys.size() < limit ? null : keys.getLast());
+  }
+
+  @Override
+  public void close() throws IOException {
+    backend.close();
+  }
+
+  /** The object {@code 12/7-ab@4096} is restored as {@code restored/12_7-ab.4096}. */
+  private static String restoredKey(StoredObject object) {
+    return RESTORED + checked(object).replace('/', '_') + "." + object.offset();
+  }
+
+  private static String fileOf(String key) {
+    int dot = key.lastIndexOf('.');
+    return key.startsWith(RESTORED) && dot > 0
+        ? key.substring(RESTORED.length(), dot).replace('_', '/')
+        : key;
+  }
+
+  private static String checked(StoredObject object) {
+    if (object.offset() < 0 || object.length() < 1 || object.offset() + object.length() < 0) {
+      throw new TidemarkException(
+          ErrorCode.BAD_REQUEST, "an object needs an offset of 0 or more and a positive length");
+    }
+    return checked(object.file());
+  }
+
+  private static String checked(String file) {
+    if (FileName.parse(file).isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.BAD_REQUEST, "a file in the store is named COLLECTION_ID/EPOCH-UNIQUE");
+    }
+    return file;
+  }
+}

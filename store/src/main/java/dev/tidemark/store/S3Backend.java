@@ -1,0 +1,191 @@
+package dev.tidemark.store;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A prefix of an S3 bucket. */
+final class S3Backend implements Backend {
+  /** The most keys that S3 lists or deletes in one request. */
+  private static final int MAX_KEYS = 1_000;
+
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  /** A socket has no timeout for writing, so an upload slower than this is given up. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
+  private final S3Client s3;
+  private final String bucket;
+  private final String prefix;
+
+  S3Backend(S3Location location) {
+    s3 = S3Clients.create(location);
+    bucket = location.bucket();
+    prefix = location.prefix();
+  }
+
+  @Override
+  public void put(String key, Payload payload) throws IOException {
+    String checksum = checksum(payload);
+    var timeout = Duration.ofSeconds(30 + payload.length() / SLOWEST_BYTES_PER_SECOND);
+    var opened = new ArrayList<InputStream>();
+    ContentStreamProvider body =
+        () -> {
+          try {
+            opened.add(payload.opener().open());
+            return opened.getLast();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+    try {
+      s3.putObject(
+          request ->
+              request
+                  .bucket(bucket)
+                  .key(prefix + key)
+                  .checksumCRC32C(checksum)
+                  .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeout)),
+          RequestBody.fromContentProvider(body, payload.length(), "application/octet-stream"));
+    } catch (SdkException | UncheckedIOException e) {
+      throw failure("write " + key, e);
+    } finally {
+      for (InputStream stream : opened) {
+        stream.close();
+      }
+    }
+  }
+
+  private static String checksum(Payload payload) throws IOException {
+    try (var in = new CheckedInputStream(payload.opener().open(), new CRC32C())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      int crc = (int) in.getChecksum().getValue();
+      return Base64.getEncoder().encodeToString(ByteBuffer.allocate(4).putInt(crc).array());
+    }
+  }
+
+  @Override
+  public Optional<InputStream> open(String key, long offset, long length) throws IOException {
+    String range = "bytes=" + offset + "-" + (offset + length - 1);
+    try {
+      return Optional.of(
+          new Body(s3.getObject(get -> get.bucket(bucket).key(prefix + key).range(range))));
+    } catch (NoSuchKeyException e) {
+      return Optional.empty();
+    } catch (SdkException | UncheckedIOException e) {
+      if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return Optional.of(InputStream.nullInputStream());
+      }
+      throw failure("read " + key, e);
+    }
+  }
+
+  @Override
+  public void delete(List<String> keys) throws IOException {
+    for (int from = 0; from < keys.size(); from += MAX_KEYS) {
+      List<ObjectIdentifier> batch =
+          keys.subList(from, Math.min(keys.size(), from + MAX_KEYS)).stream()
+              .map(key -> ObjectIdentifier.builder().key(prefix + key).build())
+              .toList();
+      try {
+        // S3 answers 200 even when some of the deletes failed.
+        List<S3Error> errors =
+            s3.deleteObjects(r -> r.bucket(bucket).delete(d -> d.objects(batch).quiet(true)))
+                .errors();
+        if (!errors.isEmpty()) {
+          S3Error first = errors.getFirst();
+          throw new IOException("S3 did not delete " + first.key() + ": " + first.message());
+        }
+      } catch (SdkException | UncheckedIOException e) {
+        throw failure("delete files", e);
+      }
+    }
+  }
+
+  @Override
+  public List<String> list(String after, int limit) throws IOException {
+    try {
+      // A page may be short without being the last, so the paginator fills the list.
+      return s3
+          .listObjectsV2Paginator(
+              request ->
+                  request
+                      .bucket(bucket)
+                      .prefix(prefix)
+                      .startAfter(after.isEmpty() ? null : prefix + after)
+                      .maxKeys(Math.min(limit, MAX_KEYS)))
+          .contents()
+          .stream()
+          .limit(limit)
+          .map(object -> object.key().substring(prefix.length()))
+          .toList();
+    } catch (SdkException | UncheckedIOException e) {
+      throw failure("list files", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    s3.close();
+  }
+
+  private IOException failure(String action, RuntimeException cause) {
+    return new IOException(
+        "cannot " + action + " in s3://" + bucket + "/" + prefix + ": " + cause.getMessage(),
+        cause);
+  }
+
+  /** Tells a broken connection, which may look like the end of the stream, from a short file. */
+  private final class Body extends BulkStream {
+    private final ResponseInputStream<GetObjectResponse> response;
+    private long left;
+
+    Body(ResponseInputStream<GetObjectResponse> response) {
+      super(response);
+      this.response = response;
+      left = Objects.requireNonNullElse(response.response().contentLength(), Long.MAX_VALUE);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      try {
+        int read = source.read(buffer, offset, length);
+        if (read < 0 && left > 0) {
+          throw new IOException("the connection to S3 closed during a read");
+        }
+        left -= Math.max(read, 0);
+        return read;
+      } catch (SdkException e) {
+        throw failure("read a file", e);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (left > 0) {
+        response.abort(); // Closing alone may read the rest, to reuse the connection.
+      }
+      super.close();
+    }
+  }
+}

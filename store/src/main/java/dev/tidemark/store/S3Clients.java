@@ -1,0 +1,80 @@
+package dev.tidemark.store;
+
+import java.time.Duration;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/**
+ * Configures the SDK. Its default chains for credentials, region and defaults mode can each end at
+ * the instance metadata address, so all three are spelled out here.
+ */
+final class S3Clients {
+  /** How many idle connections the JDK keeps to one server. Its default of 5 is too few. */
+  private static final String IDLE_CONNECTIONS = "http.maxConnections";
+
+  private S3Clients() {}
+
+  static S3Client create(S3Location location) {
+    System.getProperties().putIfAbsent(IDLE_CONNECTIONS, "64");
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(region(location))
+            .credentialsProvider(credentials(location))
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder()
+                    .connectionTimeout(Duration.ofSeconds(3))
+                    .socketTimeout(Duration.ofSeconds(20)))
+            // Uploads carry a checksum in a header, and ObjectStore verifies every read.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    if (location.endpoint() != null) {
+      builder.endpointOverride(location.endpoint()).forcePathStyle(true);
+    }
+    return builder.build();
+  }
+
+  private static Region region(S3Location location) {
+    if (location.region() != null) {
+      return Region.of(location.region());
+    }
+    try {
+      return new AwsRegionProviderChain(
+              new SystemSettingsRegionProvider(), new AwsProfileRegionProvider())
+          .getRegion();
+    } catch (SdkClientException e) {
+      if (location.endpoint() != null) {
+        return Region.US_EAST_1; // What servers without regions expect.
+      }
+      throw new IllegalArgumentException("give the bucket's region as ?region= or AWS_REGION", e);
+    }
+  }
+
+  private static AwsCredentialsProvider credentials(S3Location location) {
+    return switch (location.credentials()) {
+      case LOCAL ->
+          AwsCredentialsProviderChain.of(
+              SystemPropertyCredentialsProvider.create(),
+              EnvironmentVariableCredentialsProvider.create(),
+              ProfileCredentialsProvider.create());
+      case INSTANCE -> InstanceProfileCredentialsProvider.create();
+      case CONTAINER -> ContainerCredentialsProvider.create();
+    };
+  }
+}
