@@ -14,5 +14,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.4</version>
+    </dependency>
   </dependencies>
 </project>

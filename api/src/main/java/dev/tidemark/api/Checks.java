@@ -40,6 +40,18 @@ public final class Checks {
     return name("collection", name, COLLECTION, "a letter or digit");
   }
 
+  public static String idempotencyKey(String key) {
+    if (key.isEmpty()
+        || key.length() > Limits.MAX_IDEMPOTENCY_KEY_CHARS
+        || key.chars().anyMatch(c -> c < ' ' || c > '~')) {
+      throw bad(
+          "Idempotency-Key must be 1 to "
+              + Limits.MAX_IDEMPOTENCY_KEY_CHARS
+              + " printable ASCII characters");
+    }
+    return key;
+  }
+
   static String fieldName(String name) {
     if (name.equals("id")) {
       throw bad("\"id\" is part of every row and cannot be declared as a field");

@@ -1,0 +1,120 @@
+package dev.tidemark.client;
+
+import dev.tidemark.api.CollectionList;
+import dev.tidemark.api.CopiesRequest;
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.IndexRequest;
+import dev.tidemark.api.NodeList;
+import dev.tidemark.api.VersionListing;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.NodeStatus;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that define collections and look after the cluster. */
+public final class Admin {
+  private final Calls calls;
+  private final Consumer<String> forget;
+
+  Admin(Calls calls, Consumer<String> forget) {
+    this.calls = calls;
+    this.forget = forget;
+  }
+
+  /** Returns once it can be searched. Creating it again with the same definition is harmless. */
+  public CollectionStatus create(String collection, CreateRequest definition) {
+    return changed(collection, onCollection("PUT", collection, "", definition));
+  }
+
+  /** Drops it with all its rows, and returns its last status. */
+  public CollectionStatus drop(String collection) {
+    return changed(collection, onCollection("DELETE", collection, "", null));
+  }
+
+  /** The next search then confirms its version, and so cannot land on a dropped predecessor. */
+  private CollectionStatus changed(String collection, CollectionStatus status) {
+    forget.accept(collection);
+    return status;
+  }
+
+  public CollectionStatus status(String collection) {
+    return onCollection("GET", collection, "", null);
+  }
+
+  public CollectionStatus setCopies(String collection, int copies) {
+    return onCollection("PUT", collection, "/copies", new CopiesRequest(copies));
+  }
+
+  /** Starts rolling new settings through the live segments. */
+  public CollectionStatus setIndex(String collection, String field, IndexSettings settings) {
+    return onCollection("PUT", collection, "/indexes/" + segment(field), IndexRequest.of(settings));
+  }
+
+  /** Starts rewriting every shard. */
+  public CollectionStatus compact(String collection) {
+    return onCollection("POST", collection, "/compact", Map.of());
+  }
+
+  private CollectionStatus onCollection(
+      String method, String collection, String rest, @Nullable Object body) {
+    return calls.json(
+        method, Calls.collectionPath(collection) + rest, body, CollectionStatus.class);
+  }
+
+  public List<CollectionSummary> collections() {
+    return calls.json("GET", "/v1/collections", null, CollectionList.class).collections();
+  }
+
+  /** A retained version's segments and indexes. */
+  public VersionListing version(String collection, long version) {
+    return calls.json(
+        "GET",
+        Calls.collectionPath(collection) + "/versions/" + version,
+        null,
+        VersionListing.class);
+  }
+
+  /** What a pipeline needs to build this collection's segments. */
+  public BuildRules buildRules(String collection) {
+    return calls.json(
+        "GET", Calls.collectionPath(collection) + "/build-rules", null, BuildRules.class);
+  }
+
+  public ClusterStatus cluster() {
+    return calls.json("GET", "/v1/cluster", null, ClusterStatus.class);
+  }
+
+  public List<NodeStatus> nodes() {
+    return onNodes("GET", "");
+  }
+
+  /** Starts moving every copy off a node. It may be stopped once it is {@code safeToStop}. */
+  public List<NodeStatus> drain(String node) {
+    return onNodes("PUT", "/" + segment(node) + "/drain");
+  }
+
+  public List<NodeStatus> undrain(String node) {
+    return onNodes("DELETE", "/" + segment(node) + "/drain");
+  }
+
+  /** Forgets a node that is down and holds no copies. */
+  public List<NodeStatus> forget(String node) {
+    return onNodes("DELETE", "/" + segment(node));
+  }
+
+  private List<NodeStatus> onNodes(String method, String rest) {
+    return calls.json(method, "/v1/nodes" + rest, null, NodeList.class).nodes();
+  }
+
+  private static String segment(String name) {
+    return URLEncoder.encode(name, StandardCharsets.UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tidemark.client;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.io.IOException;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call, from its first attempt to its answer or deadline.
+ *
+ * <p>A retryable refusal or a broken connection sends it to another node, with a growing pause once
+ * a few have failed. If a node falls silent it is also sent to another, and the first answer wins.
+ * A node that still answers other calls is merely busy and gets ten times as long, so that hedging
+ * adds little to an overload.
+ */
+final class Attempts {
+  private static final int MAX_AT_ONCE = 3;
+  private static final int FAILURES_BEFORE_PAUSING = 2;
+  private static final int BUSY_PATIENCE = 10;
+  private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private sealed interface Outcome {}
+
+  private record Answered(Node node, Reply reply) implements Outcome {}
+
+  private record Failed(Node node, TidemarkException failure) implements Outcome {}
+
+  private final Nodes nodes;
+  private final List<Node> preferred;
+  private final Request request;
+  private final Duration timeout;
+  private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>(MAX_AT_ONCE);
+  private final SequencedMap<Node, Thread> running = new LinkedHashMap<>(4);
+
+  /** The nodes that are running an attempt or have failed one in this round. */
+  private final List<Node> tried = new ArrayList<>(2);
+
+  private long lastStart;
+  private int failures;
+  private @Nullable TidemarkException lastFailure;
+
+  Attempts(Nodes nodes, List<Node> preferred, Request request, Duration timeout) {
+    this.nodes = nodes;
+    this.preferred = preferred;
+    this.request = request;
+    this.timeout = timeout;
+  }
+
+  /** A successful reply. Otherwise it throws the refusal, or a timeout if there was none. */
+  Reply run() {
+    try {
+      return untilAnswered(System.nanoTime() + timeout.toNanos());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
+    } finally {
+      running.values().forEach(Thread::interrupt);
+    }
+  }
+
+  private Reply untilAnswered(long deadline) throws InterruptedException {
+    long patience = request.patience().toNanos();
+    start();
+    long wait = patience;
+    boolean retryDue = false;
+    for (long left; (left = deadline - System.nanoTime()) > 0; ) {
+      switch (outcomes.poll(Math.min(wait, left), TimeUnit.NANOSECONDS)) {
+        case Answered(Node node, Reply reply) -> {
+          running.remove(node);
+          return reply;
+        }
+        case Failed(Node node, TidemarkException failure) -> {
+          running.remove(node);
+          if (!failure.code().retryable()) {
+            throw failure;
+          }
+          lastFailure = failure;
+          retryDue = true;
+          wait = pause(failure);
+        }
+        case null -> {
+          if (wait < left && (retryDue || shouldHedge(patience))) {
+            start();
+          }
+          retryDue = false;
+          wait = patience;
+        }
+      }
+    }
+    throw lastFailure != null
+        ? lastFailure
+        : new TidemarkException(
+            ErrorCode.TIMEOUT, "no node answered within " + timeout.toMillis() + " ms");
+  }
+
+  private boolean shouldHedge(long patience) {
+    long now = System.nanoTime();
+    Node latest = running.lastEntry().getKey();
+    if (latest.silentSince(now - patience)) {
+      latest.avoid();
+      return true;
+    }
+    return now - lastStart >= BUSY_PATIENCE * patience;
+  }
+
+  private long pause(TidemarkException failure) {
+    failures++;
+    if (failures <= FAILURES_BEFORE_PAUSING && failure.code().httpStatus() != 429) {
+      return 0;
+    }
+    long longest = Math.min(FIRST_PAUSE_NANOS << Math.min(failures, 10), LONGEST_PAUSE_NANOS);
+    return ThreadLocalRandom.current().nextLong(longest / 2, longest);
+  }
+
+  private void start() {
+    if (running.size() == MAX_AT_ONCE) {
+      return;
+    }
+    Node node = nodes.choose(preferred, tried);
+    if (node == null || node.avoided(System.nanoTime())) {
+      // Every healthy node has had its turn. Asking one again beats waiting on a dead one.
+      tried.retainAll(running.keySet());
+      node = nodes.choose(preferred, tried);
+    }
+    if (node != null) {
+      Node chosen = node;
+      tried.add(chosen);
+      lastStart = System.nanoTime();
+      running.put(chosen, Thread.startVirtualThread(() -> outcomes.add(attempt(chosen))));
+    }
+  }
+
+  private Outcome attempt(Node node) {
+    try {
+      Reply reply = node.exchange(request);
+      return reply.ok() ? new Answered(node, reply) : new Failed(node, reply.refusal());
+    } catch (IOException | RuntimeException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        node.avoid();
+      }
+      ErrorCode code =
+          e.getCause() instanceof CertificateException
+              ? ErrorCode.UNAUTHENTICATED
+              : ErrorCode.UNAVAILABLE;
+      return new Failed(
+          node,
+          new TidemarkException(code, "cannot reach " + node.url() + ": " + e.getMessage(), e));
+    }
+  }
+}

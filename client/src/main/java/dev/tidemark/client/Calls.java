@@ -1,0 +1,103 @@
+package dev.tidemark.client;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Json;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.net.URI;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Makes calls with one client's nodes, token and timeout. */
+final class Calls implements AutoCloseable {
+  private static final int MAX_ASYNC = 16_384;
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private final Nodes nodes;
+  private final Map<String, String> common;
+  private final Duration timeout;
+  private final Semaphore asyncRoom = new Semaphore(MAX_ASYNC);
+
+  Calls(List<URI> urls, @Nullable SSLContext tls, @Nullable String token, Duration timeout) {
+    boolean secure = urls.getFirst().getScheme().equals("https");
+    this.nodes = new Nodes(urls, !secure ? null : tls != null ? tls : defaultTls());
+    this.common =
+        token == null
+            ? Map.of("Content-Type", "application/json")
+            : Map.of("Content-Type", "application/json", "Authorization", "Bearer " + token);
+    this.timeout = timeout;
+  }
+
+  private static SSLContext defaultTls() {
+    try {
+      return SSLContext.getDefault();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  static String collectionPath(String collection) {
+    return "/v1/collections/" + Checks.collectionName(collection);
+  }
+
+  Nodes nodes() {
+    return nodes;
+  }
+
+  Map<String, String> headers() {
+    return common;
+  }
+
+  Map<String, String> headersWith(String name, String value) {
+    var headers = new HashMap<>(common);
+    headers.put(name, value);
+    return headers;
+  }
+
+  Reply send(Request request, List<Node> preferred) {
+    return send(request, preferred, timeout);
+  }
+
+  Reply send(Request request, List<Node> preferred, Duration limit) {
+    return new Attempts(nodes, preferred, request, limit).run();
+  }
+
+  <T> T json(String method, String path, @Nullable Object body, Class<T> type) {
+    byte[] bytes = body == null ? new byte[0] : Json.write(body);
+    Duration patience = method.equals("GET") ? PATIENCE.dividedBy(4) : PATIENCE;
+    return send(new Request(method, path, common, bytes, patience), List.of()).read(type);
+  }
+
+  <T> CompletableFuture<T> async(Supplier<T> call) {
+    if (!asyncRoom.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new TidemarkException(
+              ErrorCode.OVERLOADED, "this client has " + MAX_ASYNC + " calls under way"));
+    }
+    var result = new CompletableFuture<T>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            result.complete(call.get());
+          } catch (RuntimeException e) {
+            result.completeExceptionally(e);
+          } finally {
+            asyncRoom.release();
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public void close() {
+    nodes.close();
+  }
+}

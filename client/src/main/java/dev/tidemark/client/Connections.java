@@ -1,0 +1,152 @@
+package dev.tidemark.client;
+
+import dev.tidemark.api.Headers;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.io.CloseMode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keep-alive connections to one node. It is used from virtual threads, where an interrupt ends
+ * any wait on a socket, so it needs no timeouts of its own.
+ */
+final class Connections implements AutoCloseable {
+  /** Well under the minute after which a node closes an idle connection. */
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Idle(DefaultBHttpClientConnection connection, long since) {}
+
+  private final URI url;
+  private final @Nullable SSLContext tls;
+  private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
+  private volatile boolean closed;
+
+  Connections(URI url, @Nullable SSLContext tls) {
+    this.url = url;
+    this.tls = tls;
+  }
+
+  Reply exchange(Request request) throws IOException {
+    Idle reused = takeIdle();
+    if (reused != null) {
+      try {
+        return exchange(reused.connection(), request);
+      } catch (IOException e) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        // The node may just have restarted, which leaves all of these dead.
+        closeIdle();
+      }
+    }
+    return exchange(connect(), request);
+  }
+
+  private Reply exchange(DefaultBHttpClientConnection connection, Request request)
+      throws IOException {
+    var message = new BasicClassicHttpRequest(request.method(), request.path());
+    message.addHeader("Host", url.getRawAuthority());
+    message.addHeader("Content-Length", request.body().length);
+    request.headers().forEach(message::addHeader);
+    message.setEntity(new ByteArrayEntity(request.body(), ContentType.APPLICATION_JSON));
+    boolean reusable = false;
+    try {
+      connection.sendRequestHeader(message);
+      connection.sendRequestEntity(message);
+      connection.flush();
+      ClassicHttpResponse response = connection.receiveResponseHeader();
+      connection.receiveResponseEntity(response);
+      byte[] body =
+          response.getEntity() == null ? null : EntityUtils.toByteArray(response.getEntity());
+      reusable = !"close".equalsIgnoreCase(header(response, "Connection"));
+      return new Reply(
+          response.getCode(), body == null ? new byte[0] : body, header(response, Headers.ENTRIES));
+    } catch (HttpException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      if (reusable) {
+        release(connection);
+      } else {
+        connection.close(CloseMode.IMMEDIATE);
+      }
+    }
+  }
+
+  private static @Nullable String header(ClassicHttpResponse response, String name) {
+    Header header = response.getFirstHeader(name);
+    return header == null ? null : header.getValue();
+  }
+
+  private DefaultBHttpClientConnection connect() throws IOException {
+    int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
+    var socket = new Socket();
+    try {
+      socket.setTcpNoDelay(true);
+      socket.connect(new InetSocketAddress(url.getHost(), port));
+      var connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
+      if (tls == null) {
+        connection.bind(socket);
+      } else {
+        var secure =
+            (SSLSocket) tls.getSocketFactory().createSocket(socket, url.getHost(), port, true);
+        SSLParameters parameters = secure.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        secure.setSSLParameters(parameters);
+        secure.startHandshake();
+        connection.bind(secure, socket);
+      }
+      return connection;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  /** The most recently used connection, so that a burst's surplus ages and is closed. */
+  private @Nullable Idle takeIdle() {
+    long now = System.nanoTime();
+    for (Idle oldest;
+        (oldest = idle.peekLast()) != null && now - oldest.since() > MAX_IDLE_NANOS; ) {
+      if (idle.removeLastOccurrence(oldest)) {
+        oldest.connection().close(CloseMode.IMMEDIATE);
+      }
+    }
+    return idle.pollFirst();
+  }
+
+  private void release(DefaultBHttpClientConnection connection) {
+    idle.addFirst(new Idle(connection, System.nanoTime()));
+    if (closed) {
+      closeIdle();
+    }
+  }
+
+  private void closeIdle() {
+    for (Idle each; (each = idle.pollFirst()) != null; ) {
+      each.connection().close(CloseMode.IMMEDIATE);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    closeIdle();
+  }
+}

@@ -1,0 +1,225 @@
+package dev.tidemark.client;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Headers;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.WriteResponse;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a cluster, to be shared by all threads.
+ *
+ * <p>Each search carries the newest version of its collection that this client has seen, and goes
+ * straight to one of that collection's entries. Calls are retried on other nodes until they succeed
+ * or their time is up. A failure is a {@link TidemarkException}.
+ */
+public final class TidemarkClient implements AutoCloseable {
+  /** Past a search's own timeout, so that the entry's explanation can arrive. */
+  private static final long SEARCH_GRACE_MS = 250;
+
+  private final Calls calls;
+  private final boolean carryVersions;
+  private final boolean routeToEntries;
+  private final Duration hedgeAfter;
+  private final Map<String, KnownCollection> collections = new ConcurrentHashMap<>();
+
+  private TidemarkClient(Builder builder) {
+    calls = new Calls(builder.urls, builder.tls, builder.token, builder.timeout);
+    carryVersions = builder.carryVersions;
+    routeToEntries = builder.routeToEntries;
+    hedgeAfter = builder.hedgeAfter;
+  }
+
+  /** A client with the default settings, which learns of other nodes from these. */
+  public static TidemarkClient connect(String... urls) {
+    return builder(List.of(urls)).build();
+  }
+
+  public static Builder builder(List<String> urls) {
+    return new Builder(urls);
+  }
+
+  public Admin admin() {
+    return new Admin(calls, collections::remove);
+  }
+
+  /** Searches, for about as long as the request's own timeout in all. */
+  public SearchResponse search(String collection, SearchRequest search) {
+    KnownCollection known = known(collection);
+    boolean laterPinnedPage = search.pin() && search.cursor() != null;
+    long seen = known.seen();
+    SearchRequest sent =
+        carryVersions && !laterPinnedPage && seen > search.minVersion()
+            ? search.toBuilder().minVersion(seen).build()
+            : search;
+    boolean askForEntries = routeToEntries && known.wantsEntries();
+    var request =
+        new Request(
+            "POST",
+            known.searchPath(),
+            askForEntries ? calls.headersWith(Headers.WANT_ENTRIES, "1") : calls.headers(),
+            Json.write(sent),
+            hedgeAfter);
+    Reply reply =
+        calls.send(
+            request, known.entries(), Duration.ofMillis(search.timeoutMs() + SEARCH_GRACE_MS));
+    if (askForEntries && reply.entries() != null) {
+      known.setEntries(calls.nodes().learn(reply.entries()));
+    }
+    SearchResponse response = reply.read(SearchResponse.class);
+    known.saw(response.version());
+    return response;
+  }
+
+  public CompletableFuture<SearchResponse> searchAsync(String collection, SearchRequest search) {
+    return calls.async(() -> search(collection, search));
+  }
+
+  /**
+   * Every page of a search, each fetched when it is needed. With {@code pin}, all of one version.
+   */
+  public Stream<SearchResponse> pages(String collection, SearchRequest first) {
+    return StreamSupport.stream(new Pages(first, page -> search(collection, page)), false);
+  }
+
+  /** Saves a batch exactly once, and returns its change number, for {@code minChange}. */
+  public long write(String collection, Batch batch) {
+    return write(collection, batch.toJsonLines(), UUID.randomUUID().toString());
+  }
+
+  /**
+   * Saves JSON Lines. After a retryable failure the rows may or may not be saved, and a call with
+   * the same key settles it.
+   */
+  public long write(String collection, byte[] jsonLines, String idempotencyKey) {
+    return save(Calls.collectionPath(collection) + "/rows", jsonLines, idempotencyKey);
+  }
+
+  public CompletableFuture<Long> writeAsync(String collection, Batch batch) {
+    return writeAsync(collection, batch.toJsonLines(), UUID.randomUUID().toString());
+  }
+
+  public CompletableFuture<Long> writeAsync(
+      String collection, byte[] jsonLines, String idempotencyKey) {
+    return calls.async(() -> write(collection, jsonLines, idempotencyKey));
+  }
+
+  /** Saves a change whose objects one's own pipeline has uploaded, and returns its number. */
+  public long submit(String collection, ChangeRequest change, String idempotencyKey) {
+    return save(Calls.collectionPath(collection) + "/changes", Json.write(change), idempotencyKey);
+  }
+
+  private long save(String path, byte[] body, String key) {
+    if (body.length > Limits.MAX_WRITE_BYTES) {
+      throw new TidemarkException(
+          ErrorCode.TOO_LARGE, "a write takes at most " + Limits.MAX_WRITE_BYTES + " bytes");
+    }
+    // A large batch takes seconds to build, and a hedge would build it twice.
+    Duration patience = Duration.ofMillis(1_000 + body.length / 1_000);
+    Map<String, String> headers =
+        calls.headersWith(Headers.IDEMPOTENCY_KEY, Checks.idempotencyKey(key));
+    return calls
+        .send(new Request("POST", path, headers, body, patience), List.of())
+        .read(WriteResponse.class)
+        .change();
+  }
+
+  /** The newest version of a collection that this client has seen, or 0. */
+  public long seenVersion(String collection) {
+    return known(collection).seen();
+  }
+
+  private KnownCollection known(String collection) {
+    KnownCollection known = collections.get(collection);
+    return known != null ? known : collections.computeIfAbsent(collection, KnownCollection::new);
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+  }
+
+  /** A client's settings. */
+  public static final class Builder {
+    private static final Pattern NODE_URL = Pattern.compile("https?://[^/?#@\\s]+/?");
+
+    private final List<URI> urls;
+    private @Nullable String token;
+    private @Nullable SSLContext tls;
+    private Duration timeout = Duration.ofSeconds(60);
+    private Duration hedgeAfter = Duration.ofMillis(75);
+    private boolean carryVersions = true;
+    private boolean routeToEntries = true;
+
+    private Builder(List<String> urls) {
+      this.urls = urls.stream().map(Builder::nodeUrl).toList();
+      if (this.urls.stream().map(URI::getScheme).distinct().count() != 1) {
+        throw new IllegalArgumentException("give at least one URL, and all http or all https");
+      }
+    }
+
+    private static URI nodeUrl(String url) {
+      if (!NODE_URL.matcher(url).matches() || URI.create(url).getHost() == null) {
+        throw new IllegalArgumentException(
+            Checks.quote(url) + " is not a URL like http://127.0.0.1:7400");
+      }
+      return URI.create(url);
+    }
+
+    public Builder token(@Nullable String bearerToken) {
+      token = bearerToken == null ? null : bearerToken.strip();
+      return this;
+    }
+
+    /** Whom to trust for https. By default, the JVM's own authorities. */
+    public Builder tls(@Nullable SSLContext context) {
+      tls = context;
+      return this;
+    }
+
+    /** How long any call but a search is retried. By default, a minute. */
+    public Builder timeout(Duration limit) {
+      timeout = limit;
+      return this;
+    }
+
+    /** How long a node may be silent before a search also goes to another. By default, 75 ms. */
+    public Builder hedgeAfter(Duration silence) {
+      hedgeAfter = silence;
+      return this;
+    }
+
+    /** If false, no version is added to searches, and the entry confirms each one instead. */
+    public Builder carryVersions(boolean carry) {
+      carryVersions = carry;
+      return this;
+    }
+
+    /** If false, only the given URLs are used, as behind a load balancer. */
+    public Builder routeToEntries(boolean route) {
+      routeToEntries = route;
+      return this;
+    }
+
+    public TidemarkClient build() {
+      return new TidemarkClient(this);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The Java client. Start at {@link dev.tidemark.client.TidemarkClient}. */
+package dev.tidemark.client;
