@@ -11,8 +11,22 @@
 
   <dependencies>
     <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <!-- The launcher reads the same files. -->
+      <resource>
+        <directory>../deploy/jvm</directory>
+        <targetPath>dev/tidemark/local</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -1,0 +1,25 @@
+package dev.tidemark.local;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The {@code cluster.json} that a ready cluster leaves in its directory.
+ *
+ * @param url the first query node's
+ */
+public record ClusterFile(String url, List<Entry> processes) {
+  static final String NAME = "cluster.json";
+
+  /**
+   * One process.
+   *
+   * @param command starts it again, from any directory
+   */
+  public record Entry(
+      Role role, String id, long pid, String url, String dir, List<String> command) {}
+
+  public static ClusterFile read(Path clusterDir) {
+    return JsonFiles.read(clusterDir.resolve(NAME), ClusterFile.class);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tidemark.local;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The shape of a local cluster. Set what differs from the defaults, then {@link #start} it. */
+public final class ClusterOptions {
+  final Path dir;
+  int port;
+  int coordinators = 3;
+  int workers = 1;
+  int nodes = 3;
+  long memoryBytes = 256L << 20;
+  String store;
+  boolean faultHooks;
+  final Map<String, String> environment = new TreeMap<>();
+  private final Map<Role, List<String>> arguments = new EnumMap<>(Role.class);
+  private final Map<Role, List<String>> jvmFlags = new EnumMap<>(Role.class);
+
+  ClusterOptions(Path dir) {
+    this.dir = dir.toAbsolutePath().normalize();
+    this.store = this.dir.resolve("store").toString();
+  }
+
+  /** The first node's HTTP port. The default, 0, takes any free one. */
+  public ClusterOptions port(int port) {
+    require(port >= 0 && port <= 65_535, "the port must be from 0 to 65535");
+    this.port = port;
+    return this;
+  }
+
+  /** 3, the default, or 5. */
+  public ClusterOptions coordinators(int count) {
+    require(count == 3 || count == 5, "a cluster has 3 or 5 coordinators");
+    this.coordinators = count;
+    return this;
+  }
+
+  public ClusterOptions workers(int count) {
+    require(count >= 1, "a cluster needs at least one worker");
+    this.workers = count;
+    return this;
+  }
+
+  public ClusterOptions nodes(int count) {
+    require(count >= 1, "a cluster needs at least one query node");
+    this.nodes = count;
+    return this;
+  }
+
+  /** Each node's budget for segments and indexes. */
+  public ClusterOptions memory(long bytes) {
+    require(bytes > 0, "a node's memory must be more than 0");
+    this.memoryBytes = bytes;
+    return this;
+  }
+
+  /** The store's location, as {@code --store} takes it. The default is {@code store} in the dir. */
+  public ClusterOptions store(String location) {
+    this.store = location;
+    return this;
+  }
+
+  /** Starts every process with its fault hooks on. */
+  public ClusterOptions faultHooks(boolean on) {
+    this.faultHooks = on;
+    return this;
+  }
+
+  /** Sets a variable for every process. It is not recorded, so it may hold a secret. */
+  public ClusterOptions environment(String name, String value) {
+    environment.put(name, value);
+    return this;
+  }
+
+  /** Adds to the command line of every process of a role. */
+  public ClusterOptions arguments(Role role, String... more) {
+    arguments.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(List.of(more));
+    return this;
+  }
+
+  /** Adds JVM flags, which override the role's own. */
+  public ClusterOptions jvmFlags(Role role, String... more) {
+    jvmFlags.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(List.of(more));
+    return this;
+  }
+
+  /** Starts the cluster, with any data that its directory holds, and waits until it is ready. */
+  public LocalCluster start() {
+    return LocalCluster.start(this);
+  }
+
+  List<String> argumentsOf(Role role) {
+    return arguments.getOrDefault(role, List.of());
+  }
+
+  List<String> jvmFlagsOf(Role role) {
+    return jvmFlags.getOrDefault(role, List.of());
+  }
+
+  int count(Role role) {
+    return switch (role) {
+      case COORDINATOR -> coordinators;
+      case WORKER -> workers;
+      case NODE -> nodes;
+    };
+  }
+
+  private static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new LocalClusterException(message);
+    }
+  }
+}

@@ -1,0 +1,209 @@
+package dev.tidemark.local;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster of real processes on loopback. Nothing restarts a process that dies.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.in(dir).nodes(4).memory(64 << 20).start()) {
+ *   cluster.process("n2").kill();
+ * }
+ * }
+ *
+ * <p>The processes run on this JVM's class path, which must include the {@code cli} module.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private final ClusterOptions options;
+  private final DirectoryLock lock;
+  private final Layout layout;
+  private final Commands commands;
+  private final Probe probe = new Probe();
+  private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
+  private final Thread onExit = new Thread(this::stop, "stop-cluster");
+  private @Nullable ClusterFile published;
+  private boolean stopped;
+
+  /** The options for a cluster that keeps its data in {@code dir}. */
+  public static ClusterOptions in(Path dir) {
+    return new ClusterOptions(dir);
+  }
+
+  static LocalCluster start(ClusterOptions options) {
+    LocalCluster cluster;
+    try {
+      var lock = new DirectoryLock(options.dir);
+      try {
+        cluster = new LocalCluster(options, lock);
+      } catch (IOException | RuntimeException e) {
+        lock.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new LocalClusterException("cannot keep a cluster in " + options.dir + ": " + e, e);
+    }
+    Runtime.getRuntime().addShutdownHook(cluster.onExit);
+    try {
+      cluster.startAll();
+      return cluster;
+    } catch (RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  private LocalCluster(ClusterOptions options, DirectoryLock lock) throws IOException {
+    this.options = options;
+    this.lock = lock;
+    Files.createDirectories(options.dir.resolve("logs"));
+    stopOrphans();
+    layout = new Layout(options);
+    var members = new ArrayList<Member>();
+    for (Role role : Role.values()) {
+      for (int number = 1; number <= options.count(role); number++) {
+        members.add(layout.place(role, number));
+      }
+    }
+    layout.save();
+    commands = new Commands(options, members.subList(0, options.coordinators));
+    members.forEach(member -> enlist(member, options.memoryBytes));
+  }
+
+  /** Ends what is left of a cluster here whose owner was killed. */
+  private void stopOrphans() throws IOException {
+    Path file = options.dir.resolve(ClusterFile.NAME);
+    Files.deleteIfExists(file);
+    LocalProcess.stop(
+        Layout.membersIn(options.dir).stream()
+            .map(member -> new LocalProcess(member, options, List.of(), probe))
+            .toList());
+  }
+
+  public Path dir() {
+    return options.dir;
+  }
+
+  /** The first node's URL. */
+  public URI url() {
+    return nodes().getFirst().url();
+  }
+
+  /** Every node's URL. */
+  public List<URI> urls() {
+    return nodes().stream().map(LocalProcess::url).toList();
+  }
+
+  /** Every process, dead or alive. */
+  public List<LocalProcess> processes() {
+    return List.copyOf(processes);
+  }
+
+  public List<LocalProcess> processes(Role role) {
+    return processes.stream().filter(process -> process.role() == role).toList();
+  }
+
+  public List<LocalProcess> nodes() {
+    return processes(Role.NODE);
+  }
+
+  /** The process called {@code id}: {@code c1}, {@code w1}, {@code n1} and so on. */
+  public LocalProcess process(String id) {
+    return processes.stream()
+        .filter(process -> process.id().equals(id))
+        .findFirst()
+        .orElseThrow(() -> new LocalClusterException("the cluster has no process " + id));
+  }
+
+  /** The sum over the processes that are alive. */
+  public Usage usage() {
+    return processes.stream().map(LocalProcess::usage).reduce(Usage.NONE, Usage::plus);
+  }
+
+  /** Starts one more query node, and waits until it is ready. */
+  public LocalProcess addNode(long memoryBytes) {
+    return add(Role.NODE, memoryBytes);
+  }
+
+  /** Starts one more worker, and waits until it is ready. */
+  public LocalProcess addWorker() {
+    return add(Role.WORKER, 0);
+  }
+
+  /** Starts every process that is down, and waits until all are ready. */
+  public void startAll() {
+    processes.forEach(this::launch);
+    LocalProcess.awaitReady(processes());
+    publish();
+  }
+
+  /** Kills every process at once. {@link #startAll} brings them back. */
+  public void killAll() {
+    processes.forEach(LocalProcess::pause);
+    processes.forEach(LocalProcess::kill);
+  }
+
+  /** Brings {@code cluster.json} up to date with the processes' ids. */
+  public synchronized void publish() {
+    var file =
+        new ClusterFile(url().toString(), processes.stream().map(LocalProcess::entry).toList());
+    if (!stopped && !file.equals(published)) {
+      JsonFiles.write(options.dir.resolve(ClusterFile.NAME), file);
+      published = file;
+    }
+  }
+
+  /** Stops every process, and keeps the data. The end of this JVM does the same. */
+  @Override
+  public void close() {
+    stop();
+    try {
+      Runtime.getRuntime().removeShutdownHook(onExit);
+    } catch (IllegalStateException exiting) {
+      // The hook is running, and finds nothing left to stop.
+    }
+  }
+
+  private LocalProcess add(Role role, long memoryBytes) {
+    LocalProcess process;
+    synchronized (this) {
+      process = enlist(layout.place(role, processes(role).size() + 1), memoryBytes);
+      layout.save();
+    }
+    launch(process);
+    process.awaitReady();
+    publish();
+    return process;
+  }
+
+  private LocalProcess enlist(Member member, long memoryBytes) {
+    var process = new LocalProcess(member, options, commands.of(member, memoryBytes), probe);
+    processes.add(process);
+    return process;
+  }
+
+  private synchronized void launch(LocalProcess process) {
+    if (stopped) {
+      throw new LocalClusterException("the cluster has been stopped");
+    }
+    process.start();
+  }
+
+  private synchronized void stop() {
+    if (stopped) {
+      return;
+    }
+    stopped = true;
+    try (lock;
+        probe) {
+      LocalProcess.stop(processes());
+      Trees.delete(options.dir.resolve(ClusterFile.NAME));
+    }
+  }
+}
