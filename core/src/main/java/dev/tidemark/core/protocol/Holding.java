@@ -33,7 +33,7 @@ public record Holding(
     List<Waste> waste) {
   public record Pin(long route, long version) {}
 
-  /** How many rows of a one-shard segment are hidden by later rows. */
+  /** How many rows are hidden by later rows, in a segment that one slice reads whole. */
   public record Waste(long segment, int hiddenRows) {}
 
   /**

@@ -22,8 +22,8 @@ public sealed interface Job {
    *
    * @param context all other pieces of current for the same shards, or null if the job does not
    *     look at them. It may drop a delete only if it has them and none holds the id.
-   * @param gather true for one output that spans the inputs' shards; false for a single shard's
-   *     rows, in as few outputs as the rules allow
+   * @param gather is passed on to the change. Either way, inputs of several shards make one output
+   *     that spans them, and those of a single shard make as few as the rules allow.
    */
   record Compact(
       BuildRules rules,

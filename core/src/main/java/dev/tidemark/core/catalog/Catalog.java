@@ -1,0 +1,176 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Version;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The state that the coordinators replicate: collections, changes, current, next and placement. It
+ * is not thread-safe.
+ */
+public final class Catalog {
+  /**
+   * How many upload epochs before the present one can still be committed, and keep their receipts.
+   */
+  public static final int OPEN_EPOCHS = 10;
+
+  private long position;
+  private long term;
+  private long uploadEpoch;
+  private long floor;
+  private long lastCollectionId;
+  private long revision;
+  private final Map<String, Registration> nodes = new LinkedHashMap<>();
+  private final Map<String, CollectionState> collections = new LinkedHashMap<>();
+  private final Receipts receipts;
+
+  public Catalog() {
+    this(CatalogImage.EMPTY);
+  }
+
+  public Catalog(CatalogImage image) {
+    position = image.position();
+    term = image.term();
+    uploadEpoch = image.uploadEpoch();
+    floor = image.floor();
+    lastCollectionId = image.lastCollectionId();
+    revision = image.revision();
+    image.nodes().forEach(node -> nodes.put(node.info().id(), node));
+    image.collections().forEach(state -> collections.put(state.spec().name(), state));
+    receipts = new Receipts(image.receipts());
+  }
+
+  public CatalogImage image() {
+    return new CatalogImage(
+        position,
+        term,
+        uploadEpoch,
+        floor,
+        lastCollectionId,
+        revision,
+        List.copyOf(nodes.values()),
+        List.copyOf(collections.values()),
+        receipts.image());
+  }
+
+  /**
+   * Applies a committed batch, unless another was accepted since it was planned. That one
+   * comparison fences a deposed planner: its successor's first batch has moved the position on.
+   *
+   * @return whether the batch was accepted
+   */
+  public boolean apply(Batch batch) {
+    if (batch.position() != position) {
+      return false;
+    }
+    batch.records().forEach(this::replay);
+    position++;
+    return true;
+  }
+
+  /** Applies one record. The planner calls this on its own copy, ahead of the log. */
+  public void replay(CatalogRecord record) {
+    switch (record) {
+      case CatalogRecord.TermStarted _ -> term++;
+      case CatalogRecord.EpochStarted _ -> {
+        uploadEpoch++;
+        receipts.startEpoch();
+      }
+      case CatalogRecord.NodeSet(Registration node) ->
+          nodes.put(node.info().id(), new Registration(node.info(), node.draining(), ++revision));
+      case CatalogRecord.NodeForgotten(String node) -> nodes.remove(node);
+      case CatalogRecord.Created(CollectionSpec spec) -> create(spec);
+      case CatalogRecord.Dropped(String name) -> drop(name);
+      case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
+      case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
+      case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r));
+      case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
+      case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);
+      case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));
+      case CatalogRecord.NextAbandoned r -> edit(r, CollectionEdit::abandonNext);
+      case CatalogRecord.Promoted r -> edit(r, CollectionEdit::promote);
+      case CatalogRecord.Retired r -> edit(r, edit -> edit.retire(r.versions()));
+    }
+  }
+
+  private void create(CollectionSpec spec) {
+    Version first = Version.empty(floor + 1, spec.shards());
+    var counters = new Counters(first.number(), floor, 0, 0, 0);
+    collections.put(
+        spec.name(),
+        new CollectionState(
+            spec.withId(++lastCollectionId),
+            Placement.NONE,
+            ++revision,
+            first,
+            null,
+            List.of(),
+            List.of(),
+            counters));
+  }
+
+  private void drop(String name) {
+    Counters last = Objects.requireNonNull(collections.remove(name), name).counters();
+    floor = Math.max(floor, Math.max(last.version(), last.change()));
+    revision++;
+  }
+
+  private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
+    var receipt = new Receipts.Receipt(saved.digest(), edit.save(saved.change()));
+    saved.keys().forEach(key -> receipts.put(key, receipt));
+  }
+
+  private void edit(CatalogRecord.OfCollection record, Consumer<CollectionEdit> change) {
+    var edit = new CollectionEdit(collection(record.collection()).orElseThrow());
+    change.accept(edit);
+    collections.put(record.collection(), edit.result());
+  }
+
+  public long position() {
+    return position;
+  }
+
+  public long term() {
+    return term;
+  }
+
+  public long revision() {
+    return revision;
+  }
+
+  public long uploadEpoch() {
+    return uploadEpoch;
+  }
+
+  /** Files of upload epochs below this one can never be committed. */
+  public long uploadFloor() {
+    return uploadEpoch - OPEN_EPOCHS;
+  }
+
+  public Receipts receipts() {
+    return receipts;
+  }
+
+  public Optional<Registration> node(String id) {
+    return Optional.ofNullable(nodes.get(id));
+  }
+
+  public Collection<Registration> nodes() {
+    return Collections.unmodifiableCollection(nodes.values());
+  }
+
+  public Optional<CollectionState> collection(String name) {
+    return Optional.ofNullable(collections.get(name));
+  }
+
+  public Collection<CollectionState> collections() {
+    return Collections.unmodifiableCollection(collections.values());
+  }
+}

@@ -1,0 +1,25 @@
+package dev.tidemark.core.catalog;
+
+import java.util.List;
+
+/**
+ * The whole catalog as an immutable value.
+ *
+ * @param position how many batches it has accepted
+ * @param floor the highest version or change number of any dropped collection. A new collection's
+ *     numbers start above it, so that they rise across a drop and a re-creation.
+ * @param revision counts changes to what the nodes' directories show
+ */
+public record CatalogImage(
+    long position,
+    long term,
+    long uploadEpoch,
+    long floor,
+    long lastCollectionId,
+    long revision,
+    List<Registration> nodes,
+    List<CollectionState> collections,
+    List<Receipts.Packed> receipts) {
+  public static final CatalogImage EMPTY =
+      new CatalogImage(0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+}

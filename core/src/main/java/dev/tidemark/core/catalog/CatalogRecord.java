@@ -1,0 +1,53 @@
+package dev.tidemark.core.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import java.util.List;
+
+/** One decision of the planner, which has already checked that it is valid. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface CatalogRecord {
+  /** A planner has started, and its term is one above the last. */
+  record TermStarted() implements CatalogRecord {}
+
+  /** Begins an upload epoch, and so ends the oldest one that could still be committed. */
+  record EpochStarted() implements CatalogRecord {}
+
+  record NodeSet(Registration registration) implements CatalogRecord {}
+
+  record NodeForgotten(String node) implements CatalogRecord {}
+
+  /** The catalog gives the collection its id. */
+  record Created(CollectionSpec spec) implements CatalogRecord {}
+
+  /** A record about a collection that exists. */
+  sealed interface OfCollection extends CatalogRecord {
+    String collection();
+  }
+
+  record Dropped(String collection) implements OfCollection {}
+
+  record Redefined(String collection, CollectionSpec spec) implements OfCollection {}
+
+  record Placed(String collection, Placement placement) implements OfCollection {}
+
+  /** Saves a change under the next number, with a receipt for each key. */
+  record Saved(String collection, Change change, List<Long> keys, long digest)
+      implements OfCollection {}
+
+  /** Gives up a waiting compaction or swap that is not in next. A seal is never discarded. */
+  record Discarded(String collection, long change) implements OfCollection {}
+
+  record RewriteOrdered(String collection) implements OfCollection {}
+
+  /** Makes next from current and these waiting changes, whose seals are the oldest that wait. */
+  record NextChosen(String collection, List<Long> changes) implements OfCollection {}
+
+  record NextAbandoned(String collection) implements OfCollection {}
+
+  record Promoted(String collection) implements OfCollection {}
+
+  /** Forgets superseded versions that no entry retains. */
+  record Retired(String collection, List<Long> versions) implements OfCollection {}
+}

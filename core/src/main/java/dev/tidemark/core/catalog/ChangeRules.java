@@ -1,0 +1,159 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Decides whether a change may be saved. The catalog applies only changes that passed. */
+public final class ChangeRules {
+  private ChangeRules() {}
+
+  /** Throws a {@link TidemarkException} that says why, if the change is not valid now. */
+  public static void check(Catalog catalog, CollectionState state, Change change) {
+    change.objects().forEach(object -> checkFile(catalog, state.spec(), object));
+    if (Set.copyOf(change.objects()).size() != change.objects().size()) {
+      throw bad("the change names an object twice");
+    }
+    switch (change) {
+      case Change.Seal seal -> {
+        if (seal.segments().isEmpty()) {
+          throw bad("a seal needs at least one segment");
+        }
+        checkContents(state.spec(), seal.segments(), state.spec().allShards());
+      }
+      case Change.Compact compact -> checkCompact(state, compact);
+      case Change.Swap swap -> checkSwap(state, swap);
+      case Change.Fold fold -> checkFold(state, fold);
+    }
+  }
+
+  /** For each segment of current, the shards that a waiting compaction has taken from it. */
+  public static Map<Long, ShardSet> taken(CollectionState state) {
+    var taken = new HashMap<Long, ShardSet>();
+    for (Waiting change : state.waiting()) {
+      if (change instanceof Waiting.Compaction compaction) {
+        compaction
+            .inputs()
+            .forEach(input -> taken.merge(input.segment(), input.shards(), ShardSet::union));
+      }
+    }
+    return taken;
+  }
+
+  private static void checkFile(Catalog catalog, CollectionSpec spec, StoredObject object) {
+    FileName name =
+        FileName.parse(object.file())
+            .filter(parsed -> parsed.collectionId() == spec.id())
+            .orElseThrow(
+                () -> bad("a file's name must have the form " + spec.id() + "/EPOCH-UNIQUE"));
+    if (name.uploadEpoch() > catalog.uploadEpoch()) {
+      throw bad("file " + name + " names an upload epoch that has not begun");
+    }
+    if (name.uploadEpoch() < catalog.uploadFloor()) {
+      throw conflict(
+          "file " + name + " was uploaded too long ago and may have been swept; upload it again");
+    }
+    if (object.offset() < 0 || object.length() <= 0) {
+      throw bad("an object in file " + name + " has a negative offset or no length");
+    }
+  }
+
+  private static void checkContents(CollectionSpec spec, List<Content> contents, ShardSet allowed) {
+    for (Content content : contents) {
+      if (content.shards().isEmpty() || !allowed.containsAll(content.shards())) {
+        throw bad("a segment's shards must be among " + allowed);
+      }
+      List<String> indexed = content.indexes().stream().map(Index::field).sorted().toList();
+      if (!indexed.equals(List.copyOf(spec.indexes().keySet()))) {
+        throw bad("a segment needs exactly one index for each of " + spec.indexes().keySet());
+      }
+    }
+  }
+
+  private static void checkCompact(CollectionState state, Change.Compact compact) {
+    if (compact.inputs().isEmpty()) {
+      throw bad("a compaction needs at least one input");
+    }
+    Map<Long, ShardSet> taken = taken(state);
+    ShardSet covered = ShardSet.EMPTY;
+    for (Change.Input input : compact.inputs()) {
+      ShardSet free =
+          state
+              .current()
+              .piece(input.segment())
+              .map(Piece::shards)
+              .orElse(ShardSet.EMPTY)
+              .minus(taken.getOrDefault(input.segment(), ShardSet.EMPTY));
+      if (input.shards().isEmpty() || !free.containsAll(input.shards())) {
+        throw conflict(
+            "segment "
+                + input.segment()
+                + " is not in current for shards "
+                + input.shards()
+                + ", or is being replaced");
+      }
+      taken.merge(input.segment(), input.shards(), ShardSet::union);
+      covered = covered.union(input.shards());
+    }
+    checkContents(state.spec(), compact.outputs(), covered);
+  }
+
+  private static void checkSwap(CollectionState state, Change.Swap swap) {
+    String field = swap.index().field();
+    if (!state.spec().indexes().containsKey(field)) {
+      throw bad("the swap names a field that has no index");
+    }
+    if (!swap.index().settings().equals(state.spec().indexes().get(field))) {
+      throw conflict("the index was built with settings that " + field + " does not have now");
+    }
+    if (state.current().piece(swap.segment()).isEmpty()) {
+      throw conflict("segment " + swap.segment() + " is not in current");
+    }
+    for (Waiting change : state.waiting()) {
+      if (change instanceof Waiting.Swap other
+          && other.segment() == swap.segment()
+          && other.index().field().equals(field)) {
+        throw conflict("that index of segment " + swap.segment() + " is being replaced already");
+      }
+    }
+  }
+
+  private static void checkFold(CollectionState state, Change.Fold fold) {
+    var inputs = Set.copyOf(fold.inputs());
+    Predicate<Waiting.Seal> isInput =
+        seal -> seal.segments().stream().allMatch(segment -> inputs.contains(segment.id()));
+    long run =
+        state.sealsBehindNext().stream()
+            .dropWhile(isInput.negate())
+            .takeWhile(isInput)
+            .mapToLong(seal -> seal.segments().size())
+            .sum();
+    if (run == 0 || run != inputs.size()) {
+      throw conflict("the inputs are not a run of seals that still wait");
+    }
+    if (fold.outputs().isEmpty()) {
+      throw bad("a fold keeps its deletes, so it has at least one output");
+    }
+    checkContents(state.spec(), fold.outputs(), state.spec().allShards());
+  }
+
+  private static TidemarkException bad(String message) {
+    return new TidemarkException(ErrorCode.BAD_REQUEST, message);
+  }
+
+  private static TidemarkException conflict(String message) {
+    return new TidemarkException(ErrorCode.CONFLICT, message);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where a collection's copies are. A copy only ever goes down this list, unless it is wanted again:
+ *
+ * @param serving the copies that are wanted, at most one on a node
+ * @param moving no longer wanted, but kept up to date until the serving copies are in sync
+ * @param leaving given no new versions, and kept until no retained route uses them
+ */
+public record Placement(List<Copy> serving, List<Copy> moving, List<Copy> leaving) {
+  public static final Placement NONE = new Placement(List.of(), List.of(), List.of());
+
+  public Placement {
+    serving = List.copyOf(serving);
+    moving = List.copyOf(moving);
+    leaving = List.copyOf(leaving);
+  }
+
+  /** The copies that follow current and next. */
+  public List<Copy> following() {
+    return moving.isEmpty() ? serving : plus(serving, moving);
+  }
+
+  public List<Copy> all() {
+    return leaving.isEmpty() ? following() : plus(following(), leaving);
+  }
+
+  /** The nodes that admit searches. */
+  public List<String> entries() {
+    return following().stream().map(Copy::node).distinct().toList();
+  }
+
+  public ShardSet servedBy(String node) {
+    for (Copy copy : serving) {
+      if (copy.node().equals(node)) {
+        return copy.shards();
+      }
+    }
+    return ShardSet.EMPTY;
+  }
+
+  /** Has {@code node} serve exactly {@code shards}. Its present copy starts to move. */
+  public Placement assign(String node, ShardSet shards) {
+    var old = new Copy(node, servedBy(node));
+    var wanted = new Copy(node, shards);
+    return new Placement(
+        plus(minus(serving, old), unlessEmpty(wanted)),
+        minus(plus(moving, unlessEmpty(old)), wanted),
+        minus(leaving, wanted));
+  }
+
+  public Placement leave(Copy copy) {
+    return new Placement(serving, minus(moving, copy), plus(leaving, List.of(copy)));
+  }
+
+  public Placement remove(Copy copy) {
+    return new Placement(serving, moving, minus(leaving, copy));
+  }
+
+  private static List<Copy> unlessEmpty(Copy copy) {
+    return copy.shards().isEmpty() ? List.of() : List.of(copy);
+  }
+
+  private static List<Copy> plus(List<Copy> copies, List<Copy> more) {
+    var all = new ArrayList<>(copies);
+    all.addAll(more);
+    return all;
+  }
+
+  private static List<Copy> minus(List<Copy> copies, Copy gone) {
+    return copies.stream().filter(copy -> !copy.equals(gone)).toList();
+  }
+}

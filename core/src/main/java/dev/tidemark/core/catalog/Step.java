@@ -1,0 +1,62 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Version;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * A version that is made from another by applying waiting changes.
+ *
+ * @param changes their numbers
+ */
+public record Step(Version version, List<Long> changes) {
+  public static Step from(Version base, long number, List<Waiting> changes) {
+    var pieces = new ArrayList<>(base.pieces());
+    long through = base.through();
+    ShardSet changed = ShardSet.EMPTY;
+    for (Waiting change : changes) {
+      switch (change) {
+        case Waiting.Seal seal -> through = seal.number();
+        case Waiting.Compaction compaction -> {
+          for (Change.Input input : compaction.inputs()) {
+            edit(
+                pieces,
+                input.segment(),
+                piece -> new Piece(piece.segment(), piece.shards().minus(input.shards())));
+            changed = changed.union(input.shards());
+          }
+        }
+        case Waiting.Swap swap -> {
+          edit(
+              pieces,
+              swap.segment(),
+              piece -> new Piece(piece.segment().with(swap.index()), piece.shards()));
+          changed = changed.union(swap.shards());
+        }
+      }
+      for (Segment segment : change.added()) {
+        pieces.add(Piece.whole(segment));
+        changed = changed.union(segment.content().shards());
+      }
+    }
+    pieces.removeIf(piece -> piece.shards().isEmpty());
+    pieces.sort(Comparator.comparingLong(Piece::id));
+
+    var views = new ArrayList<>(base.views());
+    Long name = number;
+    changed.stream().forEach(shard -> views.set(shard, name));
+    return new Step(
+        new Version(number, through, views, pieces),
+        changes.stream().map(Waiting::number).toList());
+  }
+
+  private static void edit(List<Piece> pieces, long segment, UnaryOperator<Piece> change) {
+    pieces.replaceAll(piece -> piece.id() == segment ? change.apply(piece) : piece);
+  }
+}
