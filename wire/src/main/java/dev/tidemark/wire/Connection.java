@@ -1,0 +1,293 @@
+package dev.tidemark.wire;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection to another process. Any thread may send and call. Futures complete on the
+ * connection's event loop, unless they are refused on the spot.
+ */
+public final class Connection {
+  /** The most requests that may be unanswered in each direction. */
+  static final int MAX_IN_FLIGHT = 8192;
+
+  private record Pending<R>(Codec<R> codec, CompletableFuture<R> reply, Future<?> timeout) {
+    void complete(ByteBuf payload) {
+      try {
+        reply.complete(codec.read(payload));
+      } catch (RuntimeException e) {
+        reply.completeExceptionally(e);
+      }
+    }
+  }
+
+  private final Channel channel;
+  private final Handlers handlers;
+  private final Outbox outbox;
+  private final AtomicInteger lastNumber = new AtomicInteger();
+  private final AtomicInteger calling = new AtomicInteger();
+  private volatile String peer;
+  private volatile Set<Integer> peerTopics = Set.of();
+  private volatile boolean greeted;
+  private volatile @Nullable TidemarkException ending;
+
+  // Confined to the event loop.
+  private final Map<Integer, Pending<?>> pending = new HashMap<>();
+  private int serving;
+
+  Connection(Channel channel, String address, Handlers handlers, Faults faults) {
+    this.channel = channel;
+    this.peer = address;
+    this.handlers = handlers;
+    this.outbox = new Outbox(channel, faults);
+  }
+
+  /** The id that the other process gave in the handshake, and until then its address. */
+  public String peer() {
+    return peer;
+  }
+
+  public EventLoop eventLoop() {
+    return channel.eventLoop();
+  }
+
+  /** Whether the other side said, in the handshake, that it receives this topic. */
+  public boolean receives(Topic<?> topic) {
+    return peerTopics.contains(topic.id());
+  }
+
+  public boolean isClosed() {
+    return ending != null;
+  }
+
+  /** Sends a message that may be lost. Returns false if it certainly is: closed, or queue full. */
+  public <M> boolean send(Topic<M> topic, M message) {
+    if (isClosed() || outbox.isFull()) {
+      return false;
+    }
+    post(Frame.MESSAGE, topic.id(), 0, topic.codec(), message);
+    return true;
+  }
+
+  /**
+   * Makes one attempt at a request. Beside the peer's own refusals it fails with OVERLOADED if a
+   * queue is full, UNAVAILABLE if the connection is lost, and TIMEOUT. After those last two the
+   * request may or may not have been carried out.
+   */
+  public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, long timeoutMs) {
+    TidemarkException ended = ending;
+    if (ended != null) {
+      return CompletableFuture.failedFuture(ended);
+    }
+    if (calling.get() >= MAX_IN_FLIGHT || outbox.isFull()) {
+      return CompletableFuture.failedFuture(overloaded());
+    }
+    int number = lastNumber.incrementAndGet();
+    ByteBuf frame;
+    try {
+      frame = encode(Frame.REQUEST, method.id(), number, method.request(), request);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    var reply = new CompletableFuture<R>();
+    calling.incrementAndGet();
+    boolean accepted =
+        onLoop(
+            () -> {
+              Future<?> timeout =
+                  eventLoop()
+                      .schedule(() -> timeOut(number, timeoutMs), timeoutMs, TimeUnit.MILLISECONDS);
+              pending.put(number, new Pending<>(method.reply(), reply, timeout));
+              outbox.write(frame);
+              failPendingIfEnded();
+            });
+    if (!accepted) {
+      frame.release();
+      reply.completeExceptionally(
+          new TidemarkException(ErrorCode.UNAVAILABLE, "the process is stopping"));
+    }
+    return reply;
+  }
+
+  public void close() {
+    var _ = channel.close();
+  }
+
+  /** Whether the handshake was ever completed. */
+  boolean greeted() {
+    return greeted;
+  }
+
+  Set<Integer> ownTopics() {
+    return handlers.topics.keySet();
+  }
+
+  void opened(String peerId, Set<Integer> topics) {
+    peerTopics = topics;
+    peer = peerId;
+    greeted = true;
+    outbox.open(peerId);
+    handlers.opened.accept(this);
+  }
+
+  void ended(String reason) {
+    if (ending != null) {
+      return;
+    }
+    ending = new TidemarkException(ErrorCode.UNAVAILABLE, "cannot reach " + peer + ": " + reason);
+    outbox.close();
+    failPendingIfEnded();
+    if (greeted) {
+      handlers.closed.accept(this);
+    }
+  }
+
+  void keepAlive() {
+    if (greeted && !outbox.isFull()) {
+      post(Frame.KEEP_ALIVE, 0, 0, Codec.BYTES, new byte[0]);
+    }
+  }
+
+  /** Acts on a frame. Kinds and topics of later releases are passed over. */
+  void received(byte kind, int id, int number, ByteBuf payload) {
+    switch (kind) {
+      case Frame.MESSAGE -> handlers.topics.getOrDefault(id, (_, _) -> {}).accept(this, payload);
+      case Frame.REQUEST -> serve(handlers.methods.get(id), id, number, payload);
+      case Frame.REPLY -> settle(number, call -> call.complete(payload));
+      case Frame.REFUSAL -> {
+        Frame.Refusal refusal = Frame.REFUSAL_CODEC.read(payload);
+        fail(number, new TidemarkException(refusal.code(), refusal.message()));
+      }
+      default -> {}
+    }
+  }
+
+  private <Q, R> void serve(
+      Handlers.@Nullable Served<Q, R> served, int id, int number, ByteBuf payload) {
+    if (served == null) {
+      refuse(
+          number,
+          new TidemarkException(
+              ErrorCode.METHOD_NOT_ALLOWED, "this process does not serve method " + id));
+      return;
+    }
+    if (serving >= MAX_IN_FLIGHT) {
+      refuse(number, overloaded());
+      return;
+    }
+    CompletableFuture<R> answer;
+    try {
+      answer = served.handler().apply(this, served.method().request().read(payload));
+    } catch (RuntimeException e) {
+      refuse(number, e);
+      return;
+    }
+    serving++;
+    var _ =
+        answer.whenComplete(
+            (value, failure) ->
+                onLoop(
+                    () -> {
+                      serving--;
+                      if (failure == null) {
+                        reply(number, served.method().reply(), value);
+                      } else {
+                        refuse(number, failure);
+                      }
+                    }));
+  }
+
+  /** The request was carried out, so a reply with no room is dropped and the caller times out. */
+  private <R> void reply(int number, Codec<R> codec, R value) {
+    try {
+      if (!outbox.isFull()) {
+        post(Frame.REPLY, 0, number, codec, value);
+      }
+    } catch (RuntimeException e) {
+      refuse(number, e);
+    }
+  }
+
+  private void refuse(int number, Throwable failure) {
+    TidemarkException refusal = Failures.refusal(failure);
+    if (!outbox.isFull()) {
+      post(
+          Frame.REFUSAL,
+          0,
+          number,
+          Frame.REFUSAL_CODEC,
+          new Frame.Refusal(refusal.code(), refusal.getMessage()));
+    }
+  }
+
+  private void timeOut(int number, long timeoutMs) {
+    fail(
+        number,
+        new TidemarkException(ErrorCode.TIMEOUT, peer + " did not answer in " + timeoutMs + " ms"));
+  }
+
+  private void failPendingIfEnded() {
+    TidemarkException ended = ending;
+    if (ended != null) {
+      List.copyOf(pending.keySet()).forEach(number -> fail(number, ended));
+    }
+  }
+
+  private void fail(int number, TidemarkException failure) {
+    settle(number, call -> call.reply().completeExceptionally(failure));
+  }
+
+  private void settle(int number, Consumer<Pending<?>> outcome) {
+    Pending<?> call = pending.remove(number);
+    if (call != null) {
+      calling.decrementAndGet();
+      call.timeout().cancel(false);
+      outcome.accept(call);
+    }
+  }
+
+  private <T> void post(byte kind, int id, int number, Codec<T> codec, T value) {
+    ByteBuf frame = encode(kind, id, number, codec, value);
+    if (!onLoop(() -> outbox.write(frame))) {
+      frame.release();
+    }
+  }
+
+  private <T> ByteBuf encode(byte kind, int id, int number, Codec<T> codec, T value) {
+    ByteBuf frame = Frame.encode(channel.alloc(), kind, id, number, codec, value);
+    outbox.reserve(frame);
+    return frame;
+  }
+
+  /** Returns false if the event loop has stopped. */
+  private boolean onLoop(Runnable task) {
+    if (eventLoop().inEventLoop()) {
+      task.run();
+      return true;
+    }
+    try {
+      eventLoop().execute(task);
+      return true;
+    } catch (RejectedExecutionException _) {
+      return false;
+    }
+  }
+
+  private TidemarkException overloaded() {
+    return new TidemarkException(ErrorCode.OVERLOADED, "too much is in flight with " + peer);
+  }
+}

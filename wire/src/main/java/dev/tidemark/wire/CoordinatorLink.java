@@ -1,0 +1,260 @@
+package dev.tidemark.wire;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import io.netty.channel.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's, worker's or tool's connections to every coordinator. It talks to the one that has
+ * announced the highest term, so a failover needs no discovery. Any thread may use it.
+ */
+public final class CoordinatorLink implements AutoCloseable {
+  private static final int MAX_CALLS = 8192;
+  private static final long REDIAL_MS = 100;
+  private static final long RETRY_MS = 50;
+
+  /** How long the first attempt may take. Each one that times out doubles it. */
+  private static final long FIRST_ATTEMPT_MS = 2_000;
+
+  private record Lead(long term, Connection connection) {}
+
+  private final EventLoop loop;
+  private final Consumer<ToPeer> receiver;
+  private final Wire wire;
+  private final Map<String, Dialer> dialers = new ConcurrentHashMap<>();
+  private final AtomicInteger callCount = new AtomicInteger();
+  private final Future<?> redialling;
+  private volatile @Nullable Lead lead;
+
+  // Confined to the event loop.
+  private final Set<Retried<?>> calls = new LinkedHashSet<>();
+
+  /**
+   * Starts to connect.
+   *
+   * @param receiver gets what any coordinator sends, {@link ToPeer.Leading} too, on one event loop.
+   *     It must not block, and may be called before this constructor returns.
+   */
+  public CoordinatorLink(Wire wire, List<String> coordinators, Consumer<ToPeer> receiver) {
+    this.loop = wire.eventLoops().next();
+    this.receiver = receiver;
+    this.wire = wire;
+    coordinators.forEach(this::dial);
+    redialling =
+        loop.scheduleWithFixedDelay(
+            () -> dialers.values().forEach(Dialer::connection),
+            0,
+            REDIAL_MS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** The highest term heard of, or 0. */
+  public long term() {
+    Lead known = lead;
+    return known == null ? 0 : known.term();
+  }
+
+  /** Whether there is an open connection to that term's leader. */
+  public boolean isConnected() {
+    Lead known = lead;
+    return known != null && !known.connection().isClosed();
+  }
+
+  /** Sends to the leader. The message is lost if none is connected. */
+  public void send(FromPeer message) {
+    Lead known = lead;
+    if (known != null) {
+      known.connection().send(CoordinatorProtocol.FROM_PEER, message);
+    }
+  }
+
+  /**
+   * Asks the leader, and asks again across failovers, until it answers or refuses. Fails with
+   * UNAVAILABLE if that takes over {@code timeoutMs}, and the call may then still take effect.
+   */
+  public <R> CompletableFuture<R> call(Call<R> call, long timeoutMs) {
+    return call(call, timeoutMs, () -> {});
+  }
+
+  /**
+   * Like {@link #call(Call, long)}.
+   *
+   * @param inDoubt runs, before the future completes, if some attempt's outcome is unknown. If it
+   *     has not run, the answer or refusal is all that this call did or will do.
+   */
+  public <R> CompletableFuture<R> call(Call<R> call, long timeoutMs, Runnable inDoubt) {
+    if (callCount.get() >= MAX_CALLS) {
+      return CompletableFuture.failedFuture(
+          new TidemarkException(ErrorCode.OVERLOADED, "too many calls await the coordinator"));
+    }
+    var retried = new Retried<>(call, inDoubt);
+    callCount.incrementAndGet();
+    if (loop.inEventLoop()) {
+      retried.start(timeoutMs);
+    } else {
+      try {
+        loop.execute(() -> retried.start(timeoutMs));
+      } catch (RejectedExecutionException _) {
+        return CompletableFuture.failedFuture(stopping());
+      }
+    }
+    return retried.result;
+  }
+
+  private void dial(String address) {
+    Handlers handlers =
+        new Handlers()
+            .receive(CoordinatorProtocol.TO_PEER, this::received)
+            .receive(
+                CoordinatorProtocol.MEMBERS,
+                (_, members) -> members.addresses().forEach(this::dial));
+    dialers.computeIfAbsent(address, _ -> wire.dialer(address, loop, handlers));
+  }
+
+  private void received(Connection from, ToPeer message) {
+    if (message instanceof ToPeer.Leading(long term) && isNews(term, from)) {
+      lead = new Lead(term, from);
+      List.copyOf(calls).forEach(Retried::attempt);
+    }
+    receiver.accept(message);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A connection is equal only to itself.
+  private boolean isNews(long term, Connection from) {
+    Lead known = lead;
+    return known == null
+        || term > known.term()
+        || (term == known.term() && from != known.connection());
+  }
+
+  /** Fails the calls that are under way. Close it before its wire. */
+  @Override
+  public void close() {
+    redialling.cancel(false);
+    if (!loop.isShuttingDown()) {
+      loop.execute(
+          () -> {
+            List.copyOf(calls).forEach(call -> call.giveUp(stopping()));
+            dialers.values().forEach(Dialer::close);
+          });
+    }
+  }
+
+  private static TidemarkException stopping() {
+    return new TidemarkException(ErrorCode.UNAVAILABLE, "the process is stopping");
+  }
+
+  /** One call and its attempts. Any attempt's answer counts, but only the latest is retried. */
+  private final class Retried<R> {
+    final CompletableFuture<R> result = new CompletableFuture<>();
+    private final Call<R> call;
+    private final Runnable inDoubt;
+    private @Nullable Future<?> deadline;
+    private int attempts;
+    private long attemptMs = FIRST_ATTEMPT_MS;
+    private String obstacle = "no coordinator leads";
+
+    Retried(Call<R> call, Runnable inDoubt) {
+      this.call = call;
+      this.inDoubt = inDoubt;
+    }
+
+    void start(long timeoutMs) {
+      calls.add(this);
+      deadline =
+          loop.schedule(
+              () ->
+                  giveUp(
+                      new TidemarkException(
+                          ErrorCode.UNAVAILABLE,
+                          "the catalog did not answer in " + timeoutMs + " ms: " + obstacle)),
+              timeoutMs,
+              TimeUnit.MILLISECONDS);
+      attempt();
+    }
+
+    /** Sends the call, unless it has to wait for a leader to announce itself. */
+    void attempt() {
+      Lead known = lead;
+      if (known == null || known.connection().isClosed() || result.isDone()) {
+        return;
+      }
+      if (attempts > 0) {
+        inDoubt.run();
+      }
+      int attempt = ++attempts;
+      obstacle = known.connection().peer() + " is silent";
+      var _ =
+          known
+              .connection()
+              .call(CoordinatorProtocol.CALL, call, attemptMs)
+              .thenApply(reply -> Cbor.read(reply, call.replyType()))
+              .whenComplete(
+                  (reply, failure) -> {
+                    if (failure != null) {
+                      failed(attempt, Failures.refusal(failure));
+                    } else if (finish()) {
+                      result.complete(reply);
+                    }
+                  });
+    }
+
+    private void failed(int attempt, TidemarkException refusal) {
+      switch (refusal.code()) {
+        case NOT_LEADER, UNAVAILABLE, TIMEOUT -> {
+          if (attempt == attempts) {
+            obstacle = refusal.getMessage();
+            attemptMs *= refusal.code() == ErrorCode.TIMEOUT ? 2 : 1;
+            var _ = loop.schedule(() -> retry(attempt), RETRY_MS, TimeUnit.MILLISECONDS);
+          }
+        }
+        case INTERNAL -> giveUp(refusal);
+        default -> {
+          if (finish()) {
+            result.completeExceptionally(refusal);
+          }
+        }
+      }
+    }
+
+    private void retry(int failedAttempt) {
+      if (failedAttempt == attempts) {
+        attempt();
+      }
+    }
+
+    void giveUp(TidemarkException failure) {
+      if (finish()) {
+        if (attempts > 0) {
+          inDoubt.run();
+        }
+        result.completeExceptionally(failure);
+      }
+    }
+
+    private boolean finish() {
+      if (!calls.remove(this)) {
+        return false;
+      }
+      callCount.decrementAndGet();
+      Objects.requireNonNull(deadline).cancel(false);
+      return true;
+    }
+  }
+}

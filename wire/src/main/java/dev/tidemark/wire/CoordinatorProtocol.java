@@ -1,0 +1,20 @@
+package dev.tidemark.wire;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
+import java.util.List;
+
+/** How the core protocol travels. A call's reply is the CBOR of its {@link Call#replyType}. */
+final class CoordinatorProtocol {
+  static final Topic<ToPeer> TO_PEER = Topic.cbor(1, ToPeer.class);
+  static final Topic<FromPeer> FROM_PEER = Topic.cbor(2, FromPeer.class);
+  static final Method<Call<?>, byte[]> CALL = new Method<>(3, Codec.cbor(Call.class), Codec.BYTES);
+
+  static final Topic<Members> MEMBERS = Topic.cbor(4, Members.class);
+
+  /** The addresses of the coordinator group. */
+  record Members(List<String> addresses) {}
+
+  private CoordinatorProtocol() {}
+}

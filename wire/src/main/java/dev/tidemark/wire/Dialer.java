@@ -1,0 +1,43 @@
+package dev.tidemark.wire;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection to an address: made when first needed, and again after it is lost. */
+final class Dialer {
+  /** After a failed attempt, calls fail at once for this long. */
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Supplier<Connection> dial;
+  private volatile @Nullable Connection connection;
+  private long dialledAt;
+
+  Dialer(Supplier<Connection> dial) {
+    this.dial = dial;
+  }
+
+  /** A connection that is open, being opened, or has only just failed to open. */
+  Connection connection() {
+    Connection known = connection;
+    return known != null && !known.isClosed() ? known : redial();
+  }
+
+  void close() {
+    Connection known = connection;
+    if (known != null) {
+      known.close();
+    }
+  }
+
+  private synchronized Connection redial() {
+    Connection known = connection;
+    long now = System.nanoTime();
+    if (known == null || (known.isClosed() && (known.greeted() || now - dialledAt > RETRY_NANOS))) {
+      known = dial.get();
+      connection = known;
+      dialledAt = now;
+    }
+    return known;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tidemark.wire;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Set;
+
+/**
+ * The layout of a frame: its length (4 bytes, not counting themselves), its kind (1), the id of a
+ * method or topic (2), the number that pairs a reply with its request (4), and the payload.
+ */
+final class Frame {
+  /** Rises when a release can no longer talk to the one before. */
+  static final int PROTOCOL_VERSION = 1;
+
+  static final int MAX_BYTES = 128 << 20;
+  static final int LENGTH_BYTES = 4;
+
+  static final byte HELLO = 0;
+  static final byte KEEP_ALIVE = 1;
+  static final byte MESSAGE = 2;
+  static final byte REQUEST = 3;
+  static final byte REPLY = 4;
+  static final byte REFUSAL = 5;
+
+  static final Codec<Hello> HELLO_CODEC = Codec.cbor(Hello.class);
+  static final Codec<Refusal> REFUSAL_CODEC = Codec.cbor(Refusal.class);
+
+  /** The first frame in each direction, with the ids of the topics that its sender receives. */
+  record Hello(int protocol, String id, Set<Integer> topics) {}
+
+  /** A {@link TidemarkException} in transit. */
+  record Refusal(ErrorCode code, String message) {}
+
+  private Frame() {}
+
+  static <T> ByteBuf encode(
+      ByteBufAllocator allocator, byte kind, int id, int number, Codec<T> codec, T value) {
+    ByteBuf frame = allocator.ioBuffer();
+    try {
+      frame.writeInt(0).writeByte(kind).writeShort(id).writeInt(number);
+      codec.write(value, frame);
+      if (frame.readableBytes() > MAX_BYTES) {
+        throw new TidemarkException(
+            ErrorCode.TOO_LARGE, "a message may be at most " + (MAX_BYTES >> 20) + " MB");
+      }
+      return frame.setInt(0, frame.readableBytes() - LENGTH_BYTES).retain();
+    } finally {
+      frame.release();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tidemark.wire;
+
+import dev.tidemark.model.TidemarkException;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * What one side does with the traffic that arrives. Every handler runs on the connection's event
+ * loop, so it must not block. Register them all before listening or dialling.
+ */
+public final class Handlers {
+  /** A method and what answers it. */
+  record Served<Q, R>(
+      Method<Q, R> method, BiFunction<Connection, Q, CompletableFuture<R>> handler) {}
+
+  final Map<Integer, Served<?, ?>> methods = new HashMap<>();
+  final Map<Integer, BiConsumer<Connection, ByteBuf>> topics = new HashMap<>();
+  Consumer<Connection> opened = _ -> {};
+  Consumer<Connection> closed = _ -> {};
+
+  /**
+   * Answers a method. A {@link TidemarkException}, thrown or in the future, reaches the caller with
+   * its code and message. Any other failure is logged and reaches it as INTERNAL.
+   */
+  public <Q, R> Handlers serve(
+      Method<Q, R> method, BiFunction<Connection, Q, CompletableFuture<R>> handler) {
+    register(methods, method.id(), new Served<>(method, handler));
+    return this;
+  }
+
+  public <M> Handlers receive(Topic<M> topic, BiConsumer<Connection, M> handler) {
+    register(
+        topics, topic.id(), (from, payload) -> handler.accept(from, topic.codec().read(payload)));
+    return this;
+  }
+
+  /** Runs once the handshake is done, before any of the connection's traffic. */
+  public Handlers onOpen(Consumer<Connection> handler) {
+    opened = handler;
+    return this;
+  }
+
+  /** Runs once for each connection that was opened. */
+  public Handlers onClose(Consumer<Connection> handler) {
+    closed = handler;
+    return this;
+  }
+
+  private static <H> void register(Map<Integer, H> handlers, int id, H handler) {
+    if (handlers.putIfAbsent(id, handler) != null) {
+      throw new IllegalArgumentException("id " + id + " already has a handler");
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tidemark.wire;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A coordinator's end of every {@link CoordinatorLink}. */
+public final class PeerServer {
+  /** What the peers do. These run on event loops, in order for any one peer, and must not block. */
+  public interface Events {
+    /** Also runs, with no {@link #disconnected} between, when a peer's connection is replaced. */
+    void connected(String peer);
+
+    void disconnected(String peer);
+
+    void received(String peer, FromPeer message);
+
+    /** A coordinator that does not lead fails it with NOT_LEADER. */
+    <R> CompletableFuture<R> call(Call<R> call);
+  }
+
+  private final Map<String, Connection> connections = new ConcurrentHashMap<>();
+  private final Events events;
+  private CoordinatorProtocol.Members members = new CoordinatorProtocol.Members(List.of());
+
+  public PeerServer(Events events) {
+    this.events = events;
+  }
+
+  /** For {@link Wire#listen}. The coordinator may add methods of its own, from id 10. */
+  public Handlers handlers() {
+    return new Handlers()
+        .onOpen(this::opened)
+        .onClose(this::closed)
+        .receive(
+            CoordinatorProtocol.FROM_PEER, (from, message) -> events.received(from.peer(), message))
+        .serve(CoordinatorProtocol.CALL, (_, call) -> events.call(call).thenApply(Cbor::write));
+  }
+
+  /** The peers that are connected now, for a new planner to be told of. */
+  public Set<String> peers() {
+    return Set.copyOf(connections.keySet());
+  }
+
+  /** Sends from any thread. The message is lost if the peer is absent or is not reading. */
+  public void send(String peer, ToPeer message) {
+    Connection connection = connections.get(peer);
+    if (connection != null) {
+      connection.send(CoordinatorProtocol.TO_PEER, message);
+    }
+  }
+
+  /** Tells present and future peers where the group's members are, so that they dial new ones. */
+  public synchronized void announce(List<String> addresses) {
+    members = new CoordinatorProtocol.Members(List.copyOf(addresses));
+    connections
+        .values()
+        .forEach(connection -> connection.send(CoordinatorProtocol.MEMBERS, members));
+  }
+
+  private synchronized void opened(Connection connection) {
+    if (connection.receives(CoordinatorProtocol.TO_PEER)) {
+      connections.put(connection.peer(), connection);
+      connection.send(CoordinatorProtocol.MEMBERS, members);
+      events.connected(connection.peer());
+    }
+  }
+
+  private synchronized void closed(Connection connection) {
+    if (connections.remove(connection.peer(), connection)) {
+      events.disconnected(connection.peer());
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tidemark.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a channel to its {@link Connection}: framing, the handshake and keep-alives. */
+final class Pipeline extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
+
+  /**
+   * After a partition TCP may back off for minutes, so a connection that has brought nothing for
+   * this long is dropped and dialled afresh.
+   */
+  private static final int DEAD_AFTER_SECONDS = 8;
+
+  private static final int KEEP_ALIVE_SECONDS = 2;
+  private static final int MAX_WRITES_PER_FLUSH = 256;
+
+  private final Connection connection;
+  private final String ownId;
+  private final Faults faults;
+
+  private Pipeline(Connection connection, String ownId, Faults faults) {
+    this.connection = connection;
+    this.ownId = ownId;
+    this.faults = faults;
+  }
+
+  static void install(Channel channel, Connection connection, String ownId, Faults faults) {
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(DEAD_AFTER_SECONDS, KEEP_ALIVE_SECONDS, 0),
+            new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+            new LengthFieldBasedFrameDecoder(
+                Frame.MAX_BYTES, 0, Frame.LENGTH_BYTES, 0, Frame.LENGTH_BYTES),
+            new Pipeline(connection, ownId, faults));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    var hello = new Frame.Hello(Frame.PROTOCOL_VERSION, ownId, connection.ownTopics());
+    var _ =
+        context.writeAndFlush(
+            Frame.encode(context.alloc(), Frame.HELLO, 0, 0, Frame.HELLO_CODEC, hello));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    byte kind = frame.readByte();
+    int id = frame.readUnsignedShort();
+    int number = frame.readInt();
+    if (connection.isClosed()) {
+      return;
+    }
+    if (!connection.greeted()) {
+      greet(kind, frame);
+    } else if (!faults.dropsFrom(connection.peer())) {
+      connection.received(kind, id, number, frame);
+    }
+  }
+
+  private void greet(byte kind, ByteBuf payload) {
+    if (kind != Frame.HELLO) {
+      throw new DecoderException("it sent no handshake");
+    }
+    Frame.Hello hello = Frame.HELLO_CODEC.read(payload);
+    if (hello.protocol() != Frame.PROTOCOL_VERSION) {
+      throw new DecoderException(
+          "it speaks protocol "
+              + hello.protocol()
+              + ", and this process speaks "
+              + Frame.PROTOCOL_VERSION);
+    }
+    connection.opened(Objects.requireNonNull(hello.id()), Set.copyOf(hello.topics()));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent idle) {
+      if (idle.state() == IdleState.READER_IDLE) {
+        end("it has been silent for " + DEAD_AFTER_SECONDS + " s");
+      } else {
+        connection.keepAlive();
+      }
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    connection.ended("the connection closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof DecoderException) {
+      if (!connection.isClosed()) {
+        LOG.warn("Dropping the connection with {}: {}", connection.peer(), cause.getMessage());
+      }
+    } else if (!(cause instanceof IOException)) {
+      LOG.error("Dropping the connection with {}", connection.peer(), cause);
+    }
+    end(String.valueOf(cause.getMessage()));
+  }
+
+  private void end(String reason) {
+    connection.ended(reason);
+    connection.close();
+  }
+}

@@ -1,0 +1,214 @@
+package dev.tidemark.wire;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A process's end of the network: its event loops, its pooled connections and its clock. */
+public final class Wire implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 2_000;
+  private static final Handlers NO_HANDLERS = new Handlers();
+
+  private final String id;
+  private final WireOptions options;
+  private final @Nullable SslContext clientTls;
+  private final Faults faults = new Faults();
+  private final EventLoopGroup eventLoops;
+  private final Map<EventLoop, Map<String, Dialer>> pools = new LinkedHashMap<>();
+  private final long startNanos = System.nanoTime();
+
+  /**
+   * Starts the event loops.
+   *
+   * @param id what this process is called in handshakes, unique within the cluster
+   */
+  public Wire(String id, int threads, WireOptions options) {
+    this.id = id;
+    this.options = options;
+    clientTls = tls().map(Tls::client).orElse(null);
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory("wire", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    for (EventExecutor loop : eventLoops) {
+      pools.put((EventLoop) loop, new ConcurrentHashMap<>());
+    }
+    Path file = options.faultsFile();
+    if (file != null) {
+      faults.reload(file);
+      var _ =
+          eventLoops.scheduleWithFixedDelay(
+              () -> faults.reload(file), Faults.RELOAD_MS, Faults.RELOAD_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public WireOptions options() {
+    return options;
+  }
+
+  public Optional<Tls> tls() {
+    return Optional.ofNullable(options.tlsDir()).map(Tls::new);
+  }
+
+  public Faults faults() {
+    return faults;
+  }
+
+  /** Milliseconds since this wire started. It never goes back, whatever the time of day does. */
+  public long nowMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + faults.jumpedMs();
+  }
+
+  /** For another server to share, together with {@link #serverChannelType}. */
+  public EventLoopGroup eventLoops() {
+    return eventLoops;
+  }
+
+  public Class<? extends ServerChannel> serverChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /**
+   * Listens until this wire is closed.
+   *
+   * @param address {@code host:port}, where port 0 takes any free one
+   * @return the address, with the port that was taken
+   */
+  public String listen(String address, Handlers handlers) {
+    InetSocketAddress local = Addresses.resolve(address);
+    options.checkMayListen(local);
+    Optional<SslContext> serverTls = tls().map(Tls::mutualServer);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(serverChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    serverTls.ifPresent(
+                        tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
+                    attach(channel, String.valueOf(channel.remoteAddress()), handlers);
+                  }
+                })
+            .bind(local)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(),
+          new IOException(bound.cause()));
+    }
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return Addresses.format(local.getHostString(), port);
+  }
+
+  /**
+   * Calls another process over a pooled connection: see {@link Connection#call}. Each event loop
+   * has its own pool, so a call made on one is sent and answered there, with no thread to wake.
+   */
+  public <Q, R> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request, long timeoutMs) {
+    return connection(address).call(method, request, timeoutMs);
+  }
+
+  /** The pooled connection to {@code address}, which may still be opening. Don't keep it. */
+  public Connection connection(String address) {
+    EventLoop loop = loopFor(address);
+    Map<String, Dialer> pool = Objects.requireNonNull(pools.get(loop));
+    Dialer dialer = pool.get(address);
+    if (dialer == null) {
+      dialer = pool.computeIfAbsent(address, _ -> dialer(address, loop, NO_HANDLERS));
+    }
+    return dialer.connection();
+  }
+
+  private EventLoop loopFor(String address) {
+    for (EventLoop loop : pools.keySet()) {
+      if (loop.inEventLoop()) {
+        return loop;
+      }
+    }
+    return List.copyOf(pools.keySet()).get(Math.floorMod(address.hashCode(), pools.size()));
+  }
+
+  Dialer dialer(String address, EventLoop loop, Handlers handlers) {
+    InetSocketAddress remote = Addresses.parse(address);
+    return new Dialer(
+        () -> {
+          Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+          if (clientTls != null) {
+            channel
+                .pipeline()
+                .addLast(
+                    clientTls.newHandler(
+                        channel.alloc(), remote.getHostString(), remote.getPort()));
+          }
+          Connection connection = attach(channel, address, handlers);
+          new Bootstrap()
+              .group(loop)
+              .channelFactory((ChannelFactory<Channel>) () -> channel)
+              .option(ChannelOption.TCP_NODELAY, true)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+              .handler(new ChannelInboundHandlerAdapter())
+              .connect(remote)
+              .addListener(
+                  connected -> {
+                    if (!connected.isSuccess()) {
+                      connection.ended(String.valueOf(connected.cause().getMessage()));
+                    }
+                  });
+          return connection;
+        });
+  }
+
+  private Connection attach(Channel channel, String address, Handlers handlers) {
+    var connection = new Connection(channel, address, handlers, faults);
+    Pipeline.install(channel, connection, id, faults);
+    return connection;
+  }
+
+  /** Closes every listener and connection. */
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+  }
+}
