@@ -68,7 +68,7 @@ public final class Checks {
     return name;
   }
 
-  static Field field(CollectionSpec spec, String key, String name) {
+  public static Field field(CollectionSpec spec, String key, String name) {
     for (Field field : spec.fields()) {
       if (field.name().equals(name)) {
         return field;

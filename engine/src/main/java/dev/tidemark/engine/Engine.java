@@ -1,0 +1,77 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.ServiceLoader;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes, opens and searches objects. All processes of a cluster use the same one. It is safe to
+ * share between threads. To build segments, use a {@link SegmentBuilder}.
+ *
+ * <p>An object that is not what it is said to be gives an {@link InvalidObjectException}.
+ */
+public interface Engine {
+  /** The system property that names the engine of {@link #configured}. */
+  String PROPERTY = "tidemark.engine";
+
+  /** The engine that {@link #PROPERTY} names, or else Lucene. */
+  static Engine configured() {
+    return named(System.getProperty(PROPERTY, "lucene"));
+  }
+
+  /** Finds an engine on the class path with {@link ServiceLoader}. */
+  static Engine named(String name) {
+    for (Engine engine : ServiceLoader.load(Engine.class)) {
+      if (engine.name().equals(name)) {
+        return engine;
+      }
+    }
+    throw new IllegalArgumentException("no engine named " + name + " is on the class path");
+  }
+
+  String name();
+
+  /**
+   * A rows object. The same rows always give the same bytes.
+   *
+   * @param rows in {@link SealedRow#ORDER}, with no id twice
+   */
+  byte[] writeRows(CollectionSpec spec, List<SealedRow> rows);
+
+  /** Reads a rows object in place. */
+  RowTable readRows(CollectionSpec spec, ByteBuffer object);
+
+  /** An index object over all the rows of one rows object, in their order. */
+  byte[] writeIndex(IndexLabel label, List<SealedRow> rows);
+
+  /** Checks that an index object from outside is sound, and was built as {@code label} says. */
+  void checkIndex(IndexLabel label, ByteBuffer object);
+
+  /** Opens a file that holds just this object's bytes, and checks its length and checksum. */
+  OpenObject open(Path file, StoredObject object) throws IOException;
+
+  /**
+   * Joins open objects into the views of {@code shards}. The slice owns none of them: the caller
+   * keeps them open for as long as it is searched, and there is nothing to close.
+   *
+   * @param pieces cut down to {@code shards}, as by {@link Version#piecesOf}
+   * @param objects gives each object of the pieces, as {@link #open} returned it
+   * @param previous any other slice of this collection that shares pieces with this one, so that
+   *     only the difference is worked out. Its objects may be closed already.
+   */
+  Slice slice(
+      CollectionSpec spec,
+      ShardSet shards,
+      List<Piece> pieces,
+      Function<StoredObject, OpenObject> objects,
+      @Nullable Slice previous);
+}

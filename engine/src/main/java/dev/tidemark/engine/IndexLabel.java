@@ -1,0 +1,60 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.StoredObject;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What an index object was built for. The object records it, because an index joined to other rows
+ * of the same number would give wrong answers and no error.
+ *
+ * @param spansShards whether the rows are of several shards
+ */
+public record IndexLabel(
+    Field field,
+    IndexSettings settings,
+    long rowsLength,
+    int rowsCrc32c,
+    int rowCount,
+    boolean spansShards) {
+
+  /** The label that an index of {@code content} must have. */
+  public static IndexLabel of(Field field, IndexSettings settings, Content content) {
+    StoredObject rows = content.rows();
+    return new IndexLabel(
+        field,
+        settings,
+        rows.length(),
+        rows.crc32c(),
+        content.rowCount(),
+        content.shards().size() > 1);
+  }
+
+  /**
+   * The label of each index of {@code content}, which must be exactly those that the spec needs.
+   */
+  public static Map<Index, IndexLabel> allOf(CollectionSpec spec, Content content) {
+    var labels = new LinkedHashMap<Index, IndexLabel>();
+    for (Field field : spec.fields()) {
+      if (spec.indexes().containsKey(field.name())) {
+        Index index =
+            content
+                .index(field.name())
+                .orElseThrow(
+                    () ->
+                        new InvalidObjectException(
+                            "%s has no index of %s".formatted(content.rows().id(), field.name())));
+        labels.put(index, of(field, index.settings(), content));
+      }
+    }
+    if (labels.size() != content.indexes().size()) {
+      throw new InvalidObjectException(content.rows().id() + " has an index that no field needs");
+    }
+    return labels;
+  }
+}

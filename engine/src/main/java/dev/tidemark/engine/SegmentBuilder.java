@@ -1,0 +1,177 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Row;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds the objects of each kind of {@link Change}, for a worker or for a user's own pipeline. It
+ * is safe to share between threads. Of its inputs it reads only the rows objects, each once, and
+ * checks their checksums.
+ */
+public final class SegmentBuilder {
+  private final Engine engine;
+  private final BuildRules rules;
+  private final CollectionSpec spec;
+
+  public SegmentBuilder(Engine engine, BuildRules rules) {
+    this.engine = engine;
+    this.rules = rules;
+    this.spec = rules.spec();
+  }
+
+  /** The segments of a {@link Change.Seal}. The last row or delete of an id wins. */
+  public List<BuiltSegment> seal(List<Row> batch) {
+    Map<String, Row> latest = HashMap.newHashMap(batch.size());
+    batch.forEach(row -> latest.put(row.id(), row));
+    var rows = new ArrayList<SealedRow>(latest.size());
+    latest
+        .values()
+        .forEach(row -> rows.add(SealedRow.of(row, SealedRow.UNNUMBERED, spec.shards())));
+    rows.sort(SealedRow.ORDER);
+    return spanningIfSmall(rows);
+  }
+
+  /**
+   * The outputs of a {@link Change.Compact}: none if no row is left, one if the inputs cover
+   * several shards, and otherwise as few as the rules allow.
+   *
+   * @param context all other pieces of current for the inputs' shards, or null to keep every delete
+   */
+  public List<BuiltSegment> compact(
+      List<Piece> inputs, @Nullable List<Piece> context, ObjectSource source) throws IOException {
+    List<SealedRow> rows = new RowMerge(engine, spec, source).survivors(inputs, context);
+    boolean spans = RowMerge.shardsOf(inputs).size() > 1;
+    return spans && !rows.isEmpty() ? List.of(build(rows)) : byShard(rows);
+  }
+
+  /** The outputs of a {@link Change.Fold}. */
+  public List<BuiltSegment> fold(List<Segment> inputs, ObjectSource source) throws IOException {
+    List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
+    return spanningIfSmall(new RowMerge(engine, spec, source).survivors(pieces, null));
+  }
+
+  /** The index of a {@link Change.Swap}, with the settings that the rules want. */
+  public BuiltIndex rebuild(Content content, String field, ObjectSource source) throws IOException {
+    IndexSettings settings = spec.indexes().get(field);
+    if (settings == null) {
+      throw Checks.bad("field " + Checks.quote(field) + " has no index");
+    }
+    List<SealedRow> rows = new RowMerge(engine, spec, source).all(content);
+    var label = IndexLabel.of(Checks.field(spec, "index", field), settings, content);
+    return new BuiltIndex(field, settings, engine.writeIndex(label, rows));
+  }
+
+  /**
+   * Checks the objects of a change that was built elsewhere.
+   *
+   * @param current the segments that it names as inputs are looked up here, by id
+   * @throws TidemarkException a {@code bad_request} that says what is wrong
+   */
+  public void verify(Change change, Function<Long, Optional<Segment>> current, ObjectSource source)
+      throws IOException {
+    try {
+      new ChangeVerifier(engine, spec, source).verify(change, current);
+    } catch (InvalidObjectException e) {
+      throw new TidemarkException(ErrorCode.BAD_REQUEST, e.getMessage(), e);
+    }
+  }
+
+  private List<BuiltSegment> spanningIfSmall(List<SealedRow> rows) {
+    long limit = Math.min(rules.maxSpanningBytes(), rules.maxSegmentBytes());
+    if (!rows.isEmpty()
+        && rows.getFirst().shard() != rows.getLast().shard()
+        && leadingWithin(rows, limit) == rows.size()) {
+      BuiltSegment spanning = build(rows);
+      if (spanning.charge() <= limit) {
+        return List.of(spanning);
+      }
+    }
+    return byShard(rows);
+  }
+
+  private List<BuiltSegment> byShard(List<SealedRow> rows) {
+    var segments = new ArrayList<BuiltSegment>();
+    for (int from = 0, to = 0; from < rows.size(); from = to) {
+      while (to < rows.size() && rows.get(to).shard() == rows.get(from).shard()) {
+        to++;
+      }
+      for (int at = from; at < to; at += segments.getLast().rowCount()) {
+        segments.add(largestWithinLimit(rows.subList(at, to)));
+      }
+    }
+    return segments;
+  }
+
+  /** A segment of as many leading rows as fit, and of at least one. */
+  private BuiltSegment largestWithinLimit(List<SealedRow> rows) {
+    long limit = rules.maxSegmentBytes();
+    int count = Math.max(1, leadingWithin(rows, limit));
+    while (true) {
+      BuiltSegment segment = build(rows.subList(0, count));
+      if (segment.charge() <= limit || count == 1) {
+        return segment;
+      }
+      count = Math.max(1, (int) (0.95 * count * limit / segment.charge()));
+    }
+  }
+
+  /** How many leading rows can fit in {@code limit} at best: a segment holds their ids and JSON. */
+  private static int leadingWithin(List<SealedRow> rows, long limit) {
+    int count = 0;
+    for (long bytes = 0; count < rows.size(); count++) {
+      bytes += rows.get(count).id().length + rows.get(count).row().json().bytes().length;
+      if (bytes > limit) {
+        break;
+      }
+    }
+    return count;
+  }
+
+  private BuiltSegment build(List<SealedRow> rows) {
+    ShardSet shards = shardsOf(rows);
+    byte[] object = engine.writeRows(spec, rows);
+    int crc32c = Checksums.crc32c(ByteBuffer.wrap(object));
+    var indexes = new ArrayList<BuiltIndex>();
+    for (Field field : spec.fields()) {
+      IndexSettings settings = spec.indexes().get(field.name());
+      if (settings != null) {
+        var label =
+            new IndexLabel(field, settings, object.length, crc32c, rows.size(), shards.size() > 1);
+        indexes.add(new BuiltIndex(field.name(), settings, engine.writeIndex(label, rows)));
+      }
+    }
+    return new BuiltSegment(shards, rows.size(), deletesOf(rows), object, List.copyOf(indexes));
+  }
+
+  static ShardSet shardsOf(List<SealedRow> rows) {
+    return rows.stream()
+        .mapToInt(SealedRow::shard)
+        .distinct()
+        .mapToObj(ShardSet::of)
+        .reduce(ShardSet.EMPTY, ShardSet::union);
+  }
+
+  static int deletesOf(List<SealedRow> rows) {
+    return (int) rows.stream().filter(row -> row.row().delete()).count();
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Segments laid end to end, so that they take one upload. */
+@SuppressWarnings("ArrayRecordComponent")
+public record SegmentFile(String name, byte[] bytes, List<Content> contents) {
+  /** Lays out {@code segments} for a file of that {@link FileName}. */
+  public static SegmentFile of(String name, List<BuiltSegment> segments) {
+    var file =
+        ByteBuffer.allocate(
+            Math.toIntExact(segments.stream().mapToLong(BuiltSegment::length).sum()));
+    var contents = new ArrayList<Content>();
+    for (BuiltSegment segment : segments) {
+      StoredObject rows = BuiltSegment.objectAt(name, file.position(), segment.rows());
+      file.put(segment.rows());
+      var indexes = new ArrayList<Index>();
+      for (BuiltIndex index : segment.indexes()) {
+        indexes.add(index.at(name, file.position()));
+        file.put(index.bytes());
+      }
+      contents.add(
+          new Content(segment.shards(), segment.rowCount(), segment.deleteCount(), rows, indexes));
+    }
+    return new SegmentFile(name, file.array(), List.copyOf(contents));
+  }
+}
