@@ -1,0 +1,158 @@
+package dev.tidemark.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LostObjectException.Reason;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What every kind of store must do. */
+abstract class StoreContract {
+  static final String FILE = "12/7-abc";
+  static final byte[] BYTES = new byte[300_000];
+
+  static {
+    new SplittableRandom(1).nextBytes(BYTES);
+  }
+
+  static final StoredObject ROWS = range(0, 100_000);
+  static final StoredObject INDEX = range(100_000, 200_000);
+
+  @TempDir Path temp;
+  ObjectStore store;
+
+  abstract String location();
+
+  static StoredObject range(int offset, int length) {
+    return new StoredObject(FILE, offset, length, Checksums.crc32c(BYTES, offset, length));
+  }
+
+  static byte[] bytesOf(StoredObject object) {
+    return Arrays.copyOfRange(
+        BYTES, (int) object.offset(), (int) (object.offset() + object.length()));
+  }
+
+  @BeforeEach
+  void open() throws IOException {
+    store = ObjectStore.open(location());
+    store.put(FILE, Payload.of(BYTES));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
+
+  @Test
+  void readsEachRangeOfAFile() throws IOException {
+    var progress = new ArrayList<Long>();
+    store.download(INDEX, temp.resolve("index"), progress::add);
+
+    assertThat(store.read(ROWS)).isEqualTo(bytesOf(ROWS));
+    assertThat(temp.resolve("index")).hasBinaryContent(bytesOf(INDEX));
+    assertThat(progress).isSorted().hasSizeGreaterThan(1).endsWith(INDEX.length());
+  }
+
+  @Test
+  void tellsMissingFromCorrupt() throws IOException {
+    byte[] flipped = BYTES.clone();
+    flipped[5] ^= 1;
+    store.put(FILE, Payload.of(flipped));
+    assertLost(ROWS, Reason.CORRUPT);
+    assertThat(store.read(INDEX)).isEqualTo(bytesOf(INDEX));
+
+    store.put(FILE, Payload.of(Arrays.copyOf(BYTES, 50_000)));
+    assertLost(ROWS, Reason.CORRUPT);
+    assertLost(INDEX, Reason.CORRUPT);
+
+    store.delete(List.of(FILE, "12/7-neverwritten"));
+    assertLost(ROWS, Reason.MISSING);
+  }
+
+  @Test
+  void restoresOneObjectOfALostFile() throws IOException {
+    Path cached = Files.write(temp.resolve("cached"), bytesOf(INDEX));
+    store.delete(List.of(FILE));
+
+    assertThatThrownBy(() -> store.restore(ROWS, cached)).isInstanceOf(LostObjectException.class);
+    store.restore(INDEX, cached);
+    assertThat(store.read(INDEX)).isEqualTo(bytesOf(INDEX));
+    assertLost(ROWS, Reason.MISSING);
+    assertThat(listAll(10)).containsExactly(FILE);
+
+    store.delete(List.of(FILE));
+    assertLost(INDEX, Reason.MISSING);
+    assertThat(listAll(10)).isEmpty();
+  }
+
+  @Test
+  void aRestoredObjectStandsInForACorruptOne() throws IOException {
+    store.put(FILE, Payload.of(new byte[BYTES.length]));
+    store.restore(ROWS, Files.write(temp.resolve("cached"), bytesOf(ROWS)));
+
+    assertThat(store.read(ROWS)).isEqualTo(bytesOf(ROWS));
+  }
+
+  @Test
+  void listsEveryFileOnceWhateverThePageSize() throws IOException {
+    var files = new ArrayList<>(List.of(FILE));
+    for (int collection : new int[] {1, 2, 12, 120}) {
+      for (String unique : List.of("a", "ab", "b")) {
+        files.add(collection + "/3-" + unique);
+        store.put(files.getLast(), Payload.of(new byte[1]));
+      }
+    }
+    for (int limit : new int[] {1, 3, 13, 5_000}) {
+      assertThat(listAll(limit)).containsExactlyInAnyOrderElementsOf(files);
+    }
+  }
+
+  @Test
+  void refusesNamesThatItDidNotGive() {
+    for (String name :
+        List.of("../1/1-a", "/1/1-a", "1/../1-a", "1/1-a/", "restored/1_1-a.0", "")) {
+      assertThatThrownBy(() -> store.put(name, Payload.of(BYTES)))
+          .isInstanceOf(TidemarkException.class);
+      assertThatThrownBy(() -> store.read(new StoredObject(name, 0, 1, 0)))
+          .isInstanceOf(TidemarkException.class);
+      assertThatThrownBy(() -> store.delete(List.of(name))).isInstanceOf(TidemarkException.class);
+    }
+  }
+
+  void assertLost(StoredObject object, Reason reason) {
+    Path target = temp.resolve("download");
+    assertThatThrownBy(() -> store.download(object, target, _ -> {}))
+        .isInstanceOfSatisfying(
+            LostObjectException.class, e -> assertThat(e.reason()).isEqualTo(reason));
+    assertThat(target).doesNotExist();
+  }
+
+  static void assertTransientFailure(ObjectStore store) {
+    assertThatThrownBy(() -> store.read(ROWS))
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(LostObjectException.class);
+  }
+
+  List<String> listAll(int limit) throws IOException {
+    var files = new ArrayList<String>();
+    String from = null;
+    do {
+      ObjectStore.Page page = store.list(from, limit);
+      files.addAll(page.files());
+      from = page.next();
+    } while (from != null);
+    return files;
+  }
+}
