@@ -1,0 +1,60 @@
+package dev.tidemark.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.IndexSettings;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CborTest {
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        ToPeer.class,
+        FromPeer.class,
+        Call.class,
+        Job.class,
+        Change.class,
+        IndexSettings.class
+      })
+  void everyKindOfMessageSurvives(Class<?> type) {
+    Samples.recordsOf(type).forEach(kind -> assertSurvives(new Samples().of(kind), type));
+  }
+
+  @Test
+  void everyReplySurvives() {
+    Samples.recordsOf(Call.class)
+        .map(kind -> ((Call<?>) new Samples().of(kind)).replyType())
+        .forEach(type -> assertSurvives(new Samples().of(type), type));
+  }
+
+  record Old(long a) {
+    public boolean isLarge() {
+      return a > 9;
+    }
+  }
+
+  record New(long a, long b) {}
+
+  @Test
+  void aFieldMayBeAddedBetweenReleases() {
+    assertThat(Cbor.read(Cbor.write(new New(1, 2)), Old.class)).isEqualTo(new Old(1));
+    assertThat(Cbor.read(Cbor.write(new Old(1)), New.class)).isEqualTo(new New(1, 0));
+  }
+
+  @Test
+  void derivedGettersAreNotWritten() {
+    assertThat(Cbor.read(Cbor.write(new Old(10)), Object.class)).isEqualTo(Map.of("a", 10));
+  }
+
+  private static void assertSurvives(Object value, Class<?> type) {
+    assertThat((Object) Cbor.read(Cbor.write(value), type)).isEqualTo(value);
+  }
+}

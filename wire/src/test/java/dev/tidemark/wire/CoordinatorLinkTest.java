@@ -1,0 +1,130 @@
+package dev.tidemark.wire;
+
+import static dev.tidemark.wire.Processes.ANY_PORT;
+import static dev.tidemark.wire.Processes.PATIENCE_MS;
+import static dev.tidemark.wire.Processes.assertRefused;
+import static dev.tidemark.wire.Processes.next;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class CoordinatorLinkTest {
+  private static final Call.Confirm CONFIRM = new Call.Confirm(List.of("c"));
+  private static final Call.Confirmed CONFIRMED = new Call.Confirmed(List.of(7L));
+
+  @RegisterExtension final Processes processes = new Processes();
+  private final BlockingQueue<ToPeer> heard = new LinkedBlockingQueue<>();
+  private final Coordinator a = new Coordinator("a");
+  private final Coordinator b = new Coordinator("b");
+  private final AtomicBoolean doubted = new AtomicBoolean();
+  private final CoordinatorLink link =
+      new CoordinatorLink(processes.start("n1"), List.of(a.address, b.address), heard::add);
+
+  @BeforeEach
+  void connect() throws Exception {
+    assertThat(List.of(next(a.joined), next(b.joined))).containsOnly("n1");
+  }
+
+  @Test
+  void messagesGoToTheHighestTerm() throws Exception {
+    b.lead(5);
+    a.lead(4);
+    var beat = new FromPeer.WorkerBeat("w", 1, 5, List.of());
+    link.send(beat);
+    assertThat(next(b.messages)).isEqualTo(beat);
+    assertThat(a.messages).isEmpty();
+  }
+
+  @Test
+  void aCallWaitsForALeader() throws Exception {
+    var reply = link.call(CONFIRM, PATIENCE_MS, () -> doubted.set(true));
+    a.lead(1);
+    next(a.calls).complete(CONFIRMED);
+    assertThat(reply.join()).isEqualTo(CONFIRMED);
+  }
+
+  @Test
+  void aCallStuckOnAPausedLeaderMovesToTheNextAndIsInDoubt() throws Exception {
+    a.lead(1);
+    var reply = link.call(CONFIRM, PATIENCE_MS, () -> doubted.set(true));
+    assertThat(next(a.calls)).isNotDone();
+    b.lead(2);
+    next(b.calls).complete(CONFIRMED);
+    assertThat(reply.join()).isEqualTo(CONFIRMED);
+    assertThat(doubted).isTrue();
+  }
+
+  @Test
+  void notLeaderIsRetriedAndOtherRefusalsAreNot() throws Exception {
+    a.lead(1);
+    var reply = link.call(CONFIRM, PATIENCE_MS);
+    next(a.calls).completeExceptionally(new TidemarkException(ErrorCode.NOT_LEADER, "no"));
+    next(a.calls).completeExceptionally(new TidemarkException(ErrorCode.BACKLOG, "full"));
+    assertRefused(reply, ErrorCode.BACKLOG, "full");
+  }
+
+  @Test
+  void aCallGivesUpAtItsDeadlineInNoDoubtIfItWasNeverSent() {
+    assertRefused(
+        link.call(CONFIRM, 50, () -> doubted.set(true)),
+        ErrorCode.UNAVAILABLE,
+        "no coordinator leads");
+    assertThat(doubted).isFalse();
+  }
+
+  @Test
+  void anAnnouncedMemberIsDialled() throws Exception {
+    var c = new Coordinator("c");
+    a.server.announce(List.of(a.address, c.address));
+    assertThat(next(c.joined)).isEqualTo("n1");
+  }
+
+  private final class Coordinator implements PeerServer.Events {
+    final BlockingQueue<String> joined = new LinkedBlockingQueue<>();
+    final BlockingQueue<FromPeer> messages = new LinkedBlockingQueue<>();
+    final BlockingQueue<CompletableFuture<Object>> calls = new LinkedBlockingQueue<>();
+    final PeerServer server = new PeerServer(this);
+    final String address;
+
+    Coordinator(String id) {
+      address = processes.start(id).listen(ANY_PORT, server.handlers());
+    }
+
+    void lead(long term) throws InterruptedException {
+      server.send("n1", new ToPeer.Leading(term));
+      assertThat(next(heard)).isEqualTo(new ToPeer.Leading(term));
+    }
+
+    @Override
+    public void connected(String peer) {
+      joined.add(peer);
+    }
+
+    @Override
+    public void disconnected(String peer) {}
+
+    @Override
+    public void received(String peer, FromPeer message) {
+      messages.add(message);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(Call<R> call) {
+      var reply = new CompletableFuture<Object>();
+      calls.add(reply);
+      return reply.thenApply(call.replyType()::cast);
+    }
+  }
+}
