@@ -32,4 +32,6 @@ public interface Backend {
 
   /** Why a load balancer should not send this node searches, or nothing if it may. */
   Optional<String> whyNotReady();
+
+  Vitals vitals();
 }

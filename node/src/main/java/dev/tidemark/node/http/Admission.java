@@ -1,0 +1,103 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Limits;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from its headers alone whether a request is taken, so a refusal reads no body. */
+final class Admission {
+  /** A request that may now send its body. */
+  record Admitted(Endpoint endpoint, List<String> variables, Grant grant, Body body) {}
+
+  private final List<Endpoint> endpoints;
+  private final BrowserGuard browserGuard;
+  private final @Nullable Tokens tokens;
+
+  // Apart, so that a flood of writes cannot crowd searches out.
+  private final Room writes;
+  private final Room others;
+
+  Admission(
+      List<Endpoint> endpoints,
+      BrowserGuard browserGuard,
+      @Nullable Tokens tokens,
+      long heapBytes) {
+    this.endpoints = endpoints;
+    this.browserGuard = browserGuard;
+    this.tokens = tokens;
+    this.writes = new Room(heapBytes / 8);
+    this.others = new Room(heapBytes / 8);
+  }
+
+  Admitted admit(HttpRequest head) {
+    if (head.decoderResult().isFailure()) {
+      throw Checks.bad("the request is not valid HTTP/1.1, or its line or headers are too long");
+    }
+    browserGuard.check(head.headers());
+    String[] segments = segments(head);
+    Endpoint endpoint = find(head.method(), segments);
+    Grant grant =
+        tokens == null || endpoint.access() == Access.OPEN
+            ? Grant.EVERYTHING
+            : tokens.admit(head.headers().get(HttpHeaderNames.AUTHORIZATION));
+    List<String> variables = endpoint.variables(segments);
+    grant.check(
+        endpoint.access(),
+        endpoint.aboutCollection() ? Checks.collectionName(variables.getFirst()) : null);
+    if (head.uri().startsWith("/v1/") && head.uri().contains("?")) {
+      throw Checks.bad("this call takes no query string: its settings go in the body");
+    }
+    if (!head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").equals("identity")) {
+      throw Checks.bad("send the body without a Content-Encoding");
+    }
+    long length = HttpUtil.getContentLength(head, 0L);
+    Body body =
+        endpoint.saves()
+            ? new Body(writes, Limits.MAX_WRITE_BYTES, length)
+            : new Body(others, Limits.MAX_REQUEST_BYTES, length);
+    return new Admitted(endpoint, variables, grant, body);
+  }
+
+  private Endpoint find(HttpMethod asked, String[] segments) {
+    HttpMethod method = asked.equals(HttpMethod.HEAD) ? HttpMethod.GET : asked;
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.method().equals(method) && endpoint.matches(segments)) {
+        return endpoint;
+      }
+    }
+    String allowed = allowed(segments);
+    throw allowed.isEmpty()
+        ? new TidemarkException(
+            ErrorCode.NOT_FOUND, "there is no such call: /openapi.yaml lists them all")
+        : new TidemarkException(ErrorCode.METHOD_NOT_ALLOWED, "this path takes " + allowed);
+  }
+
+  /** The methods that a request's path takes, for the {@code Allow} header. */
+  String allowed(HttpRequest head) {
+    return allowed(segments(head));
+  }
+
+  private String allowed(String[] segments) {
+    return endpoints.stream()
+        .filter(endpoint -> endpoint.matches(segments))
+        .map(endpoint -> endpoint.method().name())
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String[] segments(HttpRequest head) {
+    int query = head.uri().indexOf('?');
+    return Endpoint.segments(query < 0 ? head.uri() : head.uri().substring(0, query));
+  }
+
+  long bytesHeld() {
+    return writes.used() + others.used();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Wait;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The leading coordinator's view of the whole cluster. Every node serves it, and all agree. */
+final class ClusterMetrics {
+  /** A scrape must not hang with the coordinators: that is when it is needed. */
+  private static final long TIMEOUT_SECONDS = 2;
+
+  private final Backend backend;
+
+  ClusterMetrics(Backend backend) {
+    this.backend = backend;
+  }
+
+  CompletableFuture<List<MetricSnapshot>> collect() {
+    return backend
+        .call(new Call.Cluster())
+        .thenCombine(
+            backend.call(new Call.ListCollections()),
+            (cluster, all) -> of(cluster, all.collections()))
+        .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .exceptionally(_ -> List.of(reachable(0)));
+  }
+
+  private static MetricSnapshot reachable(int value) {
+    return Gauges.of(
+        "tidemark_leader_reachable", "Whether the leading coordinator answered this node.", value);
+  }
+
+  private static List<MetricSnapshot> of(
+      ClusterStatus cluster, List<CollectionSummary> collections) {
+    var blocked = new HashMap<String, Integer>();
+    Arrays.stream(Wait.Cause.values()).forEach(cause -> blocked.put(cause.code(), 0));
+    long lagMs = 0;
+    for (CollectionSummary collection : collections) {
+      lagMs = Math.max(lagMs, collection.lagMs());
+      if (collection.blocked() != null) {
+        blocked.merge(collection.blocked().cause().code(), 1, Integer::sum);
+      }
+    }
+    long membersUp = cluster.coordinators().stream().filter(ClusterStatus.Member::up).count();
+    return List.of(
+        reachable(1),
+        Gauges.of("tidemark_cluster_term", "Rises each time a planner starts.", cluster.term()),
+        Gauges.by(
+            "tidemark_cluster_coordinators",
+            "Members of the coordinator group.",
+            "state",
+            Map.of("up", membersUp, "down", cluster.coordinators().size() - membersUp)),
+        Gauges.by(
+            "tidemark_cluster_nodes",
+            "Query nodes.",
+            "state",
+            Map.of("up", cluster.nodesUp(), "down", cluster.nodesDown())),
+        Gauges.of("tidemark_cluster_workers", "Live workers.", cluster.workers()),
+        Gauges.by(
+            "tidemark_cluster_collections",
+            "Collections.",
+            "state",
+            Map.of(
+                "settled",
+                cluster.collections() - cluster.rolling() - cluster.blocked(),
+                "rolling",
+                cluster.rolling(),
+                "blocked",
+                cluster.blocked())),
+        Gauges.by("tidemark_cluster_blocked", "Blocked collections, by cause.", "cause", blocked),
+        Gauges.of(
+            "tidemark_cluster_lag_seconds",
+            "How long the oldest seal not yet in service has waited.",
+            lagMs / 1e3));
+  }
+}

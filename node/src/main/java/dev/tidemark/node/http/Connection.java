@@ -1,0 +1,285 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Failures;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection, which serves a request at a time, all on its event loop.
+ *
+ * <p>A request is over once its body has ended and its reply has been written. A refusal is sent at
+ * once, and the rest of the body is then thrown away, so that a client that is still sending gets
+ * to read it. Pipelined requests wait, with reading switched off.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** For a client to start a request, to finish sending one, or to take a reply. */
+  private static final long CLIENT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  private static final long DISCARD_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long CHECK_SECONDS = 5;
+
+  private static final class Exchange {
+    final HttpRequest head;
+    final long startNanos = System.nanoTime();
+    Admission.@Nullable Admitted admitted;
+    boolean keepAlive;
+    boolean bodyEnded;
+    boolean handling;
+    boolean refused;
+    boolean written;
+
+    Exchange(HttpRequest head) {
+      this.head = head;
+      this.keepAlive = HttpUtil.isKeepAlive(head);
+    }
+  }
+
+  private final Admission admission;
+  private final Metrics metrics;
+  private final Deque<HttpObject> waiting = new ArrayDeque<>(2);
+  private @Nullable Exchange exchange;
+  private @Nullable ScheduledFuture<?> deadlineCheck;
+  private long deadline = System.nanoTime() + CLIENT_NANOS;
+  private boolean consuming;
+
+  Connection(Admission admission, Metrics metrics) {
+    this.admission = admission;
+    this.metrics = metrics;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    deadlineCheck =
+        context
+            .executor()
+            .scheduleAtFixedRate(
+                () -> closeIfLate(context), CHECK_SECONDS, CHECK_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void closeIfLate(ChannelHandlerContext context) {
+    if (System.nanoTime() - deadline > 0 && (exchange == null || !exchange.handling)) {
+      context.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    waiting.add((HttpObject) message);
+    consume(context);
+  }
+
+  private void consume(ChannelHandlerContext context) {
+    if (consuming) {
+      return;
+    }
+    consuming = true;
+    try {
+      while (!waiting.isEmpty() && (exchange == null || !exchange.bodyEnded)) {
+        HttpObject part = waiting.remove();
+        try {
+          if (part instanceof HttpRequest head) {
+            begin(context, head);
+          }
+          if (part instanceof HttpContent content && exchange != null) {
+            receive(context, exchange, content);
+          }
+        } finally {
+          ReferenceCountUtil.release(part);
+        }
+      }
+    } finally {
+      consuming = false;
+    }
+    context.channel().config().setAutoRead(waiting.isEmpty());
+  }
+
+  private void begin(ChannelHandlerContext context, HttpRequest head) {
+    var started = new Exchange(head);
+    exchange = started;
+    deadline = started.startNanos + CLIENT_NANOS;
+    boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
+    try {
+      started.admitted = admission.admit(head);
+      if (awaitsContinue) {
+        context.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    } catch (TidemarkException e) {
+      // After bad HTTP nothing more is decoded, and a refused Expect may or may not send its body.
+      started.bodyEnded = head.decoderResult().isFailure();
+      started.keepAlive &= !started.bodyEnded && !awaitsContinue;
+      refuseEarly(context, started, e);
+    }
+  }
+
+  private void receive(ChannelHandlerContext context, Exchange current, HttpContent content) {
+    boolean broken = content.decoderResult().isFailure();
+    current.keepAlive &= !broken;
+    current.bodyEnded |= broken || content instanceof LastHttpContent;
+    Admission.Admitted admitted = current.admitted;
+    if (current.refused || admitted == null) {
+      endIfOver(context, current);
+      return;
+    }
+    try {
+      if (broken) {
+        throw Checks.bad("the body is cut short, or its chunks are not valid");
+      }
+      admitted.body().append(content.content());
+    } catch (TidemarkException e) {
+      refuseEarly(context, current, e);
+      return;
+    }
+    if (current.bodyEnded) {
+      handle(context, current, admitted);
+    }
+  }
+
+  private void refuseEarly(ChannelHandlerContext context, Exchange current, TidemarkException e) {
+    current.refused = true;
+    current.keepAlive &= e.code() != ErrorCode.TOO_LARGE;
+    answer(context, current, null, e);
+    deadline = System.nanoTime() + DISCARD_NANOS;
+  }
+
+  private void handle(
+      ChannelHandlerContext context, Exchange current, Admission.Admitted admitted) {
+    current.handling = true;
+    var request =
+        new Request(
+            admitted.variables(),
+            current.head.headers(),
+            admitted.grant(),
+            admitted.body().finish());
+    CompletableFuture<Reply> outcome;
+    try {
+      outcome = admitted.endpoint().handler().apply(request);
+    } catch (RuntimeException e) {
+      outcome = CompletableFuture.failedFuture(e);
+    }
+    outcome.whenComplete(
+        (reply, failure) -> {
+          if (context.executor().inEventLoop()) {
+            answer(context, current, reply, failure);
+          } else {
+            context.executor().execute(() -> answer(context, current, reply, failure));
+          }
+        });
+  }
+
+  private void answer(
+      ChannelHandlerContext context,
+      Exchange current,
+      @Nullable Reply success,
+      @Nullable Throwable failure) {
+    String call =
+        current.admitted == null ? Metrics.NOT_ADMITTED : current.admitted.endpoint().name();
+    Reply reply = success;
+    if (reply == null) {
+      TidemarkException refusal = Failures.refusal(Objects.requireNonNull(failure));
+      metrics.refused(call, refusal.code());
+      reply = Reply.refusal(refusal);
+      if (refusal.code() == ErrorCode.METHOD_NOT_ALLOWED) {
+        reply = reply.with("allow", admission.allowed(current.head));
+      }
+    }
+    long now = System.nanoTime();
+    metrics.answered(call, now - current.startNanos);
+    deadline = now + CLIENT_NANOS;
+    current.handling = false;
+    releaseBody(current);
+    context
+        .writeAndFlush(response(reply, current))
+        .addListener(
+            written -> {
+              current.written = true;
+              current.keepAlive &= written.isSuccess();
+              endIfOver(context, current);
+            });
+  }
+
+  private static FullHttpResponse response(Reply reply, Exchange current) {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(reply.status()),
+            Unpooled.wrappedBuffer(reply.body()));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
+        .add("x-content-type-options", "nosniff");
+    reply.headers().forEach(response.headers()::add);
+    if (!current.keepAlive) {
+      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!current.head.protocolVersion().isKeepAliveDefault()) {
+      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    return response;
+  }
+
+  private void endIfOver(ChannelHandlerContext context, Exchange current) {
+    if (!current.written || !current.bodyEnded) {
+      return;
+    }
+    if (current.keepAlive) {
+      exchange = null;
+      deadline = System.nanoTime() + CLIENT_NANOS;
+      consume(context);
+    } else {
+      context.close();
+    }
+  }
+
+  private static void releaseBody(Exchange current) {
+    if (current.admitted != null) {
+      current.admitted.body().release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (deadlineCheck != null) {
+      deadlineCheck.cancel(false);
+    }
+    if (exchange != null && !exchange.handling) {
+      releaseBody(exchange);
+    }
+    waiting.forEach(ReferenceCountUtil::release);
+    waiting.clear();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    context.close();
+  }
+}

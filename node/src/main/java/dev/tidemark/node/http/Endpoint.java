@@ -1,0 +1,81 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.api.Checks;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One call of the interface.
+ *
+ * @param name its operation in the OpenAPI file, and its label in the metrics
+ * @param path its segments, with variables in braces
+ */
+record Endpoint(
+    String name,
+    HttpMethod method,
+    List<String> path,
+    Access access,
+    Function<Request, CompletableFuture<Reply>> handler) {
+
+  /** From a line such as {@code GET /v1/nodes}. */
+  static Endpoint of(
+      String name,
+      String line,
+      Access access,
+      Function<Request, CompletableFuture<Reply>> handler) {
+    int space = line.indexOf(' ');
+    return new Endpoint(
+        name,
+        HttpMethod.valueOf(line.substring(0, space)),
+        List.of(segments(line.substring(space + 1))),
+        access,
+        handler);
+  }
+
+  static String[] segments(String path) {
+    return path.split("/", -1);
+  }
+
+  boolean matches(String[] segments) {
+    if (segments.length != path.size()) {
+      return false;
+    }
+    for (int i = segments.length - 1; i >= 0; i--) {
+      if (isVariable(i) ? segments[i].isEmpty() : !path.get(i).equals(segments[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  List<String> variables(String[] segments) {
+    var values = new ArrayList<String>(2);
+    for (int i = 0; i < segments.length; i++) {
+      if (isVariable(i)) {
+        try {
+          values.add(QueryStringDecoder.decodeComponent(segments[i].replace("+", "%2B")));
+        } catch (IllegalArgumentException e) {
+          throw Checks.bad("the path has a bad escape in " + Checks.quote(segments[i]));
+        }
+      }
+    }
+    return values;
+  }
+
+  boolean aboutCollection() {
+    return path.contains("{collection}");
+  }
+
+  /** Whether it takes a large body. */
+  boolean saves() {
+    return access == Access.WRITE && method.equals(HttpMethod.POST);
+  }
+
+  private boolean isVariable(int index) {
+    return path.get(index).startsWith("{");
+  }
+}

@@ -1,0 +1,186 @@
+package dev.tidemark.node.http;
+
+import static dev.tidemark.node.http.Access.CLUSTER_STATUS;
+import static dev.tidemark.node.http.Access.MANAGE;
+import static dev.tidemark.node.http.Access.MANAGE_CLUSTER;
+import static dev.tidemark.node.http.Access.OPEN;
+import static dev.tidemark.node.http.Access.SEARCH;
+import static dev.tidemark.node.http.Access.STATUS;
+import static dev.tidemark.node.http.Access.WRITE;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.CollectionList;
+import dev.tidemark.api.CopiesRequest;
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Headers;
+import dev.tidemark.api.IndexRequest;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.VersionListing;
+import dev.tidemark.api.WriteResponse;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionSummary;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Every call of the interface, and what it asks of the node. */
+final class Endpoints {
+  private static final String COLLECTION = "/v1/collections/{collection}";
+
+  private record CompactRequest() {}
+
+  private record Probe(String status) {}
+
+  private final Backend backend;
+  private final Metrics metrics;
+
+  Endpoints(Backend backend, Metrics metrics) {
+    this.backend = backend;
+    this.metrics = metrics;
+  }
+
+  List<Endpoint> all() {
+    return List.of(
+        Endpoint.of("search", "POST " + COLLECTION + "/search", SEARCH, this::search),
+        Endpoint.of("write", "POST " + COLLECTION + "/rows", WRITE, this::write),
+        Endpoint.of("submit", "POST " + COLLECTION + "/changes", WRITE, this::submit),
+        Endpoint.of(
+            "build_rules",
+            "GET " + COLLECTION + "/build-rules",
+            WRITE,
+            r -> ask(new Call.Describe(r.collection()))),
+        Endpoint.of(
+            "status", "GET " + COLLECTION, STATUS, r -> ask(new Call.Status(r.collection()))),
+        Endpoint.of("version", "GET " + COLLECTION + "/versions/{version}", STATUS, this::version),
+        Endpoint.of("collections", "GET /v1/collections", STATUS, this::collections),
+        Endpoint.of("create", "PUT " + COLLECTION, MANAGE, this::create),
+        Endpoint.of(
+            "drop", "DELETE " + COLLECTION, MANAGE, r -> ask(new Call.Drop(r.collection()))),
+        Endpoint.of("set_copies", "PUT " + COLLECTION + "/copies", MANAGE, this::setCopies),
+        Endpoint.of("set_index", "PUT " + COLLECTION + "/indexes/{field}", MANAGE, this::setIndex),
+        Endpoint.of("compact", "POST " + COLLECTION + "/compact", MANAGE, this::compact),
+        Endpoint.of("cluster", "GET /v1/cluster", CLUSTER_STATUS, _ -> ask(new Call.Cluster())),
+        Endpoint.of("nodes", "GET /v1/nodes", CLUSTER_STATUS, _ -> ask(new Call.ListNodes())),
+        Endpoint.of(
+            "drain",
+            "PUT /v1/nodes/{node}/drain",
+            MANAGE_CLUSTER,
+            r -> ask(new Call.Drain(r.item(), true))),
+        Endpoint.of(
+            "undrain",
+            "DELETE /v1/nodes/{node}/drain",
+            MANAGE_CLUSTER,
+            r -> ask(new Call.Drain(r.item(), false))),
+        Endpoint.of(
+            "forget",
+            "DELETE /v1/nodes/{node}",
+            MANAGE_CLUSTER,
+            r -> ask(new Call.Forget(r.item()))),
+        Endpoint.of("metrics", "GET /metrics", CLUSTER_STATUS, _ -> metrics.scrape()),
+        Endpoint.of(
+            "health", "GET /healthz", OPEN, _ -> completedFuture(Reply.json(new Probe("alive")))),
+        Endpoint.of("ready", "GET /readyz", OPEN, _ -> ready()),
+        Endpoint.of("openapi", "GET /openapi.yaml", OPEN, _ -> completedFuture(Assets.openApi())),
+        Endpoint.of("console", "GET /", OPEN, _ -> completedFuture(Assets.console("index.html"))),
+        Endpoint.of(
+            "console_file",
+            "GET /console/{file}",
+            OPEN,
+            r -> completedFuture(Assets.console(r.item()))));
+  }
+
+  private CompletableFuture<Reply> search(Request request) {
+    String collection = request.collection();
+    CompletableFuture<Reply> reply =
+        backend.search(collection, request.json(SearchRequest.class)).thenApply(Reply::json);
+    return request.headers().contains(Headers.WANT_ENTRIES)
+        ? reply.thenApply(
+            answer -> answer.with(Headers.ENTRIES, String.join(" ", backend.entries(collection))))
+        : reply;
+  }
+
+  private CompletableFuture<Reply> write(Request request) {
+    return saved(backend.write(request.collection(), request.idempotencyKey(), request.body()));
+  }
+
+  private CompletableFuture<Reply> submit(Request request) {
+    return saved(
+        backend.submit(
+            request.collection(), request.idempotencyKey(), request.json(ChangeRequest.class)));
+  }
+
+  private static CompletableFuture<Reply> saved(CompletableFuture<Long> change) {
+    return change.thenApply(number -> Reply.json(new WriteResponse(number)));
+  }
+
+  private CompletableFuture<Reply> version(Request request) {
+    if (!request.item().matches("[0-9]{1,18}")) {
+      throw Checks.bad("a version is a whole number, not " + Checks.quote(request.item()));
+    }
+    return backend
+        .call(new Call.GetVersion(request.collection(), Long.parseLong(request.item())))
+        .thenApplyAsync(
+            version -> Reply.json(VersionListing.of(version)), Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Reply> collections(Request request) {
+    return backend
+        .call(new Call.ListCollections())
+        .thenApplyAsync(
+            all -> Reply.json(visible(all, request.grant())), Thread::startVirtualThread);
+  }
+
+  private static CollectionList visible(Call.Summaries all, Grant grant) {
+    return new CollectionList(
+        all.collections().stream()
+            .filter(each -> grant.covers(each.name()))
+            .sorted(Comparator.comparing(CollectionSummary::name))
+            .toList());
+  }
+
+  private CompletableFuture<Reply> create(Request request) {
+    CreateRequest create = request.json(CreateRequest.class);
+    return ask(new Call.Create(create.toSpec(request.collection()), create.expectedBytes()));
+  }
+
+  private CompletableFuture<Reply> setCopies(Request request) {
+    return start(
+        new Call.SetCopies(request.collection(), request.json(CopiesRequest.class).copies()));
+  }
+
+  private CompletableFuture<Reply> setIndex(Request request) {
+    IndexRequest wanted = request.json(IndexRequest.class);
+    String field = request.item();
+    return backend
+        .call(new Call.Describe(request.collection()))
+        .thenApply(rules -> wanted.settingsFor(rules.spec().fields(), field))
+        .thenCompose(settings -> start(new Call.SetIndex(request.collection(), field, settings)));
+  }
+
+  private CompletableFuture<Reply> compact(Request request) {
+    request.json(CompactRequest.class);
+    return start(new Call.CompactAll(request.collection()));
+  }
+
+  private CompletableFuture<Reply> ready() {
+    Optional<String> reason = backend.whyNotReady();
+    return completedFuture(
+        reason.isPresent()
+            ? Reply.refusal(new TidemarkException(ErrorCode.UNAVAILABLE, reason.get()))
+            : Reply.json(new Probe("ready")));
+  }
+
+  private <R> CompletableFuture<Reply> ask(Call<R> call) {
+    return backend.call(call).thenApply(Reply::json);
+  }
+
+  /** A call whose work goes on after the reply. */
+  private CompletableFuture<Reply> start(Call.OnCollection call) {
+    return backend.call(call).thenApply(status -> Reply.json(202, status));
+  }
+}

@@ -1,0 +1,122 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.wire.Tls;
+import dev.tidemark.wire.Wire;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP server. It runs on its node's event loops, so a search that one node can answer need not
+ * leave the thread that read it.
+ */
+public final class HttpServer implements AutoCloseable {
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final int MAX_LINE_BYTES = 4 << 10;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
+
+  private final ChannelGroup connections =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private final @Nullable SslContext tls;
+  private final @Nullable Tokens tokens;
+  private final Admission admission;
+  private final Channel listener;
+
+  private HttpServer(HttpConfig config, Wire wire, Backend backend) throws IOException {
+    InetSocketAddress address = config.address(wire.options());
+    tls = wire.tls().map(Tls::publicServer).orElse(null);
+    tokens = config.tokens() == null ? null : new Tokens(config.tokens());
+    boolean checkHost = tokens == null && address.getAddress().isLoopbackAddress();
+    var metrics = new Metrics(backend);
+    admission =
+        new Admission(
+            new Endpoints(backend, metrics).all(),
+            new BrowserGuard(checkHost ? config.host() : null),
+            tokens,
+            Runtime.getRuntime().maxMemory());
+    metrics.gauge("tidemark_http_connections", "Open client connections.", connections::size);
+    metrics.gauge(
+        "tidemark_http_held_bytes", "Memory that requests under way hold.", admission::bytesHeld);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(wire.eventLoops())
+            .channel(wire.serverChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    accept(channel, metrics);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      closeTokens();
+      throw new IOException(
+          "cannot listen on "
+              + config.host()
+              + ":"
+              + config.port()
+              + ": "
+              + bound.cause().getMessage(),
+          bound.cause());
+    }
+    listener = bound.channel();
+  }
+
+  public static HttpServer start(HttpConfig config, Wire wire, Backend backend) {
+    try {
+      return new HttpServer(config, wire, backend);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void accept(Channel channel, Metrics metrics) {
+    if (connections.size() >= MAX_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    connections.add(channel);
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    var limits =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES)
+            .setMaxChunkSize(64 << 10);
+    channel.pipeline().addLast(new HttpServerCodec(limits), new Connection(admission, metrics));
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    connections.close().awaitUninterruptibly();
+    closeTokens();
+  }
+
+  private void closeTokens() {
+    if (tokens != null) {
+      tokens.close();
+    }
+  }
+}

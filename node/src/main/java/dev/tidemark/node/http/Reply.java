@@ -1,0 +1,34 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.api.ErrorBody;
+import dev.tidemark.api.Json;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A whole response. */
+@SuppressWarnings("ArrayRecordComponent")
+record Reply(int status, String contentType, byte[] body, Map<String, String> headers) {
+  static Reply json(Object value) {
+    return json(200, value);
+  }
+
+  static Reply json(int status, Object value) {
+    return new Reply(status, "application/json", Json.write(value), Map.of());
+  }
+
+  static Reply refusal(TidemarkException e) {
+    Reply reply = json(e.code().httpStatus(), ErrorBody.of(e));
+    if (e.code() == ErrorCode.UNAUTHENTICATED) {
+      return reply.with("www-authenticate", "Bearer");
+    }
+    return e.code().retryable() ? reply.with("retry-after", "1") : reply;
+  }
+
+  Reply with(String header, String value) {
+    var more = new HashMap<>(headers);
+    more.put(header, value);
+    return new Reply(status, contentType, body, more);
+  }
+}

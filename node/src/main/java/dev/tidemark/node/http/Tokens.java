@@ -1,0 +1,87 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells who is calling, from a token file that is read again every second. */
+final class Tokens implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
+  private static final String SCHEME = "Bearer ";
+
+  private record Holder(Grant grant, RateLimit rate) {}
+
+  private final Path file;
+  private final ScheduledExecutorService reloader =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("tokens").factory());
+  private volatile Map<String, Holder> byHash = Map.of();
+  private boolean unreadable;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It handles its own failures.
+  Tokens(Path file) throws IOException {
+    this.file = file;
+    load();
+    reloader.scheduleWithFixedDelay(this::reload, 1, 1, TimeUnit.SECONDS);
+  }
+
+  private void load() throws IOException {
+    var loaded = new HashMap<String, Holder>();
+    for (TokenFile.Entry entry : TokenFile.read(file).tokens()) {
+      Holder old = byHash.get(entry.sha256());
+      Grant grant = entry.grant();
+      loaded.put(
+          entry.sha256(),
+          old != null && old.grant().equals(grant)
+              ? old
+              : new Holder(grant, new RateLimit(grant.requestsPerSecond())));
+    }
+    byHash = loaded;
+  }
+
+  private void reload() {
+    try {
+      load();
+      unreadable = false;
+    } catch (IOException e) {
+      if (!unreadable) {
+        LOG.error("Keeping the tokens last read, since the file cannot be used: {}", e.toString());
+      }
+      unreadable = true;
+    }
+  }
+
+  /** The grant of an {@code Authorization} header, counting the call against its rate. */
+  Grant admit(@Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw new TidemarkException(
+          ErrorCode.UNAUTHENTICATED, "send a token, as Authorization: Bearer TOKEN");
+    }
+    Holder holder = byHash.get(TokenFile.hash(authorization.substring(SCHEME.length()).strip()));
+    if (holder == null) {
+      throw new TidemarkException(ErrorCode.UNAUTHENTICATED, "the token is unknown or revoked");
+    }
+    if (!holder.rate().tryAdmit(System.nanoTime())) {
+      throw new TidemarkException(
+          ErrorCode.OVERLOADED,
+          "this token may make "
+              + holder.grant().requestsPerSecond()
+              + " requests a second on each node");
+    }
+    return holder.grant();
+  }
+
+  @Override
+  public void close() {
+    reloader.shutdownNow();
+  }
+}
