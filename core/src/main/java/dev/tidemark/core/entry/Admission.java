@@ -1,0 +1,36 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Route;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Version;
+
+/**
+ * A route that searches are, or were, admitted at. The gate holds one reference while it admits at
+ * it, and each search and cursor holds another. It is reported as pinned until the last is gone.
+ */
+final class Admission {
+  final CollectionSpec spec;
+  final Route route;
+  final Version version;
+  final Digests digests;
+  final References references;
+
+  /** When the entry left this version. */
+  volatile long replacedAtMs = Long.MAX_VALUE;
+
+  Admission(CollectionSpec spec, Route route, Version version, Runnable unpinned) {
+    if (route.version() != version.number()) {
+      throw new IllegalArgumentException(route + " is not at version " + version.number());
+    }
+    this.spec = spec;
+    this.route = route;
+    this.version = version;
+    this.digests = new Digests(spec.shards(), version.pieces());
+    this.references = new References(unpinned);
+  }
+
+  Holding.Pin pin() {
+    return new Holding.Pin(route.id(), route.version());
+  }
+}

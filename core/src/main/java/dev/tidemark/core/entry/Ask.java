@@ -1,0 +1,56 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.List;
+
+/**
+ * One message of a fan-out: all that a search wants of one node. Its outcome may be given on any
+ * thread, late, twice or never.
+ */
+public final class Ask<P> {
+  enum State {
+    AWAITED,
+    /** Its shards are being asked of another copy too. */
+    OVERDUE,
+    ENDED
+  }
+
+  private final Search<P> search;
+  final Peers.Peer peer;
+  private final List<SliceId> views;
+  final long sentAtMs;
+  State state = State.AWAITED;
+
+  Ask(Search<P> search, Peers.Peer peer, List<SliceId> views, long sentAtMs) {
+    this.search = search;
+    this.peer = peer;
+    this.views = views;
+    this.sentAtMs = sentAtMs;
+  }
+
+  public String node() {
+    return peer.id;
+  }
+
+  /** The views to search, one for each of the node's copies that is needed. */
+  public List<SliceId> views() {
+    return views;
+  }
+
+  /**
+   * The node has answered.
+   *
+   * @param parts one for each of {@link #views}, in order
+   * @param backlog see {@link Entry.Io#backlog}
+   */
+  public void answered(List<Part<P>> parts, int backlog) {
+    search.answered(this, parts, backlog);
+  }
+
+  /** The node has refused, or with {@link ErrorCode#UNAVAILABLE}, could not be reached. */
+  public void failed(TidemarkException why) {
+    search.failed(this, why);
+  }
+}

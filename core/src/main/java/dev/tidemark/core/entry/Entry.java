@@ -1,0 +1,131 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** One node as the entry of its collections. Any thread may start a search. */
+public final class Entry {
+  /** How often {@link #advance} should be called while searches run, for hedges to be prompt. */
+  public static final long TICK_MS = 25;
+
+  /** The most searches at once. Those that wait may fill only part, so they never crowd out all. */
+  static final int MAX_SEARCHES = 4_096;
+
+  /** What an entry needs from its process. Any thread may call it. */
+  public interface Io {
+    /** Calls the leading coordinator. A call that fails is simply not answered. */
+    void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply);
+
+    /** How many searches wait for a core on this node. */
+    int backlog();
+  }
+
+  final String self;
+  final Io io;
+  final Cursors cursors;
+  final Confirmations confirmations;
+  private final Peers peers = new Peers();
+  private final Map<String, Gate> gates = new ConcurrentHashMap<>();
+  private final Set<Search<?>> running = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final AtomicInteger started = new AtomicInteger();
+  private final AtomicLong latestMs;
+
+  public Entry(String self, long incarnation, Io io, long nowMs) {
+    this.self = self;
+    this.io = io;
+    this.cursors = new Cursors(incarnation);
+    this.confirmations = new Confirmations(io);
+    this.latestMs = new AtomicLong(nowMs);
+  }
+
+  /** Starts a search, which ends by {@code timeoutMs} or {@link Timing#MAX_DEADLINE_MS}. */
+  public <P> void search(String collection, Read read, long timeoutMs, Query<P> query, long nowMs) {
+    latestMs.accumulateAndGet(nowMs, Math::max);
+    Gate gate = gates.get(collection);
+    if (read instanceof Read.NextPage && gate == null) {
+      query.refuse(Cursors.expired());
+    } else if (gate == null || (read instanceof Read.Current && gate.peek() == null)) {
+      query.forward();
+    } else {
+      long deadlineMs = nowMs + Math.min(timeoutMs, Timing.MAX_DEADLINE_MS);
+      var search =
+          new Search<>(this, gate, started.incrementAndGet(), collection, read, deadlineMs, query);
+      if (running.size() >= (search.awaitsConfirmation() ? MAX_SEARCHES / 2 : MAX_SEARCHES)) {
+        query.refuse(overloaded());
+      } else {
+        running.add(search);
+        search.start();
+      }
+    }
+  }
+
+  /** Says that a pinned cursor has given its last page. */
+  public void finishCursor(long cursor) {
+    cursors.finish(cursor, nowMs());
+  }
+
+  /** Hedges, times out and expires whatever is due. */
+  public void advance(long nowMs) {
+    latestMs.accumulateAndGet(nowMs, Math::max);
+    for (Search<?> search : running.toArray(new Search<?>[0])) {
+      search.advance(nowMs);
+    }
+    confirmations.advance(nowMs);
+    cursors.expire(nowMs);
+  }
+
+  /**
+   * Makes a collection's gate, which admits nothing until it is offered a route.
+   *
+   * @param unpinned called on any thread when an older route's last pin is gone
+   */
+  public Gate addGate(String collection, Runnable unpinned) {
+    var gate = new Gate(cursors, unpinned);
+    gates.put(collection, gate);
+    return gate;
+  }
+
+  public void removeGate(String collection) {
+    gates.remove(collection);
+  }
+
+  public Peers peers() {
+    return peers;
+  }
+
+  public int runningSearches() {
+    return running.size();
+  }
+
+  public int openCursors() {
+    return cursors.size();
+  }
+
+  long nowMs() {
+    return latestMs.get();
+  }
+
+  void checkRoomToWait() {
+    if (running.size() > MAX_SEARCHES * 3 / 4) {
+      throw overloaded();
+    }
+  }
+
+  void ended(Search<?> search) {
+    running.remove(search);
+  }
+
+  private static TidemarkException overloaded() {
+    return new TidemarkException(ErrorCode.OVERLOADED, "this node has too many searches under way");
+  }
+}

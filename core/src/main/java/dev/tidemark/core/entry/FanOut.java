@@ -1,0 +1,219 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to read each needed shard exactly once at one route. It asks each node once, and asks
+ * another copy for whatever is refused, wrong or overdue. Every ask names views of the same
+ * version, so any mix of replies that covers the shards is a whole answer.
+ */
+final class FanOut<P> {
+  /** An ask is hedged after this long if its node has said nothing at all meanwhile. */
+  static final long HEDGE_SILENT_MS = 50;
+
+  /** A node that answers others is merely busy, and hedging early would only add to the load. */
+  static final long HEDGE_BUSY_MS = 500;
+
+  /** How much longer than another copy's this node's backlog must be to be worth a message. */
+  static final int LOCAL_ADVANTAGE = 8;
+
+  private record Choice(Copy copy, int cost, int turn) {}
+
+  private static final Comparator<Choice> CHEAPEST =
+      Comparator.comparingInt(Choice::cost).thenComparingInt(Choice::turn);
+
+  private final Entry entry;
+  private final Search<P> search;
+  private final Admission at;
+  private final List<Ask<P>> asks = new ArrayList<>(2);
+  private final List<Part<P>> parts = new ArrayList<>(2);
+  private final List<String> failed = new ArrayList<>(0);
+  private ShardSet missing;
+  private @Nullable TidemarkException lastFailure;
+
+  FanOut(Entry entry, Search<P> search, Admission at, ShardSet needed) {
+    this.entry = entry;
+    this.search = search;
+    this.at = at;
+    this.missing = needed;
+  }
+
+  boolean complete() {
+    return missing.isEmpty();
+  }
+
+  List<Part<P>> parts() {
+    return parts;
+  }
+
+  /**
+   * The asks to send now, so that every missing shard is awaited from some node.
+   *
+   * @throws TidemarkException if a shard has no copy left to ask
+   */
+  List<Ask<P>> plan(long nowMs) {
+    int before = asks.size();
+    ShardSet unasked = missing.minus(expected(Ask.State.AWAITED));
+    ShardSet rest = assign(unasked, true, nowMs).minus(expected(Ask.State.OVERDUE));
+    rest = assign(rest, false, nowMs);
+    if (!rest.isEmpty()) {
+      throw lastFailure != null
+          ? lastFailure
+          : new TidemarkException(
+              ErrorCode.UNAVAILABLE, "shard " + rest.first() + " has no copy that is ready");
+    }
+    var fresh = new ArrayList<>(asks.subList(before, asks.size()));
+    fresh.sort(Comparator.comparing(ask -> ask.node().equals(entry.self)));
+    return fresh;
+  }
+
+  /** Takes in a reply. A part whose shards a hedge has already brought is left out whole. */
+  void answered(Ask<P> ask, List<Part<P>> reply) {
+    if (!matches(ask, reply)) {
+      failed(
+          ask,
+          new TidemarkException(
+              ErrorCode.VIEW_NOT_HELD,
+              "node " + ask.node() + " did not read version " + at.version.number()));
+      return;
+    }
+    end(ask);
+    for (Part<P> part : reply) {
+      if (missing.containsAll(part.views().shards())) {
+        missing = missing.minus(part.views().shards());
+        parts.add(part);
+      }
+    }
+  }
+
+  void failed(Ask<P> ask, TidemarkException why) {
+    end(ask);
+    failed.add(ask.node());
+    lastFailure = why;
+  }
+
+  /** Marks the asks that have taken too long, and says whether there were any. */
+  boolean markOverdue(long nowMs) {
+    boolean any = false;
+    for (Ask<P> ask : asks) {
+      long waited = nowMs - ask.sentAtMs;
+      if (ask.state != Ask.State.AWAITED || waited < HEDGE_SILENT_MS) {
+        continue;
+      }
+      boolean silent = !ask.node().equals(entry.self) && ask.peer.silentFor(HEDGE_SILENT_MS, nowMs);
+      if (silent) {
+        ask.peer.suspect(nowMs);
+      }
+      if (silent || waited >= HEDGE_BUSY_MS) {
+        ask.state = Ask.State.OVERDUE;
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  /** Gives up on whatever is still awaited. */
+  void close() {
+    asks.forEach(this::end);
+  }
+
+  private void end(Ask<P> ask) {
+    if (ask.state != Ask.State.ENDED) {
+      ask.state = Ask.State.ENDED;
+      ask.peer.outstanding.decrementAndGet();
+    }
+  }
+
+  private boolean matches(Ask<P> ask, List<Part<P>> reply) {
+    if (reply.size() != ask.views().size()) {
+      return false;
+    }
+    for (int i = 0; i < reply.size(); i++) {
+      SliceId wanted = ask.views().get(i);
+      Part<P> part = reply.get(i);
+      if (!part.views().equals(wanted) || part.digest() != at.digests.of(wanted.shards())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The shards that asks in {@code state} could still bring. */
+  private ShardSet expected(Ask.State state) {
+    ShardSet shards = ShardSet.EMPTY;
+    for (Ask<P> ask : asks) {
+      if (ask.state == state) {
+        for (SliceId views : ask.views()) {
+          if (missing.containsAll(views.shards())) {
+            shards = shards.union(views.shards());
+          }
+        }
+      }
+    }
+    return shards;
+  }
+
+  /** Adds asks for {@code shards}, cheapest node first, and returns those that nobody can take. */
+  private ShardSet assign(ShardSet shards, boolean avoidOverdue, long nowMs) {
+    if (shards.isEmpty()) {
+      return shards;
+    }
+    var byNode = new LinkedHashMap<String, List<SliceId>>(4);
+    ShardSet rest = shards;
+    for (Choice choice : choices(shards, avoidOverdue, nowMs)) {
+      ShardSet taken = choice.copy().shards().intersection(rest);
+      if (!taken.isEmpty()) {
+        rest = rest.minus(taken);
+        byNode
+            .computeIfAbsent(choice.copy().node(), _ -> new ArrayList<>(1))
+            .add(SliceId.of(at.version, taken));
+      }
+    }
+    byNode.forEach(
+        (node, views) -> {
+          Peers.Peer peer = entry.peers().get(node);
+          peer.asked(nowMs);
+          peer.outstanding.incrementAndGet();
+          asks.add(new Ask<>(search, peer, views, nowMs));
+        });
+    return rest;
+  }
+
+  private List<Choice> choices(ShardSet shards, boolean avoidOverdue, long nowMs) {
+    var choices = new ArrayList<Choice>();
+    for (Copy copy : at.route.copies()) {
+      String node = copy.node();
+      if (copy.shards().intersects(shards)
+          && !failed.contains(node)
+          && !(avoidOverdue && overdue(node))) {
+        int cost =
+            node.equals(entry.self)
+                ? entry.io.backlog() - LOCAL_ADVANTAGE
+                : entry.peers().get(node).cost(nowMs);
+        // Equally busy nodes take turns, in an order that differs from search to search.
+        int turn = Integer.reverse((node.hashCode() ^ search.number * 0x61C88647) * 0x2C1B3C6D);
+        choices.add(new Choice(copy, cost, turn));
+      }
+    }
+    choices.sort(CHEAPEST);
+    return choices;
+  }
+
+  private boolean overdue(String node) {
+    for (Ask<P> ask : asks) {
+      if (ask.state == Ask.State.OVERDUE && ask.node().equals(node)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Route;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Version;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one collection's searches are admitted: the entry's side of the version barrier. The public
+ * methods are for the view keeper's thread.
+ */
+public final class Gate {
+  private final Cursors cursors;
+  private final Runnable unpinned;
+
+  /** The routes that it has left, some of which are still pinned. */
+  private final List<Admission> left = new ArrayList<>();
+
+  /** Searches that wait for a later route. Guarded by this gate's monitor. */
+  private final Set<Search<?>> waiting = new LinkedHashSet<>();
+
+  private volatile @Nullable Admission admitting;
+
+  Gate(Cursors cursors, Runnable unpinned) {
+    this.cursors = cursors;
+    this.unpinned = unpinned;
+  }
+
+  /** Admits searches at {@code route} from now on. */
+  public void offer(CollectionSpec spec, Route route, Version version, long nowMs) {
+    Admission old = admitting;
+    if (old == null || old.route.id() != route.id()) {
+      replace(new Admission(spec, route, version, unpinned), nowMs);
+    }
+  }
+
+  /** Admits no more searches. Those running, and open cursors, keep their pins. */
+  public void stop(long nowMs) {
+    if (admitting != null) {
+      replace(null, nowMs);
+    }
+  }
+
+  /** Stops, and ends the collection's cursors too. */
+  public void shut(long nowMs) {
+    stop(nowMs);
+    cursors.closeAll(left);
+  }
+
+  public Holding.@Nullable Pin admitting() {
+    Admission now = admitting;
+    return now == null ? null : now.pin();
+  }
+
+  /** The older routes in use. One that is not listed can never be pinned again. */
+  public List<Holding.Pin> pins() {
+    left.removeIf(admission -> !admission.references.held());
+    return left.stream().map(Admission::pin).toList();
+  }
+
+  private void replace(@Nullable Admission fresh, long nowMs) {
+    Admission old = admitting;
+    List<Search<?>> woken;
+    synchronized (this) {
+      admitting = fresh;
+      woken = List.copyOf(waiting);
+      waiting.clear();
+    }
+    if (old != null) {
+      if (fresh != null && fresh.version.number() == old.version.number()) {
+        cursors.move(old, fresh);
+      }
+      old.replacedAtMs = nowMs;
+      left.add(old);
+      old.references.release();
+    }
+    woken.forEach(Search::routeChanged);
+  }
+
+  @Nullable Admission peek() {
+    return admitting;
+  }
+
+  /** Pins the present route, if there is one. */
+  @Nullable Admission admit() {
+    Admission now;
+    do {
+      now = admitting;
+    } while (now != null && !now.references.tryAcquire());
+    return now;
+  }
+
+  /** Has {@code search} told when {@code seen} is replaced. False if it already has been. */
+  synchronized boolean await(Admission seen, Search<?> search) {
+    if (admitting != seen) {
+      return false;
+    }
+    waiting.add(search);
+    return true;
+  }
+
+  synchronized void forget(Search<?> search) {
+    waiting.remove(search);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+
+/**
+ * What a search looks for and who wants it, neither of which the entry looks into. Its methods are
+ * called one at a time, and exactly one of the last three ends it.
+ *
+ * @param <P> what a slice finds
+ */
+public interface Query<P> {
+  /**
+   * Starts an attempt, and says which shards it needs.
+   *
+   * @throws TidemarkException if it is not a valid search of this collection
+   */
+  ShardSet prepare(CollectionSpec spec);
+
+  /** Sends {@code ask} to its node. An ask of this very node is always the last of its round. */
+  void send(Ask<P> ask);
+
+  void answer(Answer<P> answer);
+
+  void refuse(TidemarkException why);
+
+  /** This node is not an entry of the collection, so the search should go to one that is. */
+  void forward();
+}

@@ -1,0 +1,265 @@
+package dev.tidemark.core.entry;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search at its entry, from admission to its outcome.
+ *
+ * <ol>
+ *   <li>It waits until the gate's route is late enough, and pins it.
+ *   <li>It fans out. If that fails and the gate has a later route, it starts again there.
+ *   <li>Without a client's version it also waits for a confirmation, and starts again if that names
+ *       a later version than it read.
+ * </ol>
+ */
+final class Search<P> {
+  /** Every entry hears of a promotion at once, so one that is behind for longer is cut off. */
+  static final long BEHIND_MS = 1_000;
+
+  final String collection;
+  final int number;
+  private final Entry entry;
+  private final Gate gate;
+  private final Read read;
+  private final Query<P> query;
+  private final long deadlineMs;
+  private final Mailbox mailbox = new Mailbox();
+
+  private long minVersion;
+  private long behindSinceMs = Long.MAX_VALUE;
+  private volatile boolean awaitsConfirmation;
+  private boolean ended;
+
+  /** The pinned route and the attempt at it. Both are null while it waits at the gate. */
+  private @Nullable Admission admission;
+
+  private @Nullable FanOut<P> fanOut;
+
+  Search(
+      Entry entry,
+      Gate gate,
+      int number,
+      String collection,
+      Read read,
+      long deadlineMs,
+      Query<P> query) {
+    this.entry = entry;
+    this.gate = gate;
+    this.number = number;
+    this.collection = collection;
+    this.read = read;
+    this.deadlineMs = deadlineMs;
+    this.query = query;
+    if (read instanceof Read.Current current) {
+      Long seen = current.minVersion();
+      awaitsConfirmation = seen == null;
+      minVersion = seen == null ? 0 : seen;
+    }
+  }
+
+  boolean awaitsConfirmation() {
+    return awaitsConfirmation;
+  }
+
+  void start() {
+    on(
+        () -> {
+          if (awaitsConfirmation) {
+            entry.confirmations.add(this, entry.nowMs());
+          }
+          admit();
+        });
+  }
+
+  void routeChanged() {
+    on(
+        () -> {
+          if (admission == null) {
+            admit();
+          }
+        });
+  }
+
+  void answered(Ask<P> ask, List<Part<P>> parts, int backlog) {
+    ask.peer.heard(backlog, entry.nowMs());
+    on(
+        () -> {
+          if (fanOut != null && ask.state != Ask.State.ENDED) {
+            fanOut.answered(ask, parts);
+            proceed();
+          }
+        });
+  }
+
+  void failed(Ask<P> ask, TidemarkException why) {
+    ask.peer.failed(why.code(), entry.nowMs());
+    on(
+        () -> {
+          if (fanOut == null || ask.state == Ask.State.ENDED) {
+            return;
+          }
+          if (why.code().httpStatus() < 500 && !why.code().retryable()) {
+            throw why; // The search itself is at fault, and every copy would say the same.
+          }
+          fanOut.failed(ask, why);
+          proceed();
+        });
+  }
+
+  void confirmed(long current) {
+    on(
+        () -> {
+          if (!awaitsConfirmation) {
+            return;
+          }
+          awaitsConfirmation = false;
+          if (current == 0) {
+            throw new TidemarkException(
+                ErrorCode.NOT_FOUND, "there is no collection named " + collection);
+          }
+          minVersion = current;
+          if (admission != null && admission.version.number() >= current) {
+            proceed();
+          } else {
+            admit();
+          }
+        });
+  }
+
+  void advance(long nowMs) {
+    on(
+        () -> {
+          if (nowMs >= deadlineMs || nowMs - BEHIND_MS >= behindSinceMs) {
+            throw timeout();
+          }
+          if (fanOut != null && fanOut.markOverdue(nowMs)) {
+            proceed();
+          }
+        });
+  }
+
+  /** Runs one event. An exception from it is the search's refusal. */
+  private void on(Runnable event) {
+    mailbox.run(
+        () -> {
+          if (ended) {
+            return;
+          }
+          try {
+            event.run();
+          } catch (RuntimeException e) {
+            end();
+            query.refuse(
+                e instanceof TidemarkException refusal
+                    ? refusal
+                    : new TidemarkException(ErrorCode.INTERNAL, "the search failed: " + e, e));
+          }
+        });
+  }
+
+  private void admit() {
+    unpin();
+    switch (read) {
+      case Read.NextPage page -> attempt(entry.cursors.resume(collection, page, entry.nowMs()));
+      case Read.Current current -> admitAtGate(current.minChange());
+    }
+  }
+
+  private void admitAtGate(long minChange) {
+    for (Admission at = gate.admit(); at != null; at = gate.admit()) {
+      boolean behind = at.version.number() < minVersion;
+      behindSinceMs = behind ? Math.min(behindSinceMs, entry.nowMs()) : Long.MAX_VALUE;
+      if (!behind && at.version.through() >= minChange) {
+        attempt(at);
+        return;
+      }
+      at.references.release();
+      entry.checkRoomToWait();
+      if (gate.await(at, this)) {
+        return;
+      }
+    }
+    end();
+    query.forward();
+  }
+
+  private void attempt(Admission at) {
+    admission = at;
+    fanOut = new FanOut<>(entry, this, at, query.prepare(at.spec));
+    proceed();
+  }
+
+  private void proceed() {
+    Admission at = Objects.requireNonNull(admission);
+    FanOut<P> attempt = Objects.requireNonNull(fanOut);
+    if (attempt.complete()) {
+      if (!awaitsConfirmation) {
+        answer(at, attempt.parts());
+      }
+      return;
+    }
+    List<Ask<P>> asks;
+    try {
+      asks = attempt.plan(entry.nowMs());
+    } catch (TidemarkException noCopyLeft) {
+      if (read instanceof Read.NextPage
+          || noCopyLeft.code() == ErrorCode.OVERLOADED
+          || gate.peek() == at) {
+        throw noCopyLeft;
+      }
+      admit();
+      return;
+    }
+    asks.forEach(query::send);
+  }
+
+  private void answer(Admission at, List<Part<P>> parts) {
+    long cursor =
+        switch (read) {
+          case Read.NextPage page -> page.cursor();
+          case Read.Current current -> current.pin() ? entry.cursors.open(at, entry.nowMs()) : 0;
+        };
+    end();
+    query.answer(new Answer<>(at.spec, at.version.number(), at.version.through(), parts, cursor));
+  }
+
+  private TidemarkException timeout() {
+    if (fanOut == null) {
+      boolean forVersion = behindSinceMs != Long.MAX_VALUE;
+      return new TidemarkException(
+          ErrorCode.BEHIND,
+          forVersion
+              ? "this node has not reached version " + minVersion
+              : "the change that was asked for is not in service yet");
+    }
+    return fanOut.complete()
+        ? new TidemarkException(
+            ErrorCode.UNAVAILABLE,
+            "no coordinator confirmed the current version; a search with min_version needs none")
+        : new TidemarkException(ErrorCode.TIMEOUT, "the search did not finish in time");
+  }
+
+  private void unpin() {
+    if (fanOut != null) {
+      fanOut.close();
+      fanOut = null;
+    }
+    if (admission == null) {
+      gate.forget(this);
+    } else {
+      admission.references.release();
+      admission = null;
+    }
+  }
+
+  private void end() {
+    ended = true;
+    awaitsConfirmation = false;
+    unpin();
+    entry.ended(this);
+  }
+}

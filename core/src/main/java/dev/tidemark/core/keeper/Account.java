@@ -1,0 +1,53 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.Memory;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The ledger's sums for one collection, or for the whole node. */
+final class Account {
+  /** Called when a sum or a trouble changes. */
+  final Runnable changed;
+
+  final Map<StoredObject, Holding.Trouble> troubles = new LinkedHashMap<>();
+  private final long[] bytesByRole = new long[Role.values().length];
+  long residentBytes;
+  long missingBytes;
+  int objects;
+  private int failedFrees;
+  private long failedFreeBytes;
+
+  Account(Runnable changed) {
+    this.changed = changed;
+  }
+
+  /** Adds an object in its present state to the sums, or with a sign of -1 takes it out. */
+  void count(Resident resident, int sign) {
+    long charge = sign * resident.object.charge();
+    objects += sign;
+    if (resident.state.charged()) {
+      residentBytes += charge;
+      bytesByRole[(resident.state.leaving() ? Role.SUPERSEDED : resident.role).ordinal()] += charge;
+    }
+    if (resident.state != Resident.State.LOADED && resident.role != Role.SUPERSEDED) {
+      missingBytes += charge;
+    }
+    if (resident.state.leaving() && resident.failures > 0) {
+      failedFrees += sign;
+      failedFreeBytes += charge;
+    }
+  }
+
+  Memory memory() {
+    return new Memory(
+        residentBytes,
+        bytesByRole[Role.CURRENT.ordinal()],
+        bytesByRole[Role.NEXT.ordinal()],
+        bytesByRole[Role.STAGED.ordinal()],
+        bytesByRole[Role.SUPERSEDED.ordinal()],
+        failedFrees,
+        failedFreeBytes);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.DirectoryUpdate;
+import dev.tidemark.model.NodeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where nodes, entries and workers are, as far as this node has heard. Any thread may use it. */
+public final class Directory {
+  private final Map<String, NodeInfo> nodes = new ConcurrentHashMap<>();
+  private final Map<String, List<String>> entries = new ConcurrentHashMap<>();
+  private volatile List<String> workers = List.of();
+  private volatile long revision;
+
+  void apply(DirectoryUpdate update) {
+    update.nodes().forEach(node -> nodes.put(node.id(), node));
+    update.entries().forEach(this::setEntries);
+    workers = update.workers();
+    revision = update.revision();
+  }
+
+  /** Takes in a coordinator's answer to {@link Call.Locate}. */
+  public void learn(String collection, List<NodeInfo> located) {
+    located.forEach(node -> nodes.putIfAbsent(node.id(), node));
+    setEntries(collection, located.stream().map(NodeInfo::id).toList());
+  }
+
+  private void setEntries(String collection, List<String> ids) {
+    if (ids.isEmpty()) {
+      entries.remove(collection);
+    } else {
+      entries.put(collection, ids);
+    }
+  }
+
+  public @Nullable NodeInfo node(String id) {
+    return nodes.get(id);
+  }
+
+  public List<String> entries(String collection) {
+    return entries.getOrDefault(collection, List.of());
+  }
+
+  public List<String> workers() {
+    return workers;
+  }
+
+  long revision() {
+    return revision;
+  }
+}

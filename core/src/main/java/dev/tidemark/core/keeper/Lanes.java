@@ -1,0 +1,73 @@
+package dev.tidemark.core.keeper;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which load goes next. Each lane has its own slots, so a seal never queues behind a large
+ * load and staged loads always have a share of the link. Within a lane, collections take turns.
+ */
+final class Lanes {
+  /** Up to this size a load is mostly the store's time to first byte, so many run at once. */
+  static final long SMALL_BYTES = 8 << 20;
+
+  static final class Lane {
+    private final int slots;
+    private final SequencedMap<Account, SequencedSet<Resident>> queues = new LinkedHashMap<>();
+    int running;
+
+    private Lane(int slots) {
+      this.slots = slots;
+    }
+
+    /** Takes the next object, if a slot is free. */
+    @Nullable Resident poll() {
+      if (running >= slots || queues.isEmpty()) {
+        return null;
+      }
+      Map.Entry<Account, SequencedSet<Resident>> first = queues.pollFirstEntry();
+      Resident next = first.getValue().removeFirst();
+      if (!first.getValue().isEmpty()) {
+        queues.putLast(first.getKey(), first.getValue());
+      }
+      return next;
+    }
+  }
+
+  private final Lane smallNeeded = new Lane(32);
+  private final Lane largeNeeded = new Lane(8);
+  private final Lane smallStaged = new Lane(16);
+  private final Lane largeStaged = new Lane(2);
+
+  /** In the order in which they get room. */
+  final List<Lane> all = List.of(smallNeeded, largeNeeded, smallStaged, largeStaged);
+
+  void add(Resident resident) {
+    laneOf(resident)
+        .queues
+        .computeIfAbsent(resident.account, _ -> new LinkedHashSet<>())
+        .add(resident);
+  }
+
+  /** Takes an object out of the lane of its present role, if it is there. */
+  void remove(Resident resident) {
+    var queues = laneOf(resident).queues;
+    SequencedSet<Resident> queue = queues.get(resident.account);
+    if (queue != null && queue.remove(resident) && queue.isEmpty()) {
+      queues.remove(resident.account);
+    }
+  }
+
+  private Lane laneOf(Resident resident) {
+    boolean small = resident.object.length() <= SMALL_BYTES;
+    if (resident.role == Role.STAGED) {
+      return small ? smallStaged : largeStaged;
+    }
+    return small ? smallNeeded : largeNeeded;
+  }
+}

@@ -1,0 +1,279 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.keeper.Resident.State;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.Memory;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's memory ledger: every object that is wanted or still takes room, with its references.
+ *
+ * <p>An object is charged before its load starts and until its free has succeeded, and no load
+ * starts that would pass the budget. Frees start at once and wait for nothing.
+ */
+final class Ledger {
+  /** How long a first attempt may go without a byte. It doubles, for stores that are that slow. */
+  static final long PATIENCE_MS = 2_000;
+
+  private static final long MAX_PATIENCE_MS = 16_000;
+  private static final long BACKOFF_MS = 50;
+  private static final long MAX_BACKOFF_MS = 2_000;
+
+  private final long budgetBytes;
+  private final ViewKeeper.Io<?> io;
+  private final Map<StoredObject, Resident> residents = new HashMap<>();
+  private final Account total = new Account(() -> {});
+  private final Lanes lanes = new Lanes();
+
+  /** Queued objects that did not fit when their turn came. */
+  private final Set<Resident> awaitingRoom = new LinkedHashSet<>();
+
+  /** The objects that time matters to: loads under way, and whatever has failed. */
+  private final Set<Resident> watched = new LinkedHashSet<>();
+
+  private boolean roomGrew;
+  private long nowMs;
+  private long watchedAtMs;
+
+  Ledger(long budgetBytes, ViewKeeper.Io<?> io, long nowMs) {
+    this.budgetBytes = budgetBytes;
+    this.io = io;
+    this.nowMs = nowMs;
+    this.watchedAtMs = nowMs;
+  }
+
+  Memory memory() {
+    return total.memory();
+  }
+
+  /** Gives {@code claim} a reference to each object, and queues those that are not here. */
+  void take(Claim claim, CollectionSpec spec, Account account, List<StoredObject> objects) {
+    for (StoredObject object : objects) {
+      Resident resident =
+          residents.computeIfAbsent(object, _ -> new Resident(spec, object, account));
+      claim.objects.add(resident);
+      resident.claims.add(claim);
+      claim.missing += resident.state == State.LOADED ? 0 : 1;
+      move(resident, resident.state == State.GONE ? State.QUEUED : resident.state);
+    }
+  }
+
+  void setRole(Claim claim, Role role) {
+    if (claim.role != role) {
+      claim.role = role;
+      claim.objects.forEach(resident -> move(resident, resident.state));
+    }
+  }
+
+  /** Drops a claim's references, and lets go of each object that has no other. */
+  void release(Claim claim) {
+    for (Resident resident : claim.objects) {
+      resident.claims.remove(claim);
+      move(resident, resident.state);
+      if (resident.claims.isEmpty()) {
+        switch (resident.state) {
+          case QUEUED, RESTING -> move(resident, State.GONE);
+          case LOADING -> cancel(Objects.requireNonNull(resident.load));
+          case LOADED -> free(resident);
+          case FREEING, FREE_FAILED, GONE -> {}
+        }
+        setTrouble(resident, null);
+      }
+    }
+    claim.objects.clear();
+  }
+
+  void loaded(Load load) {
+    Resident resident = end(load);
+    resident.failures = 0;
+    resident.progress.succeeded();
+    setTrouble(resident, null);
+    move(resident, State.LOADED);
+    if (resident.claims.isEmpty()) {
+      free(resident);
+    }
+    for (Claim claim : resident.claims) {
+      if (--claim.missing == 0) {
+        claim.whenLoaded.run();
+      }
+    }
+  }
+
+  void loadFailed(Load load, boolean lost, String detail) {
+    Resident resident = end(load);
+    if (resident.claims.isEmpty()) {
+      move(resident, State.GONE);
+    } else if (load.cancelled && !load.timedOut) {
+      move(resident, State.QUEUED); // It was wanted again while the cancellation was under way.
+    } else {
+      resident.progress.reached(Math.min(load.bytes(), resident.object.length()), nowMs);
+      resident.progress.failed(lost, load.timedOut ? "no bytes are arriving" : detail);
+      resident.retryAtMs = nowMs + backoffMs(resident.failures);
+      // Stores fail now and then, so the first retry is at once.
+      move(resident, resident.failures++ == 0 ? State.QUEUED : State.RESTING);
+      setTrouble(resident, resident.progress.trouble(resident.object, nowMs));
+    }
+  }
+
+  void freed(StoredObject object) {
+    Resident resident = freeing(object);
+    move(resident, resident.claims.isEmpty() ? State.GONE : State.QUEUED);
+    resident.failures = 0;
+  }
+
+  void freeFailed(StoredObject object) {
+    Resident resident = freeing(object);
+    resident.retryAtMs = nowMs + backoffMs(resident.failures);
+    count(resident, -1);
+    resident.failures++;
+    count(resident, 1);
+    move(resident, State.FREE_FAILED);
+  }
+
+  /** Retries and aborts what is due, then starts every load that has a slot and fits. */
+  void advance(long time) {
+    nowMs = time;
+    if (nowMs - watchedAtMs >= BACKOFF_MS) {
+      watchedAtMs = nowMs;
+      List.copyOf(watched).forEach(this::watch);
+    }
+    if (roomGrew) {
+      roomGrew = false;
+      awaitingRoom.forEach(lanes::add);
+      awaitingRoom.clear();
+    }
+    for (Lanes.Lane lane : lanes.all) {
+      for (Resident next = lane.poll(); next != null; next = lane.poll()) {
+        if (total.residentBytes + next.object.charge() <= budgetBytes) {
+          start(next, lane);
+        } else {
+          awaitingRoom.add(next);
+        }
+      }
+    }
+  }
+
+  private void start(Resident resident, Lanes.Lane lane) {
+    var load = new Load(resident, lane, nowMs);
+    lane.running++;
+    resident.load = load;
+    resident.progress.started(resident.failures, nowMs);
+    move(resident, State.LOADING);
+    io.load(load);
+  }
+
+  private Resident end(Load load) {
+    if (load.resident.load != load) {
+      throw new IllegalStateException("the load of " + load.object().id() + " ended twice");
+    }
+    load.lane.running--;
+    load.resident.load = null;
+    return load.resident;
+  }
+
+  private void watch(Resident resident) {
+    if (resident.state == State.FREE_FAILED) {
+      if (nowMs >= resident.retryAtMs) {
+        free(resident);
+      }
+      return;
+    }
+    Load load = resident.load;
+    if (load != null) {
+      watchBytes(load);
+    } else if (nowMs >= resident.retryAtMs) {
+      move(resident, State.QUEUED);
+    }
+    if (!resident.claims.isEmpty()) {
+      setTrouble(resident, resident.progress.trouble(resident.object, nowMs));
+    }
+  }
+
+  private void watchBytes(Load load) {
+    long bytes = load.bytes();
+    long patienceMs = Math.min(PATIENCE_MS << Math.min(load.resident.failures, 8), MAX_PATIENCE_MS);
+    if (bytes != load.seenBytes || bytes == Load.FETCHED) {
+      load.seenBytes = bytes;
+      load.seenAtMs = nowMs;
+      load.resident.progress.reached(bytes, nowMs);
+    } else if (nowMs - load.seenAtMs >= patienceMs && !load.cancelled) {
+      load.timedOut = true;
+      cancel(load);
+    }
+  }
+
+  private void cancel(Load load) {
+    if (!load.cancelled) {
+      load.cancelled = true;
+      io.cancel(load);
+    }
+  }
+
+  private void free(Resident resident) {
+    move(resident, State.FREEING);
+    io.free(resident.object);
+  }
+
+  private Resident freeing(StoredObject object) {
+    Resident resident = residents.get(object);
+    if (resident == null || resident.state != State.FREEING) {
+      throw new IllegalStateException(object.id() + " is not being freed");
+    }
+    return resident;
+  }
+
+  /** The one place where an object's state or role changes, so that all else follows from them. */
+  private void move(Resident resident, State to) {
+    State from = resident.state;
+    Role role = resident.strongestClaim();
+    if (from == to && role == resident.role) {
+      return;
+    }
+    if (from == State.QUEUED && !awaitingRoom.remove(resident)) {
+      lanes.remove(resident);
+    }
+    count(resident, -1);
+    resident.state = to;
+    resident.role = role;
+    count(resident, 1);
+    roomGrew |= from.charged() && !to.charged();
+    switch (to) {
+      case LOADING, RESTING, FREE_FAILED -> watched.add(resident);
+      case QUEUED, LOADED, FREEING, GONE -> watched.remove(resident);
+    }
+    if (to == State.QUEUED) {
+      lanes.add(resident);
+    } else if (to == State.GONE) {
+      residents.remove(resident.object);
+    }
+    resident.account.changed.run();
+  }
+
+  private void count(Resident resident, int sign) {
+    if (resident.state != State.GONE) {
+      total.count(resident, sign);
+      resident.account.count(resident, sign);
+    }
+  }
+
+  private static void setTrouble(Resident resident, Holding.@Nullable Trouble trouble) {
+    Map<StoredObject, Holding.Trouble> troubles = resident.account.troubles;
+    Holding.Trouble before =
+        trouble == null ? troubles.remove(resident.object) : troubles.put(resident.object, trouble);
+    if (!Objects.equals(before, trouble)) {
+      resident.account.changed.run();
+    }
+  }
+
+  private static long backoffMs(int failures) {
+    return Math.min(BACKOFF_MS << Math.min(failures, 8), MAX_BACKOFF_MS);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.StoredObject;
+
+/** One attempt to bring an object into memory. Its charge is already in the ledger. */
+public final class Load {
+  static final long FETCHED = Long.MAX_VALUE;
+
+  final Resident resident;
+  final Lanes.Lane lane;
+  private volatile long bytes;
+
+  /** The bytes that the keeper last saw, and when they last grew. */
+  long seenBytes;
+
+  long seenAtMs;
+  boolean cancelled;
+  boolean timedOut;
+
+  Load(Resident resident, Lanes.Lane lane, long nowMs) {
+    this.resident = resident;
+    this.lane = lane;
+    this.seenAtMs = nowMs;
+  }
+
+  public CollectionSpec spec() {
+    return resident.spec;
+  }
+
+  public StoredObject object() {
+    return resident.object;
+  }
+
+  /** Says, from any thread, how many bytes have arrived so far. */
+  public void progress(long bytesSoFar) {
+    bytes = bytesSoFar;
+  }
+
+  /** Says, from any thread, that only local work remains, which never counts as a stall. */
+  public void fetched() {
+    bytes = FETCHED;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+}

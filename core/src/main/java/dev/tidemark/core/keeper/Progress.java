@@ -1,0 +1,49 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/** Whether one object's loading is getting anywhere, judged in bytes over all its attempts. */
+final class Progress {
+  /** After this many failures, only getting further than before counts as progress. */
+  private static final int FORGIVEN = 2;
+
+  private long furthest;
+  private long advancedAtMs;
+
+  private boolean lost;
+  private String detail = "no bytes are arriving";
+
+  void started(int failures, long nowMs) {
+    if (failures == 0) {
+      advancedAtMs = nowMs;
+    }
+    if (failures <= FORGIVEN) {
+      furthest = 0;
+    }
+  }
+
+  void reached(long bytes, long nowMs) {
+    if (bytes > furthest) {
+      furthest = bytes;
+      advancedAtMs = nowMs;
+    }
+  }
+
+  void failed(boolean isLost, String why) {
+    detail = why;
+    lost |= isLost;
+    furthest = Math.min(furthest, Load.FETCHED - 1);
+  }
+
+  void succeeded() {
+    lost = false;
+  }
+
+  Holding.@Nullable Trouble trouble(StoredObject object, long nowMs) {
+    boolean stalled = furthest < Load.FETCHED && nowMs - advancedAtMs >= Timing.STALL_MS;
+    return lost || stalled ? new Holding.Trouble(object, lost, detail) : null;
+  }
+}

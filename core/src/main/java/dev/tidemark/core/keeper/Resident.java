@@ -1,0 +1,68 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One object's line in the ledger, from when it is first wanted until it has been freed. */
+final class Resident {
+  /**
+   * An object goes down this list. A failed load goes back by way of {@link #RESTING}, and an
+   * object that is wanted again while it leaves finishes leaving and then starts at the top.
+   */
+  enum State {
+    /** Waiting for a turn in its lane, or for room. */
+    QUEUED,
+    /** Waiting to try again after a failed load. */
+    RESTING,
+    LOADING,
+    LOADED,
+    FREEING,
+    /** Waiting to try again after a failed free. */
+    FREE_FAILED,
+    GONE;
+
+    boolean charged() {
+      return this == LOADING || this == LOADED || leaving();
+    }
+
+    boolean leaving() {
+      return this == FREEING || this == FREE_FAILED;
+    }
+  }
+
+  final CollectionSpec spec;
+  final StoredObject object;
+  final Account account;
+
+  /** Its references. */
+  final List<Claim> claims = new ArrayList<>(2);
+
+  State state = State.GONE;
+  Role role = Role.SUPERSEDED;
+
+  /** The attempt under way, exactly while it is {@link State#LOADING}. */
+  @Nullable Load load;
+
+  /** Failed loads in a row or, once it has loaded, failed frees. */
+  int failures;
+
+  long retryAtMs;
+  final Progress progress = new Progress();
+
+  Resident(CollectionSpec spec, StoredObject object, Account account) {
+    this.spec = spec;
+    this.object = object;
+    this.account = account;
+  }
+
+  Role strongestClaim() {
+    Role strongest = Role.SUPERSEDED;
+    for (Claim claim : claims) {
+      strongest = claim.role.compareTo(strongest) < 0 ? claim.role : strongest;
+    }
+    return strongest;
+  }
+}

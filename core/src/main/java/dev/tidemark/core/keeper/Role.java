@@ -1,0 +1,9 @@
+package dev.tidemark.core.keeper;
+
+/** Why an object is held. With several holders, the first of these that applies counts. */
+enum Role {
+  CURRENT,
+  NEXT,
+  STAGED,
+  SUPERSEDED
+}

@@ -1,0 +1,278 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.entry.Gate;
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.Memory;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** All that the node holds under one collection's name. */
+final class Shelf<S> {
+  static final long REOPEN_MS = 1_000;
+
+  final String name;
+  final AtomicLong spentMicros = new AtomicLong();
+  private final ViewKeeper<S> keeper;
+  private final Ledger ledger;
+  private final Account account = new Account(this::changed);
+  private final Gate gate;
+
+  private @Nullable CollectionSpec spec;
+  private @Nullable Version current;
+  private @Nullable Version next;
+  private Map<SliceId, Slice<S>> slices = new LinkedHashMap<>();
+  private Map<Long, Claim> staged = new LinkedHashMap<>();
+  private WasteNews waste = new WasteNews();
+
+  /** The assigned slices that are open. It is all that searches see of the shelf. */
+  private volatile List<Slice<S>> ready = List.of();
+
+  /** Dropped slices that searches still hold, or that the engine is still opening. */
+  private int draining;
+
+  Shelf(String name, ViewKeeper<S> keeper, Ledger ledger, Entry entry) {
+    this.name = name;
+    this.keeper = keeper;
+    this.ledger = ledger;
+    this.gate = entry.addGate(name, () -> keeper.io.post(this::changed));
+  }
+
+  void changed() {
+    keeper.changed(this);
+  }
+
+  /** Takes the references of a new assignment, and only then drops those of the old. */
+  void assign(Assignment assignment, long nowMs) {
+    CollectionSpec given = assignment.spec() != null ? assignment.spec() : spec;
+    Objects.requireNonNull(given, "the first assignment has no spec");
+    if (spec != null && spec.id() != given.id()) {
+      release(nowMs); // The name now means another collection.
+    }
+    spec = given;
+    Version fresh = resolve(assignment.current(), current, next);
+    next = assignment.next() == null ? null : resolve(assignment.next(), fresh, next);
+    current = fresh;
+
+    var keptSlices = new LinkedHashMap<SliceId, Slice<S>>();
+    for (SliceId id : assignment.slices()) {
+      keptSlices.computeIfAbsent(id, _ -> hold(given, id, fresh));
+    }
+    var keptStaged = new LinkedHashMap<Long, Claim>();
+    for (Assignment.Staged change : assignment.staged()) {
+      keptStaged.computeIfAbsent(change.change(), _ -> stage(given, change));
+    }
+    if (!assignment.entry()) {
+      gate.stop(nowMs);
+    } else if (assignment.offer() != null) {
+      gate.offer(given, assignment.offer(), fresh, nowMs);
+    }
+    keepOnly(keptSlices, keptStaged);
+  }
+
+  /** Lets go of everything. The shelf stays until the last of it has been freed. */
+  void release(long nowMs) {
+    gate.shut(nowMs);
+    current = null;
+    next = null;
+    keepOnly(new LinkedHashMap<>(), new LinkedHashMap<>());
+    waste = new WasteNews();
+  }
+
+  private static Version resolve(VersionDelta delta, @Nullable Version a, @Nullable Version b) {
+    if (delta.base() == 0) {
+      return delta.applyTo(null);
+    }
+    return delta.applyTo(a != null && a.number() == delta.base() ? a : b);
+  }
+
+  /** The slice to keep under {@code id}, or null if it is passed over. */
+  private @Nullable Slice<S> hold(CollectionSpec of, SliceId id, Version newCurrent) {
+    Version version =
+        id.isOf(newCurrent) ? newCurrent : next != null && id.isOf(next) ? next : null;
+    Role role = version == null ? Role.SUPERSEDED : id.isOf(newCurrent) ? Role.CURRENT : Role.NEXT;
+    Slice<S> slice = slices.get(id);
+    if (slice != null && (version != null || slice.state == Slice.State.READY)) {
+      ledger.setRole(slice.claim, role);
+      return slice;
+    }
+    if (version == null) {
+      return null;
+    }
+    slice = new Slice<>(this, of, id, version, role);
+    ledger.take(slice.claim, of, account, slice.objects());
+    return slice;
+  }
+
+  private Claim stage(CollectionSpec of, Assignment.Staged change) {
+    Claim old = staged.get(change.change());
+    // A move can change which of a change's objects are this node's.
+    if (old != null && old.objects.stream().map(r -> r.object).toList().equals(change.objects())) {
+      return old;
+    }
+    var claim = new Claim(Role.STAGED, this::changed);
+    ledger.take(claim, of, account, change.objects());
+    return claim;
+  }
+
+  private void keepOnly(Map<SliceId, Slice<S>> keptSlices, Map<Long, Claim> keptStaged) {
+    Map<SliceId, Slice<S>> oldSlices = slices;
+    Map<Long, Claim> oldStaged = staged;
+    slices = keptSlices;
+    staged = keptStaged;
+    publish();
+    oldSlices.values().stream().filter(old -> slices.get(old.id()) != old).forEach(this::drop);
+    oldStaged.forEach(
+        (change, claim) -> {
+          if (staged.get(change) != claim) {
+            ledger.release(claim);
+          }
+        });
+    changed();
+  }
+
+  private void drop(Slice<S> slice) {
+    slice.dropped = true;
+    draining++;
+    switch (slice.state) {
+      case LOADING, FAILED -> dispose(slice);
+      case OPENING -> ledger.setRole(slice.claim, Role.SUPERSEDED);
+      case READY -> {
+        ledger.setRole(slice.claim, Role.SUPERSEDED);
+        slice.release();
+      }
+    }
+  }
+
+  void lastReleased(Slice<S> slice) {
+    keeper.io.post(() -> dispose(slice));
+  }
+
+  private void dispose(Slice<S> slice) {
+    if (slice.opened != null) {
+      keeper.io.close(slice);
+    }
+    ledger.release(slice.claim);
+    draining--;
+    changed();
+  }
+
+  /** Opens the slices whose objects are all loaded. True if one is waiting to be tried again. */
+  boolean openLoaded(long nowMs) {
+    boolean waiting = false;
+    for (Slice<S> slice : slices.values()) {
+      boolean failed = slice.state == Slice.State.FAILED;
+      if (failed ? nowMs >= slice.retryAtMs : isLoaded(slice)) {
+        slice.state = Slice.State.OPENING;
+        keeper.io.open(slice);
+      } else {
+        waiting |= failed;
+      }
+    }
+    return waiting;
+  }
+
+  private static boolean isLoaded(Slice<?> slice) {
+    return slice.state == Slice.State.LOADING && slice.claim.missing == 0;
+  }
+
+  void opened(Slice<S> slice, S opened, List<Holding.Waste> hidden) {
+    slice.opened = opened;
+    if (slice.dropped) {
+      dispose(slice);
+      return;
+    }
+    slice.state = Slice.State.READY;
+    slice.trouble = null;
+    slice.waste = hidden;
+    publish();
+    changed();
+  }
+
+  void openFailed(Slice<S> slice, @Nullable StoredObject culprit, String detail, long nowMs) {
+    if (slice.dropped) {
+      dispose(slice);
+      return;
+    }
+    slice.state = Slice.State.FAILED;
+    slice.retryAtMs = nowMs + REOPEN_MS;
+    if (culprit != null) {
+      slice.trouble = new Holding.Trouble(culprit, true, detail);
+    } else if (!slice.pieces().isEmpty()) {
+      slice.trouble = new Holding.Trouble(slice.pieces().getLast().content().rows(), false, detail);
+    }
+    changed();
+  }
+
+  private void publish() {
+    ready = slices.values().stream().filter(slice -> slice.state == Slice.State.READY).toList();
+  }
+
+  List<Slice<S>> ready() {
+    return ready;
+  }
+
+  /** Whether it is still loading current, and getting somewhere. */
+  boolean catchingUp() {
+    return account.troubles.isEmpty()
+        && slices.values().stream()
+            .anyMatch(
+                slice ->
+                    slice.claim.role == Role.CURRENT
+                        && slice.state != Slice.State.READY
+                        && slice.trouble == null);
+  }
+
+  boolean isEmpty() {
+    return current == null && draining == 0 && account.objects == 0 && gate.pins().isEmpty();
+  }
+
+  void newSession() {
+    waste = new WasteNews();
+    changed();
+  }
+
+  /** What to report. The waste in it counts as given. */
+  Holding report() {
+    var open = new ArrayList<SliceId>();
+    var loading = new ArrayList<SliceId>();
+    var troubles = new ArrayList<>(account.troubles.values());
+    for (Slice<S> slice : slices.values()) {
+      (slice.state == Slice.State.READY ? open : loading).add(slice.id());
+      if (slice.trouble != null) {
+        troubles.add(slice.trouble);
+      }
+    }
+    var stagedReady = new ArrayList<Long>();
+    staged.forEach(
+        (change, claim) -> {
+          if (claim.missing == 0) {
+            stagedReady.add(change);
+          }
+        });
+    Memory memory = account.memory();
+    return new Holding(
+        name,
+        open,
+        loading,
+        stagedReady,
+        account.missingBytes,
+        memory.supersededBytes(),
+        memory.failedFrees(),
+        troubles,
+        gate.admitting(),
+        gate.pins(),
+        waste.take(ready));
+  }
+}

@@ -1,0 +1,310 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Memory;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query node's state machine: it obeys the planner's commands, decides what to load, open, close
+ * and free, and reports.
+ *
+ * <p>One thread gives it events, and calls {@link #advance} after each burst of them and at least
+ * every {@link Timing#TICK_MS}. The methods at the end are for any thread, and are all that
+ * searches use.
+ *
+ * @param <S> the engine's open form of a slice
+ */
+public final class ViewKeeper<S> {
+  private static final long HEAT_MS = 1_000;
+
+  /** The keeper's decisions. None may call back into it before returning. */
+  public interface Io<S> {
+    void send(String coordinator, FromPeer message);
+
+    /** Starts a load, which must end in one call of {@link #loaded} or {@link #loadFailed}. */
+    void load(Load load);
+
+    /** Has a load end soon, in either way. */
+    void cancel(Load load);
+
+    /** Starts a free, which must end in one call of {@link #freed} or {@link #freeFailed}. */
+    void free(StoredObject object);
+
+    /**
+     * Starts opening a slice whose objects are all loaded, which must end in one call of {@link
+     * #opened} or {@link #openFailed}.
+     */
+    void open(Slice<S> slice);
+
+    /** Closes a slice that nothing reads any more. Its objects may be freed next. */
+    void close(Slice<S> slice);
+
+    /** Puts an object back into the store, if this node has it. */
+    void restore(StoredObject object);
+
+    /** Called on any thread: has {@code event} run on the keeper's. */
+    void post(Runnable event);
+  }
+
+  final Io<S> io;
+  private final NodeInfo self;
+  private final Entry entry;
+  private final Ledger ledger;
+  private final Conversation conversation;
+  private final Directory directory = new Directory();
+  private final Map<String, Shelf<S>> shelves = new TreeMap<>();
+
+  /** The same shelves, for searches to look up. */
+  private final Map<String, Shelf<S>> published = new ConcurrentHashMap<>();
+
+  /** Shelves that may have a slice to open, and those that the next report must list. */
+  private final Set<Shelf<S>> toOpen = new LinkedHashSet<>();
+
+  private final Set<Shelf<S>> toReport = new LinkedHashSet<>();
+
+  /** Released collections that it never held, which the next report lists as emptied. */
+  private final List<String> neverHeld = new ArrayList<>();
+
+  private long nowMs;
+  private long heatAtMs;
+  private volatile boolean caughtUp;
+  private volatile boolean inTouch;
+  private volatile Memory memory = Memory.NONE;
+
+  public ViewKeeper(NodeInfo self, long incarnation, Entry entry, Io<S> io, long nowMs) {
+    this.self = self;
+    this.entry = entry;
+    this.io = io;
+    this.ledger = new Ledger(self.budgetBytes(), io, nowMs);
+    this.conversation = new Conversation(incarnation);
+    this.nowMs = nowMs;
+    this.heatAtMs = nowMs;
+  }
+
+  public void receive(String coordinator, ToPeer message) {
+    switch (message) {
+      case ToPeer.Leading leading -> conversation.leading(coordinator, leading.term());
+      case ToPeer.Open open -> {
+        if (conversation.take(coordinator, open, nowMs)) {
+          shelves.values().forEach(Shelf::newSession);
+          neverHeld.clear();
+        }
+      }
+      case ToPeer.Command command -> {
+        if (conversation.accept(coordinator, command, nowMs)) {
+          obey(command);
+        }
+      }
+      case ToPeer.Work _ -> {}
+    }
+  }
+
+  private void obey(ToPeer.Command command) {
+    if (command.directory() != null) {
+      directory.apply(command.directory());
+    }
+    for (String name : command.released()) {
+      Shelf<S> shelf = shelves.get(name);
+      if (shelf == null) {
+        neverHeld.add(name);
+      } else {
+        shelf.release(nowMs);
+      }
+    }
+    if (command.sequence() == 0) {
+      var unlisted = new TreeMap<>(shelves);
+      command.assignments().forEach(assignment -> unlisted.remove(assignment.collection()));
+      unlisted.values().forEach(shelf -> shelf.release(nowMs));
+    }
+    for (Assignment assignment : command.assignments()) {
+      neverHeld.remove(assignment.collection());
+      shelves.computeIfAbsent(assignment.collection(), this::newShelf).assign(assignment, nowMs);
+    }
+    command.restore().forEach(io::restore);
+  }
+
+  private Shelf<S> newShelf(String name) {
+    var shelf = new Shelf<>(name, this, ledger, entry);
+    published.put(name, shelf);
+    return shelf;
+  }
+
+  public void loaded(Load load) {
+    ledger.loaded(load);
+  }
+
+  /** A load failed or was cancelled. It is {@code lost} if missing or corrupt in the store. */
+  public void loadFailed(Load load, boolean lost, String detail) {
+    ledger.loadFailed(load, lost, detail);
+  }
+
+  public void freed(StoredObject object) {
+    ledger.freed(object);
+  }
+
+  public void freeFailed(StoredObject object) {
+    ledger.freeFailed(object);
+  }
+
+  /** A slice is open. {@code waste} gives the hidden rows of its segments. */
+  public void opened(Slice<S> slice, S opened, List<Holding.Waste> waste) {
+    slice.shelf.opened(slice, opened, waste);
+  }
+
+  /** A slice did not open. {@code culprit} is the object that is unfit for it, if one is. */
+  public void openFailed(Slice<S> slice, @Nullable StoredObject culprit, String detail) {
+    slice.shelf.openFailed(slice, culprit, detail, nowMs);
+  }
+
+  /** Starts what the events so far have made possible, and tells the planner. */
+  public void advance(long time) {
+    nowMs = time;
+    ledger.advance(nowMs);
+    toOpen.removeIf(shelf -> !shelf.openLoaded(nowMs));
+    memory = ledger.memory();
+    inTouch = conversation.inTouch(nowMs);
+    if (!caughtUp && conversation.applied() >= 0) {
+      caughtUp = shelves.values().stream().noneMatch(Shelf::catchingUp);
+    }
+    String leader = conversation.leader();
+    if (leader == null) {
+      return;
+    }
+    FromPeer.Hello hello = conversation.hello(self, nowMs);
+    if (hello != null) {
+      io.send(leader, hello);
+    }
+    if (conversation.reportDue(!toReport.isEmpty() || !neverHeld.isEmpty(), nowMs)) {
+      io.send(leader, report());
+    }
+  }
+
+  void changed(Shelf<S> shelf) {
+    if (published.get(shelf.name) == shelf) {
+      toOpen.add(shelf);
+      toReport.add(shelf);
+    }
+  }
+
+  private FromPeer.Report report() {
+    var holdings = new ArrayList<Holding>();
+    var emptied = new ArrayList<>(neverHeld);
+    for (Shelf<S> shelf : toReport) {
+      if (shelf.isEmpty()) {
+        emptied.add(shelf.name);
+        shelves.remove(shelf.name);
+        published.remove(shelf.name);
+        entry.removeGate(shelf.name);
+      } else {
+        holdings.add(shelf.report());
+      }
+    }
+    toReport.clear();
+    neverHeld.clear();
+    return new FromPeer.Report(
+        conversation.session(),
+        conversation.nextReport(nowMs),
+        conversation.applied(),
+        memory,
+        holdings,
+        emptied,
+        directory.revision(),
+        nowMs - heatAtMs >= HEAT_MS ? takeHeat() : null);
+  }
+
+  private Map<String, Long> takeHeat() {
+    var heat = new TreeMap<String, Long>();
+    for (Shelf<S> shelf : shelves.values()) {
+      long perSecond = shelf.spentMicros.getAndSet(0) * 1_000 / (nowMs - heatAtMs);
+      if (perSecond > 0) {
+        heat.put(shelf.name, perSecond);
+      }
+    }
+    heatAtMs = nowMs;
+    return heat;
+  }
+
+  /**
+   * Admits this node's part of a search: takes a reference to a slice for each of {@code views}, or
+   * to none. The caller releases each one.
+   *
+   * @throws TidemarkException if it does not hold one of those very views
+   */
+  public List<Slice<S>> acquire(String collection, List<SliceId> views) {
+    var held = new ArrayList<Slice<S>>(views.size());
+    for (SliceId wanted : views) {
+      Slice<S> slice = acquireFirst(ready(collection), candidate -> candidate.serves(wanted));
+      if (slice == null) {
+        held.forEach(Slice::release);
+        throw new TidemarkException(
+            ErrorCode.VIEW_NOT_HELD,
+            "node %s does not hold shards %s of %s as of version %d"
+                .formatted(self.id(), wanted.shards(), collection, wanted.stamp()));
+      }
+      held.add(slice);
+    }
+    return held;
+  }
+
+  /** Takes a reference to the latest open slice of the same copy, for an open to start from. */
+  public @Nullable Slice<S> acquirePredecessor(Slice<S> of) {
+    var latestFirst = new ArrayList<>(of.shelf.ready());
+    latestFirst.sort(Comparator.comparingLong(slice -> -slice.id().stamp()));
+    return acquireFirst(
+        latestFirst,
+        slice ->
+            slice.spec().id() == of.spec().id() && slice.id().shards().equals(of.id().shards()));
+  }
+
+  private List<Slice<S>> ready(String collection) {
+    Shelf<S> shelf = published.get(collection);
+    return shelf == null ? List.of() : shelf.ready();
+  }
+
+  private @Nullable Slice<S> acquireFirst(List<Slice<S>> slices, Predicate<Slice<S>> suits) {
+    for (Slice<S> slice : slices) {
+      if (suits.test(slice) && slice.references.tryAcquire()) {
+        return slice;
+      }
+    }
+    return null;
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  /** The ledger's sums as of the last {@link #advance}. */
+  public Memory memory() {
+    return memory;
+  }
+
+  /** Whether, since it started, it has been told what to hold and has loaded what it can of it. */
+  public boolean caughtUp() {
+    return caughtUp;
+  }
+
+  /** Whether it has a session in which commands are arriving. */
+  public boolean inTouch() {
+    return inTouch;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.Piece;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Picks out, for one collection and one session, the waste that is worth reporting. */
+final class WasteNews {
+  /** A segment is reported again when its waste has grown by one in this many of its rows. */
+  private static final int STEP = 32;
+
+  private List<SliceId> examined = List.of();
+
+  /** The hidden rows last reported, for the segments of {@link #examined}. */
+  private Map<Long, Integer> reported = Map.of();
+
+  /** The news about those segments of current that one of {@code ready} reads whole. */
+  List<Holding.Waste> take(List<? extends Slice<?>> ready) {
+    var current = ready.stream().filter(slice -> slice.claim.role == Role.CURRENT).toList();
+    List<SliceId> ids = current.stream().map(Slice::id).toList();
+    if (ids.isEmpty() || ids.equals(examined)) {
+      return List.of();
+    }
+    examined = ids;
+    var news = new ArrayList<Holding.Waste>();
+    var told = new HashMap<Long, Integer>();
+    for (Slice<?> slice : current) {
+      var hidden = new HashMap<Long, Integer>();
+      slice.waste.forEach(waste -> hidden.put(waste.segment(), waste.hiddenRows()));
+      for (Piece piece : slice.pieces()) {
+        int now = hidden.getOrDefault(piece.id(), 0);
+        if (now == 0
+            || !piece.shards().equals(piece.content().shards())
+            || told.containsKey(piece.id())) {
+          continue;
+        }
+        int before = reported.getOrDefault(piece.id(), 0);
+        boolean due = now - before >= Math.ceilDiv(piece.content().rowCount(), STEP);
+        told.put(piece.id(), due ? now : before);
+        if (due) {
+          news.add(new Holding.Waste(piece.id(), now));
+        }
+      }
+    }
+    reported = told;
+    return news;
+  }
+}
