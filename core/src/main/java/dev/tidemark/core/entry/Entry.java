@@ -103,6 +103,13 @@ public final class Entry {
     return peers;
   }
 
+  /** How long ago the oldest route that is still pinned was replaced, or 0. */
+  public long oldestPinMs() {
+    long now = nowMs();
+    return now
+        - gates.values().stream().mapToLong(gate -> gate.pinnedSinceMs).reduce(now, Math::min);
+  }
+
   public int runningSearches() {
     return running.size();
   }

@@ -26,6 +26,9 @@ public final class Gate {
 
   private volatile @Nullable Admission admitting;
 
+  /** When it left the oldest route that is still pinned. */
+  volatile long pinnedSinceMs = Long.MAX_VALUE;
+
   Gate(Cursors cursors, Runnable unpinned) {
     this.cursors = cursors;
     this.unpinned = unpinned;
@@ -60,6 +63,7 @@ public final class Gate {
   /** The older routes in use. One that is not listed can never be pinned again. */
   public List<Holding.Pin> pins() {
     left.removeIf(admission -> !admission.references.held());
+    pinnedSinceMs = left.isEmpty() ? Long.MAX_VALUE : left.getFirst().replacedAtMs;
     return left.stream().map(Admission::pin).toList();
   }
 

@@ -12,7 +12,10 @@ final class Account {
   final Runnable changed;
 
   final Map<StoredObject, Holding.Trouble> troubles = new LinkedHashMap<>();
-  private final long[] bytesByRole = new long[Role.values().length];
+  private long currentBytes;
+  private long nextBytes;
+  private long stagedBytes;
+  private long supersededBytes;
   long residentBytes;
   long missingBytes;
   int objects;
@@ -29,7 +32,12 @@ final class Account {
     objects += sign;
     if (resident.state.charged()) {
       residentBytes += charge;
-      bytesByRole[(resident.state.leaving() ? Role.SUPERSEDED : resident.role).ordinal()] += charge;
+      switch (resident.state.leaving() ? Role.SUPERSEDED : resident.role) {
+        case CURRENT -> currentBytes += charge;
+        case NEXT -> nextBytes += charge;
+        case STAGED -> stagedBytes += charge;
+        case SUPERSEDED -> supersededBytes += charge;
+      }
     }
     if (resident.state != Resident.State.LOADED && resident.role != Role.SUPERSEDED) {
       missingBytes += charge;
@@ -43,10 +51,10 @@ final class Account {
   Memory memory() {
     return new Memory(
         residentBytes,
-        bytesByRole[Role.CURRENT.ordinal()],
-        bytesByRole[Role.NEXT.ordinal()],
-        bytesByRole[Role.STAGED.ordinal()],
-        bytesByRole[Role.SUPERSEDED.ordinal()],
+        currentBytes,
+        nextBytes,
+        stagedBytes,
+        supersededBytes,
         failedFrees,
         failedFreeBytes);
   }

@@ -86,7 +86,7 @@ final class Conversation {
     return new FromPeer.Hello(self, incarnation, session);
   }
 
-  boolean inTouch(long nowMs) {
+  private boolean inTouch(long nowMs) {
     return open && nowMs - commandAtMs < Timing.SILENCE_MS;
   }
 

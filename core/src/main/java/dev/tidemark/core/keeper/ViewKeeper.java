@@ -66,7 +66,7 @@ public final class ViewKeeper<S> {
   }
 
   final Io<S> io;
-  private final NodeInfo self;
+  private final String id;
   private final Entry entry;
   private final Ledger ledger;
   private final Conversation conversation;
@@ -84,13 +84,15 @@ public final class ViewKeeper<S> {
   /** Released collections that it never held, which the next report lists as emptied. */
   private final List<String> neverHeld = new ArrayList<>();
 
+  private NodeInfo self;
   private long nowMs;
   private long heatAtMs;
   private volatile boolean caughtUp;
-  private volatile boolean inTouch;
+
   private volatile Memory memory = Memory.NONE;
 
   public ViewKeeper(NodeInfo self, long incarnation, Entry entry, Io<S> io, long nowMs) {
+    this.id = self.id();
     this.self = self;
     this.entry = entry;
     this.io = io;
@@ -98,6 +100,13 @@ public final class ViewKeeper<S> {
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
     this.heatAtMs = nowMs;
+  }
+
+  /** Gives the addresses of a process that learns them only by binding, before its first event. */
+  public void listensAt(String address, String url) {
+    self =
+        new NodeInfo(
+            id, address, url, self.machine(), self.zone(), self.budgetBytes(), self.cores());
   }
 
   public void receive(String coordinator, ToPeer message) {
@@ -181,7 +190,7 @@ public final class ViewKeeper<S> {
     ledger.advance(nowMs);
     toOpen.removeIf(shelf -> !shelf.openLoaded(nowMs));
     memory = ledger.memory();
-    inTouch = conversation.inTouch(nowMs);
+
     if (!caughtUp && conversation.applied() >= 0) {
       caughtUp = shelves.values().stream().noneMatch(Shelf::catchingUp);
     }
@@ -258,7 +267,7 @@ public final class ViewKeeper<S> {
         throw new TidemarkException(
             ErrorCode.VIEW_NOT_HELD,
             "node %s does not hold shards %s of %s as of version %d"
-                .formatted(self.id(), wanted.shards(), collection, wanted.stamp()));
+                .formatted(id, wanted.shards(), collection, wanted.stamp()));
       }
       held.add(slice);
     }
@@ -301,10 +310,5 @@ public final class ViewKeeper<S> {
   /** Whether, since it started, it has been told what to hold and has loaded what it can of it. */
   public boolean caughtUp() {
     return caughtUp;
-  }
-
-  /** Whether it has a session in which commands are arriving. */
-  public boolean inTouch() {
-    return inTouch;
   }
 }

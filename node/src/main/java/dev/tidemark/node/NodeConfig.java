@@ -1,0 +1,45 @@
+package dev.tidemark.node;
+
+import dev.tidemark.node.http.HttpConfig;
+import dev.tidemark.wire.WireOptions;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a query node is started.
+ *
+ * @param listen where it listens for other nodes, as {@code host:port}
+ * @param advertise the {@code host:port} that they should dial, if that is not {@code listen}
+ * @param url where clients reach it, if that is not where {@code http} listens
+ * @param store the object store's location
+ * @param storeConditions makes the store look slow or unreliable, for benchmarks; otherwise empty
+ * @param dir its disk cache, which is worth keeping across restarts and safe to lose
+ * @param budgetBytes the memory for segments and indexes
+ * @param machine copies of a shard go on different machines, and zones where possible
+ * @param cores how many searches it can run at once
+ * @param eventLog a file to append every load, free, open and close to, for fault tests
+ */
+public record NodeConfig(
+    String id,
+    String listen,
+    @Nullable String advertise,
+    HttpConfig http,
+    @Nullable String url,
+    List<String> coordinators,
+    String store,
+    String storeConditions,
+    Path dir,
+    long budgetBytes,
+    String machine,
+    String zone,
+    int cores,
+    WireOptions wire,
+    @Nullable Path eventLog) {
+  public NodeConfig {
+    coordinators = List.copyOf(coordinators);
+    if (budgetBytes < 1 || cores < 1) {
+      throw new IllegalArgumentException("a node needs some memory and at least one core");
+    }
+  }
+}
