@@ -274,7 +274,7 @@ public final class Connection {
   }
 
   /** Returns false if the event loop has stopped. */
-  private boolean onLoop(Runnable task) {
+  boolean onLoop(Runnable task) {
     if (eventLoop().inEventLoop()) {
       task.run();
       return true;

@@ -39,7 +39,9 @@ public final class PeerServer {
         .onClose(this::closed)
         .receive(
             CoordinatorProtocol.FROM_PEER, (from, message) -> events.received(from.peer(), message))
-        .serve(CoordinatorProtocol.CALL, (_, call) -> events.call(call).thenApply(Cbor::write));
+        .serve(
+            CoordinatorProtocol.CALL,
+            (from, call) -> events.call(call).thenApplyAsync(Cbor::write, from.eventLoop()));
   }
 
   /** The peers that are connected now, for a new planner to be told of. */
@@ -47,11 +49,14 @@ public final class PeerServer {
     return Set.copyOf(connections.keySet());
   }
 
-  /** Sends from any thread. The message is lost if the peer is absent or is not reading. */
+  /**
+   * Sends from any thread, leaving the encoding to an event loop. The message is lost if the peer
+   * is absent or is not reading.
+   */
   public void send(String peer, ToPeer message) {
     Connection connection = connections.get(peer);
     if (connection != null) {
-      connection.send(CoordinatorProtocol.TO_PEER, message);
+      connection.onLoop(() -> connection.send(CoordinatorProtocol.TO_PEER, message));
     }
   }
 

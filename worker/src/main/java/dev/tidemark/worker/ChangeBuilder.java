@@ -1,0 +1,104 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.api.Row;
+import dev.tidemark.engine.BuiltIndex;
+import dev.tidemark.engine.BuiltSegment;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.SegmentBuilder;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds each kind of change and uploads its objects, for workers and for users' pipelines. */
+final class ChangeBuilder implements AutoCloseable {
+  private final Engine engine = Engine.configured();
+  private final Threads threads = new Threads();
+  private final Uploader uploader;
+  private final Fetcher fetcher;
+  private final Fetcher uncachedFetcher;
+  private final UnaryOperator<BuildRules> refresh;
+
+  /**
+   * Uses {@code store} without owning it.
+   *
+   * @param refresh gives rules with the present upload epoch, after a build that may have been long
+   */
+  ChangeBuilder(
+      ObjectStore store, Path scratch, long cacheBytes, UnaryOperator<BuildRules> refresh) {
+    var recent = new RecentObjects(cacheBytes);
+    this.uploader = new Uploader(store, threads, recent);
+    this.fetcher = new Fetcher(store, threads, recent, scratch);
+    this.uncachedFetcher = new Fetcher(store, threads, new RecentObjects(0), scratch);
+    this.refresh = refresh;
+  }
+
+  Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
+    List<BuiltSegment> built = new SegmentBuilder(engine, rules).seal(rows);
+    return new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built));
+  }
+
+  Change.Compact compact(
+      BuildRules rules, List<Piece> inputs, @Nullable List<Piece> context, boolean gather)
+      throws IOException {
+    Stream<Piece> read =
+        Stream.concat(inputs.stream(), context == null ? Stream.of() : context.stream());
+    List<BuiltSegment> built =
+        fetcher.with(
+            read.map(piece -> piece.content().rows()).toList(),
+            source -> new SegmentBuilder(engine, rules).compact(inputs, context, source));
+    return new Change.Compact(
+        inputs.stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
+        uploader.uploadOutputs(refresh.apply(rules), built),
+        gather);
+  }
+
+  Change.Fold fold(BuildRules rules, List<Segment> inputs) throws IOException {
+    List<BuiltSegment> built =
+        fetcher.with(
+            inputs.stream().map(segment -> segment.content().rows()).toList(),
+            source -> new SegmentBuilder(engine, rules).fold(inputs, source));
+    return new Change.Fold(
+        inputs.stream().map(Segment::id).toList(),
+        uploader.uploadSeal(refresh.apply(rules), built));
+  }
+
+  Change.Swap swap(BuildRules rules, Segment segment, String field) throws IOException {
+    Content content = segment.content();
+    BuiltIndex built =
+        fetcher.with(
+            List.of(content.rows()),
+            source -> new SegmentBuilder(engine, rules).rebuild(content, field, source));
+    return new Change.Swap(segment.id(), uploader.uploadIndex(refresh.apply(rules), built));
+  }
+
+  /** Checks that the store really holds the objects of a change from outside, and that they fit. */
+  void verify(BuildRules rules, Change change, Function<Long, Optional<Segment>> current)
+      throws IOException {
+    uncachedFetcher.with(
+        change.objects(),
+        source -> {
+          new SegmentBuilder(engine, rules).verify(change, current, source);
+          return change;
+        });
+  }
+
+  void discard(Change change) {
+    uploader.discard(change);
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+}

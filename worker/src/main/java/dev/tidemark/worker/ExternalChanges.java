@@ -1,0 +1,101 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
+import dev.tidemark.store.LostObjectException;
+import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.WorkerProtocol;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Verifies the changes of users' pipelines, and submits them. It never deletes their files. */
+final class ExternalChanges {
+  private static final int VERSION_TRIES = 10;
+
+  private final CatalogClient catalog;
+  private final ChangeBuilder builder;
+
+  ExternalChanges(CatalogClient catalog, ChangeBuilder builder) {
+    this.catalog = catalog;
+    this.builder = builder;
+  }
+
+  /** How much a change's objects add up to, which verifying it has to read. */
+  static long bytesOf(Change change) {
+    return (long)
+        change.objects().stream().mapToDouble(object -> Math.max(0, object.length())).sum();
+  }
+
+  Call.Saved submit(WorkerProtocol.External request) throws IOException {
+    BuildRules rules = catalog.freshRules(request.collection());
+    CollectionSpec spec = rules.spec();
+    Change change = request.change();
+    long digest = Digests.of(Cbor.write(change));
+    String key = Objects.requireNonNullElse(request.key(), "change-" + Long.toHexString(digest));
+    Function<Change, Call.Saved> submit =
+        what -> catalog.call(new Call.Submit(spec.name(), spec.id(), key, digest, what, true));
+    try {
+      verify(rules, change);
+    } catch (TidemarkException refusal) {
+      // Once a change is saved, its inputs and later its own objects go, so a repeat fails here.
+      // The catalog answers for a known key before it looks at the change, and takes no empty seal.
+      try {
+        return submit.apply(new Change.Seal(List.of()));
+      } catch (TidemarkException unknown) {
+        throw unknown.code() == ErrorCode.BAD_REQUEST ? refusal : unknown;
+      }
+    }
+    return submit.apply(change);
+  }
+
+  private void verify(BuildRules rules, Change change) throws IOException {
+    for (StoredObject object : change.objects()) {
+      if (FileName.parse(object.file())
+          .filter(name -> name.collectionId() == rules.spec().id())
+          .isEmpty()) {
+        throw new TidemarkException(
+            ErrorCode.BAD_REQUEST,
+            "the files of this collection are named "
+                + new FileName(rules.spec().id(), rules.uploadEpoch(), "UNIQUE"));
+      }
+    }
+    Optional<Version> current =
+        change instanceof Change.Seal
+            ? Optional.empty()
+            : Optional.of(current(rules.spec().name()));
+    try {
+      builder.verify(
+          rules, change, id -> current.flatMap(version -> version.piece(id)).map(Piece::segment));
+    } catch (LostObjectException e) {
+      boolean own = change.objects().contains(e.object());
+      throw new TidemarkException(
+          own ? ErrorCode.BAD_REQUEST : ErrorCode.CONFLICT, String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** Under a stream of seals, current may be retired between the two calls. */
+  private Version current(String collection) {
+    for (int tries = 0; tries < VERSION_TRIES; tries++) {
+      long number = catalog.call(new Call.Status(collection)).current().version();
+      try {
+        return catalog.call(new Call.GetVersion(collection, number));
+      } catch (TidemarkException e) {
+        if (e.code() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
+    throw new TidemarkException(ErrorCode.UNAVAILABLE, "the current version keeps changing");
+  }
+}

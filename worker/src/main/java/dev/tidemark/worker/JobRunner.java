@@ -1,0 +1,113 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Piece;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out one of the planner's jobs, on the calling thread. */
+final class JobRunner {
+  private static final int SWEEP_PAGE = 1_000;
+
+  private final CatalogClient catalog;
+  private final ChangeBuilder builder;
+  private final ObjectStore store;
+  private final Hedger hedger;
+  private final BuildMemory longJobMemory;
+
+  JobRunner(
+      CatalogClient catalog,
+      ChangeBuilder builder,
+      ObjectStore store,
+      Hedger hedger,
+      BuildMemory longJobMemory) {
+    this.catalog = catalog;
+    this.builder = builder;
+    this.store = store;
+    this.hedger = hedger;
+    this.longJobMemory = longJobMemory;
+  }
+
+  void run(Job job) throws IOException {
+    switch (job) {
+      case Job.Compact compact ->
+          build(
+              job,
+              compact.rules(),
+              compact.inputs(),
+              () ->
+                  builder.compact(
+                      compact.rules(), compact.inputs(), compact.context(), compact.gather()));
+      case Job.Fold fold ->
+          build(
+              job,
+              fold.rules(),
+              fold.inputs().stream().map(Piece::whole).toList(),
+              () -> builder.fold(fold.rules(), fold.inputs()));
+      case Job.Rebuild rebuild ->
+          build(
+              job,
+              rebuild.rules(),
+              List.of(Piece.whole(rebuild.segment())),
+              () -> builder.swap(rebuild.rules(), rebuild.segment(), rebuild.field()));
+      case Job.Delete delete -> delete(delete.files());
+      case Job.Sweep sweep -> sweep(sweep.uploadFloor());
+    }
+  }
+
+  private void build(Job job, BuildRules rules, List<Piece> inputs, BuildMemory.Work<Change> work)
+      throws IOException {
+    long bytes = inputs.stream().mapToLong(JobRunner::rowBytes).sum();
+    Change change = job.quick() ? work.run() : longJobMemory.with(bytes, work);
+    // A change's first file is its key, and a compaction may leave nothing.
+    String key = change.objects().isEmpty() ? UUID.randomUUID().toString() : null;
+    CollectionSpec spec = rules.spec();
+    catalog.submit(
+        new Call.Submit(spec.name(), spec.id(), key, 0, change, false),
+        () -> builder.discard(change));
+  }
+
+  private static long rowBytes(Piece piece) {
+    return piece.content().rows().length()
+        * piece.shards().size()
+        / piece.content().shards().size();
+  }
+
+  private void sweep(long uploadFloor) throws IOException {
+    Optional<String> next = sweepPage(null, uploadFloor);
+    while (next.isPresent()) {
+      next = sweepPage(next.get(), uploadFloor);
+    }
+  }
+
+  private Optional<String> sweepPage(@Nullable String from, long uploadFloor) throws IOException {
+    ObjectStore.Page page = hedger.runPatiently(() -> store.list(from, SWEEP_PAGE));
+    List<String> old =
+        page.files().stream()
+            .filter(file -> FileName.parse(file).orElseThrow().uploadEpoch() < uploadFloor)
+            .toList();
+    if (!old.isEmpty()) {
+      delete(catalog.call(new Call.Unused(old)).files());
+    }
+    return Optional.ofNullable(page.next());
+  }
+
+  private void delete(List<String> files) throws IOException {
+    if (!files.isEmpty()) {
+      hedger.runPatiently(
+          () -> {
+            store.delete(files);
+            return files;
+          });
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Builds and uploads segments outside the cluster. Each method returns the body to post to {@code
+ * /v1/collections/{c}/changes}. An upload that is never posted is swept. It is safe to share
+ * between threads.
+ */
+public final class SegmentPipeline implements AutoCloseable {
+  private final Supplier<BuildRules> rules;
+  private final ObjectStore store;
+  private final ChangeBuilder builder;
+
+  /**
+   * Opens the cluster's object store.
+   *
+   * @param store its location, as the cluster's processes are given it
+   * @param rules asks the cluster for the collection's build rules. It is called before each build
+   *     and again before each upload, since an upload epoch lasts only minutes.
+   */
+  public SegmentPipeline(String store, Supplier<BuildRules> rules) throws IOException {
+    this.rules = rules;
+    this.store = ObjectStore.open(store);
+    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+    this.builder =
+        new ChangeBuilder(
+            this.store, scratch, 0, used -> CatalogClient.sameCollection(used, rules.get()));
+  }
+
+  /** Seals rows and deletes, given as JSON Lines. */
+  public ChangeRequest seal(byte[] jsonLines) throws IOException {
+    BuildRules now = rules.get();
+    return request(now, builder.seal(now, new RowParser(now.spec()).parseLines(jsonLines)));
+  }
+
+  /** Seals rows that a {@link RowParser} has checked. */
+  public ChangeRequest seal(List<Row> rows) throws IOException {
+    BuildRules now = rules.get();
+    return request(now, builder.seal(now, rows));
+  }
+
+  /** Replaces pieces of the current version by their newest row or delete of each id. */
+  public ChangeRequest compact(List<Piece> inputs) throws IOException {
+    BuildRules now = rules.get();
+    return request(now, builder.compact(now, inputs, null, false));
+  }
+
+  /** Rebuilds one index of a segment of the current version, with the collection's settings. */
+  public ChangeRequest swap(Segment segment, String field) throws IOException {
+    BuildRules now = rules.get();
+    return request(now, builder.swap(now, segment, field));
+  }
+
+  private static ChangeRequest request(BuildRules rules, Change change) {
+    return new ChangeRequest(rules.spec().id(), change);
+  }
+
+  @Override
+  public void close() throws IOException {
+    builder.close();
+    store.close();
+  }
+}

@@ -1,0 +1,167 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.engine.BuiltIndex;
+import dev.tidemark.engine.BuiltSegment;
+import dev.tidemark.engine.SegmentFile;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.Checksums;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.Payload;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts built objects in the store. Every attempt has a name of its own, so none is written twice.
+ */
+final class Uploader {
+  private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
+
+  /** A seal's segments share files of up to this size, which go up side by side. */
+  private static final long SEAL_FILE_BYTES = 1 << 20;
+
+  /** A larger output gets a file for each object, so that a replaced index can leave the store. */
+  private static final long SHARED_OUTPUT_BYTES = 256 << 10;
+
+  private static final int UNIQUE_BYTES = 12;
+
+  private final ObjectStore store;
+  private final Threads threads;
+  private final Hedger hedger;
+  private final RecentObjects recent;
+  private final SecureRandom random = new SecureRandom();
+
+  Uploader(ObjectStore store, Threads threads, RecentObjects recent) {
+    this.store = store;
+    this.threads = threads;
+    this.hedger = new Hedger(threads);
+    this.recent = recent;
+  }
+
+  /** Uploads segments that compaction will soon replace, in as few requests as is quickest. */
+  List<Content> uploadSeal(BuildRules rules, List<BuiltSegment> segments) throws IOException {
+    var files = new ArrayList<List<BuiltSegment>>();
+    long room = 0;
+    for (BuiltSegment segment : segments) {
+      if (segment.length() > room) {
+        files.add(new ArrayList<>());
+        room = SEAL_FILE_BYTES;
+      }
+      files.getLast().add(segment);
+      room -= segment.length();
+    }
+    return threads.map(files, file -> uploadTogether(rules, file)).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Uploads segments that may stay for long. */
+  List<Content> uploadOutputs(BuildRules rules, List<BuiltSegment> segments) throws IOException {
+    return threads.map(
+        segments,
+        segment ->
+            segment.length() <= SHARED_OUTPUT_BYTES
+                ? uploadTogether(rules, List.of(segment)).getFirst()
+                : uploadApart(rules, segment));
+  }
+
+  Index uploadIndex(BuildRules rules, BuiltIndex index) throws IOException {
+    return index.at(put(rules, index.bytes()), 0);
+  }
+
+  /** Deletes the files of a change that can never be saved. The sweep gets any that this misses. */
+  void discard(Change change) {
+    delete(change.objects().stream().map(StoredObject::file).distinct().toList());
+  }
+
+  private List<Content> uploadTogether(BuildRules rules, List<BuiltSegment> segments)
+      throws IOException {
+    SegmentFile unnamed = SegmentFile.of("", segments);
+    String file = put(rules, unnamed.bytes());
+    var contents = new ArrayList<Content>();
+    for (Content content : unnamed.contents()) {
+      BuiltSegment segment = segments.get(contents.size());
+      List<Index> indexes =
+          content.indexes().stream()
+              .map(index -> new Index(index.field(), index.settings(), in(file, index.object())))
+              .toList();
+      contents.add(uploaded(segment, in(file, content.rows()), indexes));
+    }
+    return contents;
+  }
+
+  private Content uploadApart(BuildRules rules, BuiltSegment segment) throws IOException {
+    byte[] rows = segment.rows();
+    List<String> files =
+        threads.map(
+            Stream.concat(Stream.of(rows), segment.indexes().stream().map(BuiltIndex::bytes))
+                .toList(),
+            bytes -> put(rules, bytes));
+    var indexes = new ArrayList<Index>();
+    for (BuiltIndex index : segment.indexes()) {
+      indexes.add(index.at(files.get(1 + indexes.size()), 0));
+    }
+    int crc32c = Checksums.crc32c(rows, 0, rows.length);
+    return uploaded(segment, new StoredObject(files.getFirst(), 0, rows.length, crc32c), indexes);
+  }
+
+  private Content uploaded(BuiltSegment segment, StoredObject rows, List<Index> indexes) {
+    recent.put(rows, segment.rows());
+    return new Content(segment.shards(), segment.rowCount(), segment.deleteCount(), rows, indexes);
+  }
+
+  /** Returns the name of the attempt that won. */
+  private String put(BuildRules rules, byte[] bytes) throws IOException {
+    var names = new CopyOnWriteArrayList<String>();
+    try {
+      String winner =
+          hedger.run(
+              bytes.length,
+              () -> {
+                String name = freshName(rules);
+                names.add(name);
+                store.put(name, Payload.of(bytes));
+                return name;
+              });
+      names.remove(winner);
+      return winner;
+    } finally {
+      delete(List.copyOf(names));
+    }
+  }
+
+  private String freshName(BuildRules rules) {
+    byte[] unique = new byte[UNIQUE_BYTES];
+    random.nextBytes(unique);
+    return new FileName(rules.spec().id(), rules.uploadEpoch(), HexFormat.of().formatHex(unique))
+        .toString();
+  }
+
+  private void delete(List<String> files) {
+    if (!files.isEmpty()) {
+      threads.whenFree(
+          () -> {
+            try {
+              store.delete(files);
+            } catch (IOException e) {
+              LOG.debug("Leaving {} to the sweep", files, e);
+            }
+          });
+    }
+  }
+
+  private static StoredObject in(String file, StoredObject object) {
+    return new StoredObject(file, object.offset(), object.length(), object.crc32c());
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreConditions;
+import dev.tidemark.wire.AdminServer;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running worker. */
+public final class WorkerProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
+
+  /** What has been started, to be closed in reverse. */
+  private final Deque<AutoCloseable> parts;
+
+  private final String address;
+  private final JobLanes jobs;
+
+  /** Takes the planner's messages and sends heartbeats, off the event loop and in one order. */
+  private final ScheduledExecutorService control;
+
+  /** Returns once it listens. It finds the leading coordinator in the background. */
+  public static WorkerProcess start(WorkerConfig config) throws IOException {
+    var parts = new ArrayDeque<AutoCloseable>();
+    try {
+      return new WorkerProcess(config, parts);
+    } catch (IOException | RuntimeException e) {
+      closeAll(parts);
+      throw e;
+    }
+  }
+
+  private WorkerProcess(WorkerConfig config, Deque<AutoCloseable> parts) throws IOException {
+    this.parts = parts;
+    long heap = Runtime.getRuntime().maxMemory();
+    Wire wire = own(new Wire(config.id(), 1, config.wire()));
+    ObjectStore store = own(ObjectStore.open(config.store()));
+    store.setConditions(StoreConditions.parse(config.storeConditions()));
+    wire.faults()
+        .watch(
+            plan ->
+                store.setConditions(
+                    StoreConditions.parse(conditions(config.storeConditions(), plan.store()))));
+
+    control = Executors.newSingleThreadScheduledExecutor(Threads.named("control"));
+    var started = new CompletableFuture<WorkerProcess>();
+    CoordinatorLink link =
+        own(
+            new CoordinatorLink(
+                wire,
+                config.coordinators(),
+                message -> {
+                  // What comes too early is as good as lost, and the planner says it again.
+                  if (started.isDone()) {
+                    started.join().received(message);
+                  }
+                }));
+    parts.push(control::shutdownNow);
+
+    var metrics = new WorkerMetrics();
+    var catalog = new CatalogClient(link, wire::nowMs);
+    ChangeBuilder builder =
+        own(new ChangeBuilder(store, emptyScratch(config.dir()), heap / 8, catalog::forUpload));
+    var runner =
+        new JobRunner(
+            catalog, builder, store, new Hedger(own(new Threads())), new BuildMemory(heap / 3));
+    jobs = own(new JobLanes(runner, config.slots(), link::send, metrics));
+    metrics.gauge("tidemark_worker_jobs", "Jobs running or queued.", jobs::running);
+    String bound =
+        wire.listen(
+            config.listen(), own(new Writes(catalog, builder, metrics, heap / 2)).handlers());
+    address = Objects.requireNonNullElse(config.advertise(), bound);
+    if (config.admin() != null) {
+      own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));
+    }
+
+    started.complete(this);
+    var _ =
+        control.scheduleWithFixedDelay(
+            () -> jobs.beat(address), 0, Timing.HEARTBEAT_MS, TimeUnit.MILLISECONDS);
+    var _ = control.scheduleWithFixedDelay(catalog::forgetOldRules, 1, 1, TimeUnit.MINUTES);
+    LOG.info("Worker {} listens on {}", config.id(), bound);
+  }
+
+  /** Where query nodes reach it. */
+  public String address() {
+    return address;
+  }
+
+  private void received(ToPeer message) {
+    if (control.isShutdown()) {
+      return;
+    }
+    if (message instanceof ToPeer.Work work) {
+      control.execute(() -> jobs.accept(work));
+    } else if (message instanceof ToPeer.Leading(long term) && jobs.enter(term)) {
+      control.execute(() -> jobs.beat(address));
+    }
+  }
+
+  private static String conditions(String configured, String injected) {
+    return injected.isEmpty() ? configured : configured + "," + injected;
+  }
+
+  private static Path emptyScratch(Path dir) throws IOException {
+    Path scratch = Files.createDirectories(dir.resolve("scratch"));
+    try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(scratch, "*.tmp")) {
+      for (Path file : leftovers) {
+        Files.delete(file);
+      }
+    }
+    return scratch;
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Lets the writes in hand finish, and abandons its jobs, which the planner gives out again. */
+  @Override
+  public synchronized void close() {
+    closeAll(parts);
+  }
+
+  private static void closeAll(Deque<AutoCloseable> parts) {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("Could not stop cleanly", e);
+      }
+    }
+  }
+}
