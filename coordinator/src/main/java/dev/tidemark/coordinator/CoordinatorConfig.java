@@ -1,0 +1,61 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.core.planner.PlannerSettings;
+import dev.tidemark.wire.WireOptions;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run one coordinator.
+ *
+ * @param id this one's id among {@code members}
+ * @param members the whole group of one, three or five, the same for each of them
+ * @param listen the {@code host:port} to bind, or null for its own address in {@code members}
+ * @param admin the {@code host:port} for health checks and metrics, or null for none
+ * @param snapshotEvery the fewest log entries between two snapshots
+ */
+public record CoordinatorConfig(
+    String id,
+    List<Member> members,
+    Path directory,
+    @Nullable String listen,
+    @Nullable String admin,
+    PlannerSettings planner,
+    int snapshotEvery,
+    WireOptions wire) {
+  public static final int DEFAULT_SNAPSHOT_EVERY = 20_000;
+
+  public CoordinatorConfig {
+    members = List.copyOf(members);
+    if (!Set.of(1, 3, 5).contains(members.size())) {
+      throw new IllegalArgumentException(
+          "a group has one, three or five coordinators, not " + members.size());
+    }
+    if (members.stream().map(Member::id).distinct().count() < members.size()
+        || members.stream().map(Member::address).distinct().count() < members.size()) {
+      throw new IllegalArgumentException("two members share an id or an address: " + members);
+    }
+    if (members.stream().noneMatch(member -> member.id().equals(id))) {
+      throw new IllegalArgumentException("'" + id + "' is not among the members " + members);
+    }
+    if (snapshotEvery < 1) {
+      throw new IllegalArgumentException("snapshots must be at least one entry apart");
+    }
+  }
+
+  /** A coordinator with every default. */
+  public static CoordinatorConfig of(String id, List<Member> members, Path directory) {
+    return new CoordinatorConfig(
+        id,
+        members,
+        directory,
+        null,
+        null,
+        PlannerSettings.DEFAULTS,
+        DEFAULT_SNAPSHOT_EVERY,
+        WireOptions.DEFAULT);
+  }
+}

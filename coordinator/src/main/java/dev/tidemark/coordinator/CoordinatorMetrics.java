@@ -1,0 +1,58 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.log.ReplicatedLog;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.function.LongSupplier;
+
+/** What a coordinator shows at {@code /metrics}. Query nodes report on the cluster as a whole. */
+final class CoordinatorMetrics {
+  private static final String PREFIX = "tidemark_coordinator_";
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Histogram commits =
+      Histogram.builder()
+          .name(PREFIX + "commit_seconds")
+          .help("From the planner's appending a batch until it is committed and applied.")
+          .classicOnly()
+          .classicUpperBounds(0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 1)
+          .withoutExemplars()
+          .register(registry);
+
+  PrometheusRegistry registry() {
+    return registry;
+  }
+
+  void committed(long nanos) {
+    commits.observe(Unit.nanosToSeconds(nanos));
+  }
+
+  void watch(ReplicatedLog log, Inbox inbox, PlannerLoop planner) {
+    gauge("leading", "Whether this member leads.", () -> log.leadingTerm() > 0 ? 1 : 0);
+    gauge("caught_up", "Whether it has passed the gate.", () -> log.standing().caughtUp() ? 1 : 0);
+    gauge("raft_term", "Rises with each election.", () -> log.standing().term());
+    gauge("log_index", "The index of its last log entry.", () -> log.standing().logEnd().index());
+    gauge("queued_events", "Calls and messages that wait for the planner.", inbox::size);
+    counter("planner_starts_total", "Planners that this process has started.", planner::starts);
+    counter("planner_failures_total", "Planners that ended with an error.", planner::failures);
+  }
+
+  private void gauge(String name, String help, LongSupplier value) {
+    GaugeWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .callback(sample -> sample.call((double) value.getAsLong()))
+        .register(registry);
+  }
+
+  private void counter(String name, String help, LongSupplier value) {
+    CounterWithCallback.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .callback(sample -> sample.call((double) value.getAsLong()))
+        .register(registry);
+  }
+}

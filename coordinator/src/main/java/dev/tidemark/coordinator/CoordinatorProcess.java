@@ -1,0 +1,246 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.group.GroupServer;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.group.Standing;
+import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.wire.AdminServer;
+import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running coordinator: it wires the log, the planner and the network together. */
+public final class CoordinatorProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorProcess.class);
+  private static final int MAX_NETWORK_THREADS = 4;
+
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final Inbox inbox = new Inbox();
+  private final CatalogReplica replica = new CatalogReplica();
+  private final PeerServer peers = new PeerServer(new Peers());
+  private final CoordinatorMetrics metrics = new CoordinatorMetrics();
+  private final Wire wire;
+  private final Roster roster;
+  private final ReplicatedLog log;
+  private final ExecutorService appender;
+
+  /** What to close, the latest first. */
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  /** Returns once it is listening, which is before it has passed the gate. */
+  public static CoordinatorProcess start(CoordinatorConfig config) throws IOException {
+    return new CoordinatorProcess(config);
+  }
+
+  private CoordinatorProcess(CoordinatorConfig config) throws IOException {
+    synchronized (parts) {
+      try {
+        List<String> ids = config.members().stream().map(Member::id).toList();
+        DataDirectory directory = own(new DataDirectory(config.directory(), config.id(), ids));
+        roster = new Roster(directory.roster(), config.id(), config.members());
+        int threads =
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
+        wire = own(new Wire(config.id(), threads, config.wire()));
+        appender =
+            own(
+                Executors.newSingleThreadExecutor(
+                    Thread.ofPlatform().daemon().name("planner-appends").factory()));
+        log =
+            own(
+                new ReplicatedLog(
+                    directory,
+                    roster,
+                    Network.over(wire),
+                    config.snapshotEvery(),
+                    replica,
+                    new LogNews()));
+        PlannerLoop planner =
+            own(new PlannerLoop(inbox, config.planner(), new Surroundings(), this::fail));
+        metrics.watch(log, inbox, planner);
+        listen(config);
+      } catch (IOException | RuntimeException e) {
+        close();
+        throw e;
+      }
+    }
+  }
+
+  private void listen(CoordinatorConfig config) throws IOException {
+    GroupServer group = own(new GroupServer(log::answer));
+    roster.watch(members -> peers.announce(members.stream().map(Member::address).toList()));
+    String address =
+        wire.listen(
+            Objects.requireNonNullElse(config.listen(), roster.self().address()),
+            peers.handlers().serve(Network.METHOD, (_, request) -> group.serve(request)));
+    if (config.admin() != null) {
+      own(new AdminServer(wire, config.admin(), log::isReady, metrics.registry()));
+    }
+    LOG.info("Coordinator {} is listening on {}", config.id(), address);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  /** Completes once it is closed, or fails if it had to stop itself, as on a full disk. */
+  public CompletableFuture<Void> stopped() {
+    return stopped;
+  }
+
+  public Standing standing() {
+    return log.standing();
+  }
+
+  private void fail(Throwable cause) {
+    LOG.error("The coordinator is stopping: {}", cause.getMessage(), cause);
+    // The caller is one of the threads that closing waits for.
+    Thread.ofPlatform()
+        .daemon()
+        .name("coordinator-stop")
+        .start(
+            () -> {
+              closeParts();
+              stopped.completeExceptionally(cause);
+            });
+  }
+
+  @Override
+  public void close() {
+    closeParts();
+    stopped.complete(null);
+  }
+
+  private void closeParts() {
+    synchronized (parts) {
+      while (!parts.isEmpty()) {
+        try {
+          parts.pop().close();
+        } catch (Exception e) {
+          LOG.warn("A part of the coordinator did not close cleanly", e);
+        }
+      }
+    }
+  }
+
+  private ClusterStatus withMembers(ClusterStatus status) {
+    String self = roster.self().id();
+    List<ClusterStatus.Member> members =
+        roster.members().stream()
+            .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
+            .toList();
+    return new ClusterStatus(
+        self,
+        status.term(),
+        members,
+        status.nodesUp(),
+        status.nodesDown(),
+        status.workers(),
+        status.collections(),
+        status.rolling(),
+        status.blocked());
+  }
+
+  private final class LogNews implements ReplicatedLog.Listener {
+    @Override
+    public void leadershipChanged() {
+      inbox.wake();
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      fail(cause);
+    }
+  }
+
+  private final class Peers implements PeerServer.Events {
+    @Override
+    public void connected(String peer) {
+      inbox.connected(peer);
+    }
+
+    @Override
+    public void disconnected(String peer) {
+      inbox.disconnected(peer);
+    }
+
+    @Override
+    public void received(String peer, FromPeer message) {
+      inbox.received(peer, message);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(Call<R> call) {
+      return call instanceof Call.Cluster cluster
+          ? inbox.call(cluster).thenApply(status -> call.replyType().cast(withMembers(status)))
+          : inbox.call(call);
+    }
+  }
+
+  private final class Surroundings implements PlannerLoop.Surroundings {
+    @Override
+    public long leadingTerm() {
+      return log.leadingTerm();
+    }
+
+    @Override
+    public CatalogImage committed() {
+      return replica.image();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> append(Batch batch) {
+      long started = System.nanoTime();
+      CompletableFuture<Boolean> accepted =
+          CompletableFuture.supplyAsync(
+                  () -> log.append(Format.encode(new LogEntry.Planned(batch))), appender)
+              .thenCompose(committing -> committing);
+      var _ =
+          accepted.whenComplete(
+              (_, failure) -> {
+                if (failure != null) {
+                  LOG.info("A batch may not have committed: {}", failure.getMessage());
+                } else {
+                  metrics.committed(System.nanoTime() - started);
+                }
+                inbox.wake();
+              });
+      return accepted;
+    }
+
+    @Override
+    public Set<String> peers() {
+      return peers.peers();
+    }
+
+    @Override
+    public void send(String peer, ToPeer message) {
+      peers.send(peer, message);
+    }
+
+    @Override
+    public long nowMs() {
+      return wire.nowMs();
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.PeerServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What waits for the planner's thread. Calls and messages are bounded apart, so that a flood of
+ * calls cannot crowd out the nodes' reports.
+ */
+final class Inbox implements PeerServer.Events {
+  static final int MAX_CALLS = 8_192;
+  static final int MAX_MESSAGES = 16_384;
+
+  /** Few enough that a commit or a heartbeat does not wait long behind them. */
+  private static final int BURST = 1_024;
+
+  sealed interface Event {}
+
+  record Linked(String peer, boolean connected) implements Event {}
+
+  record Received(String peer, FromPeer message) implements Event {}
+
+  record Called<R>(Call<R> call, CompletableFuture<R> answer) implements Event {}
+
+  /** Only wakes the thread, which then looks at the log for itself. */
+  record Wake() implements Event {}
+
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+  private final Semaphore calls = new Semaphore(MAX_CALLS);
+  private final Semaphore messages = new Semaphore(MAX_MESSAGES);
+
+  /** The latest state of each link that has an event in the queue, which bounds those too. */
+  private final Map<String, Boolean> links = new ConcurrentHashMap<>();
+
+  @Override
+  public void connected(String peer) {
+    link(peer, true);
+  }
+
+  @Override
+  public void disconnected(String peer) {
+    link(peer, false);
+  }
+
+  private void link(String peer, boolean connected) {
+    if (links.put(peer, connected) == null) {
+      events.add(new Linked(peer, connected));
+    }
+  }
+
+  /** A message with no room is dropped. The planner sees a gap, and opens a new session. */
+  @Override
+  public void received(String peer, FromPeer message) {
+    if (messages.tryAcquire()) {
+      events.add(new Received(peer, message));
+    }
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(Call<R> call) {
+    if (!calls.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new TidemarkException(
+              ErrorCode.OVERLOADED, "too many calls are waiting for the planner"));
+    }
+    var answer = new CompletableFuture<R>();
+    events.add(new Called<>(call, answer));
+    return answer;
+  }
+
+  void wake() {
+    events.add(new Wake());
+  }
+
+  int size() {
+    return events.size();
+  }
+
+  /** Waits up to {@code timeoutMs} for an event, and returns it with those behind it. */
+  List<Event> takeBurst(long timeoutMs) throws InterruptedException {
+    Event first = events.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    if (first == null) {
+      return List.of();
+    }
+    var burst = new ArrayList<Event>();
+    burst.add(first);
+    events.drainTo(burst, BURST - 1);
+    burst.replaceAll(this::release);
+    return burst;
+  }
+
+  private Event release(Event event) {
+    switch (event) {
+      case Called<?> _ -> calls.release();
+      case Received _ -> messages.release();
+      case Linked(String peer, boolean _) -> {
+        return new Linked(peer, Objects.requireNonNull(links.remove(peer)));
+      }
+      case Wake _ -> {}
+    }
+    return event;
+  }
+}

@@ -1,0 +1,10 @@
+package dev.tidemark.coordinator;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.core.catalog.Batch;
+
+/** What the log holds. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+sealed interface LogEntry {
+  record Planned(Batch batch) implements LogEntry {}
+}

@@ -1,0 +1,142 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.planner.PlannerSettings;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The planner's one thread. While this member leads the log it keeps a {@link Tenure} going, and
+ * starts a new one from the committed catalog whenever the last one ends.
+ */
+final class PlannerLoop implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PlannerLoop.class);
+
+  /** The rest of the process, as the planner's thread sees it. Nothing here blocks. */
+  interface Surroundings {
+    /** The Raft term in which this member leads, or 0. */
+    long leadingTerm();
+
+    CatalogImage committed();
+
+    /** Says whether the catalog accepted the batch, and then wakes the inbox. */
+    CompletableFuture<Boolean> append(Batch batch);
+
+    Set<String> peers();
+
+    void send(String peer, ToPeer message);
+
+    long nowMs();
+  }
+
+  private final Inbox inbox;
+  private final PlannerSettings settings;
+  private final Surroundings around;
+  private final Thread thread;
+  private @Nullable Tenure tenure;
+  private long restUntilMs;
+  private final AtomicLong starts = new AtomicLong();
+  private final AtomicLong failures = new AtomicLong();
+  private volatile boolean closed;
+
+  /** {@code died} is told of an error that no new planner would cure, such as a full heap. */
+  PlannerLoop(
+      Inbox inbox, PlannerSettings settings, Surroundings around, Consumer<Throwable> died) {
+    this.inbox = inbox;
+    this.settings = settings;
+    this.around = around;
+    thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("planner")
+            .uncaughtExceptionHandler((_, error) -> died.accept(error))
+            .start(this::run);
+  }
+
+  /** How many planners this process has started. */
+  long starts() {
+    return starts.get();
+  }
+
+  /** How many of them threw. */
+  long failures() {
+    return failures.get();
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        turn(inbox.takeBurst(Timing.TICK_MS));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      endTenure();
+    }
+  }
+
+  private void turn(List<Inbox.Event> burst) {
+    int taken = 0;
+    try {
+      Tenure planner = currentTenure();
+      if (planner != null) {
+        while (taken < burst.size()) {
+          planner.handle(burst.get(taken++));
+        }
+        planner.advance(around.nowMs());
+      }
+    } catch (RuntimeException | AssertionError e) {
+      LOG.error("The planner failed, and starts again from the committed catalog", e);
+      failures.incrementAndGet();
+      endTenure();
+    }
+    for (Inbox.Event event : burst.subList(taken, burst.size())) {
+      if (event instanceof Inbox.Called<?> called) {
+        Tenure.refuseAsNotLeader(called.answer());
+      }
+    }
+  }
+
+  private @Nullable Tenure currentTenure() {
+    long term = around.leadingTerm();
+    if (tenure != null && (tenure.raftTerm() != term || !tenure.settle())) {
+      LOG.info("The planner of Raft term {} stops", tenure.raftTerm());
+      endTenure();
+    }
+    if (tenure == null && term > 0 && around.nowMs() >= restUntilMs) {
+      // A planner that fails at once is not started again at once.
+      restUntilMs = around.nowMs() + Timing.TICK_MS;
+      starts.incrementAndGet();
+      LOG.info("The planner starts in Raft term {}", term);
+      tenure = new Tenure(term, settings, around);
+    }
+    return tenure;
+  }
+
+  private void endTenure() {
+    if (tenure != null) {
+      tenure.end();
+      tenure = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    inbox.wake();
+    try {
+      thread.join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tidemark.coordinator.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** A coordinator's directory, which one process at a time may use, and only ever as one member. */
+public final class DataDirectory implements Closeable {
+  private record Owner(String id, List<String> group) {}
+
+  private final Path root;
+  private final FileChannel lock;
+
+  /** Creates the directory if need be, and locks it. */
+  public DataDirectory(Path root, String id, List<String> group) throws IOException {
+    this.root = Files.createDirectories(root).toAbsolutePath();
+    this.lock =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (!tryLock()) {
+        throw new IOException("another coordinator is using " + root);
+      }
+      claim(new Owner(id, group.stream().sorted().toList()));
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  public Path log() {
+    return root.resolve("raft");
+  }
+
+  public Path roster() {
+    return root.resolve("roster");
+  }
+
+  /** Where a snapshot is written before it is whole. */
+  public Path snapshotDraft() {
+    return root.resolve("snapshot.draft");
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  private void claim(Owner wanted) throws IOException {
+    Path file = root.resolve("member");
+    if (!Files.exists(file)) {
+      DurableFiles.replace(file, out -> out.write(Format.encode(wanted)));
+    }
+    Owner owner = Format.decode(Files.readAllBytes(file), Owner.class);
+    if (!owner.equals(wanted)) {
+      throw new IOException(
+          "%s belongs to coordinator %s of %s, not to %s of %s"
+              .formatted(root, owner.id(), owner.group(), wanted.id(), wanted.group()));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.coordinator.disk;
+
+import dev.tidemark.wire.Cbor;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.databind.ObjectMapper;
+
+/**
+ * The encoding of all that coordinators store or send each other: a byte for the format's version,
+ * then CBOR. Large values, which are snapshots and backups, are also gzipped, and so checksummed.
+ */
+public final class Format {
+  private static final int VERSION = 1;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final ObjectMapper CBOR =
+      Cbor.MAPPER
+          .rebuild()
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          .build();
+
+  private Format() {}
+
+  public static byte[] encode(Object value) {
+    var out = new ByteArrayOutputStream();
+    out.write(VERSION);
+    CBOR.writeValue(out, value);
+    return out.toByteArray();
+  }
+
+  public static <T> T decode(byte[] bytes, Class<T> type) {
+    try {
+      return read(new ByteArrayInputStream(bytes), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes a large value, and closes {@code out}. */
+  public static void pack(Object value, OutputStream out) throws IOException {
+    try (var gzip = new GZIPOutputStream(out, BUFFER_BYTES)) {
+      gzip.write(VERSION);
+      CBOR.writeValue(gzip, value);
+    }
+  }
+
+  /** Reads what {@link #pack} wrote, checks its checksum, and closes {@code in}. */
+  public static <T> T unpack(InputStream in, Class<T> type) throws IOException {
+    try (in;
+        var gzip = new GZIPInputStream(in, BUFFER_BYTES)) {
+      T value = read(gzip, type);
+      gzip.transferTo(OutputStream.nullOutputStream()); // The checksum comes last.
+      return value;
+    }
+  }
+
+  private static <T> T read(InputStream in, Class<T> type) throws IOException {
+    int version = in.read();
+    if (version != VERSION) {
+      throw new IOException(
+          "found format " + version + ", and this release reads only format " + VERSION);
+    }
+    try {
+      return CBOR.readValue(in, type);
+    } catch (JacksonException e) {
+      throw new IOException("not a valid " + type.getSimpleName(), e);
+    }
+  }
+}

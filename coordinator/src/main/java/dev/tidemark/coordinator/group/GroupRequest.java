@@ -1,0 +1,21 @@
+package dev.tidemark.coordinator.group;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** What members, and an operator's commands, ask of a member. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+public sealed interface GroupRequest {
+  /** Asks for the member's {@link Standing}, once it has merged {@code roster} into its own. */
+  record Poll(List<Member> roster) implements GroupRequest {}
+
+  /** One of Ratis's own requests. The reply is Ratis's own too. */
+  @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
+  record Raft(Member from, Kind kind, byte[] protobuf) implements GroupRequest {}
+
+  enum Kind {
+    VOTE,
+    APPEND,
+    SNAPSHOT
+  }
+}

@@ -1,0 +1,17 @@
+package dev.tidemark.coordinator.group;
+
+import dev.tidemark.wire.Codec;
+import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Wire;
+import java.util.concurrent.CompletableFuture;
+
+/** Carries an encoded {@link GroupRequest} to a coordinator, and its reply back. */
+public interface Network {
+  Method<byte[], byte[]> METHOD = new Method<>(10, Codec.BYTES, Codec.BYTES);
+
+  CompletableFuture<byte[]> ask(Member to, byte[] request, long timeoutMs);
+
+  static Network over(Wire wire) {
+    return (to, request, timeoutMs) -> wire.call(to.address(), METHOD, request, timeoutMs);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tidemark.coordinator.group;
+
+import dev.tidemark.coordinator.disk.DurableFiles;
+import dev.tidemark.coordinator.disk.Format;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Which address holds each seat. The seats never change, so Raft's own membership never does: a
+ * replacement is the same member with an empty disk, which the {@link Gate} makes safe.
+ *
+ * <p>Members exchange rosters, and for each seat the later generation wins. Replacements are saved
+ * before they take effect, and from then on the address that was replaced is refused.
+ */
+public final class Roster {
+  /** The rule for merging, in which the address only breaks a tie between two operators. */
+  public static final Comparator<Member> SUCCESSION =
+      Comparator.comparingLong(Member::generation).thenComparing(Member::address);
+
+  private record Saved(List<Member> replacements) {}
+
+  private final Path file;
+  private final Member self;
+  private volatile Map<String, Member> seats;
+  private Consumer<List<Member>> watcher = _ -> {};
+
+  /** The configured members, with the replacements that {@code file} records. */
+  public Roster(Path file, String self, List<Member> configured) throws IOException {
+    this.file = file;
+    this.seats = configured.stream().collect(Collectors.toMap(Member::id, member -> member));
+    this.self = seat(self);
+    if (Files.exists(file)) {
+      seats = merged(Format.decode(Files.readAllBytes(file), Saved.class).replacements());
+    }
+  }
+
+  /** This process, whether or not it still holds its seat. */
+  public Member self() {
+    return self;
+  }
+
+  public List<Member> members() {
+    return seats.values().stream().sorted(Comparator.comparing(Member::id)).toList();
+  }
+
+  public List<Member> others() {
+    return members().stream().filter(member -> !member.id().equals(self.id())).toList();
+  }
+
+  public Member seat(String id) {
+    return Objects.requireNonNull(seats.get(id), id);
+  }
+
+  /** Whether {@code member}'s seat is held by its address. */
+  public boolean seats(Member member) {
+    Member holder = seats.get(member.id());
+    return holder != null && holder.address().equals(member.address());
+  }
+
+  /** Takes over the replacements in another roster. */
+  public synchronized void merge(List<Member> other) throws IOException {
+    Map<String, Member> merged = merged(other);
+    if (!merged.equals(seats)) {
+      var saved = new Saved(merged.values().stream().filter(m -> m.generation() > 0).toList());
+      DurableFiles.replace(file, out -> out.write(Format.encode(saved)));
+      seats = merged;
+      watcher.accept(members());
+    }
+  }
+
+  /** Tells {@code newWatcher} of the members now and after each replacement. */
+  public synchronized void watch(Consumer<List<Member>> newWatcher) {
+    watcher = newWatcher;
+    watcher.accept(members());
+  }
+
+  private Map<String, Member> merged(List<Member> other) {
+    Map<String, Member> merged = new HashMap<>(seats);
+    for (Member member : other) {
+      if (member.generation() > 0) {
+        merged.computeIfPresent(
+            member.id(), (_, held) -> SUCCESSION.compare(member, held) > 0 ? member : held);
+      }
+    }
+    return merged;
+  }
+}

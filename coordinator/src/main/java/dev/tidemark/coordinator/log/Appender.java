@@ -1,0 +1,163 @@
+package dev.tidemark.coordinator.log;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's thread for one follower. It has one request in flight, as the planner has one batch.
+ * It differs from Ratis's own appenders in three ways: it believes a follower that says it has lost
+ * entries, it cannot miss a wake-up, and it never dies of an error, since Ratis would restart it as
+ * a follower that has yet to join.
+ */
+final class Appender extends LogAppenderBase {
+  private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
+  private static final long RETRY_MS = 50;
+  private static final long KEEP_ALIVE_MS = RatisSettings.ELECTION_MIN_MS / 2;
+
+  private final Transport transport;
+  private final Semaphore news = new Semaphore(0);
+  private boolean failing;
+
+  Appender(
+      RaftServer.Division server, LeaderState leader, FollowerInfo follower, Transport transport) {
+    super(server, leader, follower);
+    this.transport = transport;
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    while (isRunning()) {
+      news.drainPermits();
+      if (!shouldSendAppendEntries()) {
+        var _ = news.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS);
+        continue;
+      }
+      try {
+        SnapshotInfo snapshot = shouldInstallSnapshot();
+        if (snapshot != null) {
+          install(snapshot);
+        } else {
+          append();
+        }
+        failing = false;
+      } catch (IOException | RuntimeException e) {
+        if (!failing && isRunning()) {
+          LOG.info("Cannot replicate to {} for now: {}", getFollowerId(), e.toString());
+        }
+        failing = true;
+        Thread.sleep(RETRY_MS);
+      }
+    }
+  }
+
+  @Override
+  public void notifyLogAppender() {
+    news.release();
+  }
+
+  private void append() throws IOException, InterruptedException {
+    AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), false);
+    if (request == null) {
+      return;
+    }
+    FollowerInfo follower = getFollower();
+    int count = request.getEntriesCount();
+    resetHeartbeatTrigger();
+    follower.updateLastRpcSendTime(count == 0);
+    var reply = AppendEntriesReplyProto.parseFrom(keepAliveUntil(transport.append(request)));
+    follower.updateLastRpcResponseTime();
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        if (count > 0) {
+          long last = request.getEntries(count - 1).getIndex();
+          follower.updateMatchIndex(last);
+          follower.setNextIndex(last + 1);
+          getLeaderState().onFollowerSuccessAppendEntries(follower);
+        }
+      }
+      case INCONSISTENCY -> {
+        if (reply.getNextIndex() <= follower.getMatchIndex()) {
+          LOG.warn("{} has lost log entries that it had confirmed", getFollowerId());
+          // This is the only way to lower the match index.
+          follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+        }
+        follower.setNextIndex(reply.getNextIndex());
+      }
+      case NOT_LEADER -> refusedAsLeader(reply.getTerm());
+      case UNRECOGNIZED -> throw new IOException("unknown reply");
+    }
+  }
+
+  /** Waits for a reply, with heartbeats so that a slow disk does not pass for a lost follower. */
+  private byte[] keepAliveUntil(CompletableFuture<byte[]> reply)
+      throws IOException, InterruptedException {
+    while (!reply.isDone()) {
+      try {
+        return reply.get(KEEP_ALIVE_MS, TimeUnit.MILLISECONDS);
+      } catch (ExecutionException _) {
+        break;
+      } catch (TimeoutException _) {
+        AppendEntriesRequestProto heartbeat =
+            getLeaderState()
+                .newAppendEntriesRequestProto(
+                    getFollower(), List.of(), null, CallId.getAndIncrement())
+                .toBuilder()
+                .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                .build();
+        var _ = transport.append(heartbeat).thenRun(getFollower()::updateLastRpcResponseTime);
+      }
+    }
+    return Transport.await(reply);
+  }
+
+  private void install(SnapshotInfo snapshot) throws IOException {
+    for (InstallSnapshotRequestProto chunk :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      getFollower().updateLastRpcSendTime(false);
+      InstallSnapshotReplyProto reply = transport.installSnapshot(chunk);
+      getFollower().updateLastRpcResponseTime();
+      switch (reply.getResult()) {
+        case SUCCESS, ALREADY_INSTALLED -> {}
+        case NOT_LEADER -> refusedAsLeader(reply.getTerm());
+        default -> throw new IOException("the snapshot was refused: " + reply.getResult());
+      }
+    }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+    LOG.info("Sent {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
+  }
+
+  private void refusedAsLeader(long followerTerm) throws IOException {
+    onFollowerTerm(followerTerm);
+    throw new IOException("it is in term " + followerTerm);
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

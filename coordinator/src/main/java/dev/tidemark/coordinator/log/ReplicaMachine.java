@@ -1,0 +1,163 @@
+package dev.tidemark.coordinator.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+
+/** A {@link Replica} as the state machine that Ratis drives. */
+final class ReplicaMachine extends BaseStateMachine {
+  static final Message ACCEPTED = Message.valueOf("accepted");
+
+  private final Replica replica;
+  private final Snapshots snapshots;
+  private final ReplicatedLog.Listener listener;
+  private final Parts parts = new Parts();
+  private long bytesSinceSnapshot;
+  private volatile boolean paused;
+
+  ReplicaMachine(Replica replica, Path snapshotDraft, ReplicatedLog.Listener listener) {
+    this.replica = replica;
+    this.snapshots = new Snapshots(snapshotDraft);
+    this.listener = listener;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    loadSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    boolean accepted;
+    try {
+      accepted =
+          parts
+              .join(entry.getTerm(), entry.getStateMachineLogEntry().getLogData())
+              .map(replica::apply)
+              .orElse(false);
+    } catch (RuntimeException e) {
+      listener.failed(new IOException("could not apply log entry " + entry.getIndex(), e));
+      throw e;
+    }
+    bytesSinceSnapshot += entry.getSerializedSize();
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(accepted ? ACCEPTED : Message.EMPTY);
+  }
+
+  /**
+   * Ratis calls this on the apply thread after every entry while a snapshot is due. So one call
+   * starts a snapshot, and a later one reports it, which lets Ratis trim the log.
+   */
+  @Override
+  public long takeSnapshot() {
+    // Waiting until the log outweighs the snapshot keeps the cost in step with the rate of change.
+    if (!snapshots.isDrafting()
+        && !parts.midEntry()
+        && bytesSinceSnapshot >= snapshots.latestBytes()) {
+      bytesSinceSnapshot = 0;
+      var _ =
+          snapshots
+              .draft(getLastAppliedTermIndex(), replica.capture())
+              .exceptionally(
+                  e -> {
+                    listener.failed(new IOException("could not write a snapshot", e));
+                    return null;
+                  });
+    }
+    try {
+      return snapshots.publish().map(TermIndex::getIndex).orElse(RaftLog.INVALID_LOG_INDEX);
+    } catch (IOException e) {
+      listener.failed(new IOException("could not save a snapshot", e));
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+  }
+
+  /** Ratis is about to install the leader's snapshot. */
+  @Override
+  public void pause() {
+    paused = true;
+    try {
+      snapshots.beforeInstall();
+    } catch (IOException e) {
+      listener.failed(new IOException("could not save the leader's snapshot", e));
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    snapshots.afterInstall();
+    loadSnapshot();
+    paused = false;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return paused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  boolean isInstalling() {
+    return paused;
+  }
+
+  private void loadSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    Path file = snapshot.getFile().getPath();
+    try (InputStream in = Files.newInputStream(file)) {
+      replica.restore(in);
+    } catch (IOException e) {
+      throw new IOException("could not read the snapshot " + file + ": " + e.getMessage(), e);
+    }
+    parts.clear();
+    bytesSinceSnapshot = 0;
+    setLastAppliedTermIndex(snapshot.getTermIndex());
+  }
+
+  @Override
+  public Snapshots getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    listener.leadershipChanged();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    listener.leadershipChanged();
+  }
+
+  /** Left to itself, Ratis would stay up with a log that takes no more writes. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    listener.failed(new IOException("could not write the log: " + cause.getMessage(), cause));
+  }
+
+  @Override
+  public void close() {
+    snapshots.awaitDraft();
+  }
+}

@@ -1,0 +1,223 @@
+package dev.tidemark.coordinator.log;
+
+import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.group.Gate;
+import dev.tidemark.coordinator.group.GroupRequest;
+import dev.tidemark.coordinator.group.LogEnd;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Poller;
+import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.group.Standing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/**
+ * One member's part of the replicated log. It has no reads: Ratis's can be stale on a leader that
+ * was paused, so whoever needs to know that the state is current appends an entry.
+ */
+public final class ReplicatedLog implements Closeable {
+  /** Called on Ratis's threads, which it must not hold up. */
+  public interface Listener {
+    /** {@link #leadingTerm} may have changed. */
+    void leadershipChanged();
+
+    /** The member cannot go on, as when its disk is full, and must be closed. */
+    void failed(IOException cause);
+  }
+
+  private static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.fromString("74696465-6d61-726b-0000-000000000001"));
+  private static final long GATE_POLL_MS = 50;
+  private static final long POLL_MS = 500;
+
+  private final Roster roster;
+  private final Listener listener;
+  private final Gate gate = new Gate();
+  private final ClientId client = ClientId.randomId();
+  private final ReplicaMachine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final Receiver receiver;
+  private final Poller poller;
+  private final Thread watcher;
+  private volatile boolean closed;
+
+  /**
+   * Loads the snapshot and the log, and starts behind the gate.
+   *
+   * @param snapshotEvery the fewest entries between two snapshots
+   */
+  public ReplicatedLog(
+      DataDirectory directory,
+      Roster roster,
+      Network network,
+      int snapshotEvery,
+      Replica replica,
+      Listener listener)
+      throws IOException {
+    this.roster = roster;
+    this.listener = listener;
+    List<RaftPeer> seats =
+        roster.members().stream().map(m -> RaftPeer.newBuilder().setId(m.id()).build()).toList();
+    machine = new ReplicaMachine(replica, directory.snapshotDraft(), listener);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(roster.self().id()))
+            .setGroup(RaftGroup.valueOf(GROUP, seats))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.of(directory.log(), seats.size(), snapshotEvery))
+            .setParameters(new Transport(roster, gate, network).asParameters())
+            .setStateMachine(machine)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(GROUP);
+      checkNoGap();
+    } catch (IOException | CompletionException | IllegalStateException e) {
+      server.close();
+      Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+      throw new IOException(
+          "could not open the log in %s: %s"
+              .formatted(directory.log(), Objects.requireNonNullElse(cause, e).getMessage()),
+          e);
+    }
+    receiver = new Receiver(division, machine, roster, gate);
+    poller = new Poller(roster, gate, network, this::standing);
+    watcher = Thread.ofPlatform().daemon().name("group-watcher").start(this::watch);
+  }
+
+  /** The Raft term in which this member leads and has applied all earlier entries, or 0. */
+  public long leadingTerm() {
+    long term = division.getInfo().getCurrentTerm();
+    return division.getInfo().isLeaderReady() ? term : 0;
+  }
+
+  /**
+   * Appends an entry. One thread at a time may call this.
+   *
+   * @return once it is committed and applied here, whether the replica accepted it. After a failure
+   *     it may be committed or not.
+   */
+  public CompletableFuture<Boolean> append(byte[] entry) {
+    CompletableFuture<Boolean> accepted = CompletableFuture.completedFuture(false);
+    try {
+      for (ByteString part : Parts.split(entry)) {
+        RaftClientRequest request =
+            RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(server.getId())
+                .setGroupId(GROUP)
+                .setCallId(CallId.getAndIncrement())
+                .setMessage(Message.valueOf(part))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        accepted = server.submitClientRequestAsync(request).thenApply(ReplicatedLog::wasAccepted);
+      }
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return accepted;
+  }
+
+  private static boolean wasAccepted(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw new CompletionException(reply.getException());
+    }
+    return reply.getMessage().getContent().equals(ReplicaMachine.ACCEPTED.getContent());
+  }
+
+  /** Answers another member or an operator. It blocks while it writes to disk. */
+  public byte[] answer(GroupRequest request) throws IOException {
+    return switch (request) {
+      case GroupRequest.Raft raft -> receiver.receive(raft);
+      case GroupRequest.Poll(List<Member> theirs) -> {
+        roster.merge(theirs);
+        yield Format.encode(standing());
+      }
+    };
+  }
+
+  public Standing standing() {
+    List<Member> members = roster.members();
+    LogEnd end = logEnd();
+    long term = division.getInfo().getCurrentTerm();
+    return new Standing(roster.self(), term, end, gate.isOpen(), leadingTerm() > 0, members);
+  }
+
+  /** Whether it has passed the gate and knows of a leader. */
+  public boolean isReady() {
+    return gate.isOpen() && division.getInfo().getLeaderId() != null;
+  }
+
+  public Poller poller() {
+    return poller;
+  }
+
+  private LogEnd logEnd() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+      last = snapshot.getTermIndex();
+    }
+    return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex());
+  }
+
+  /** Ratis would wait for the missing entries for ever, and meanwhile vote as if it had them. */
+  private void checkNoGap() throws IOException {
+    RaftLog log = division.getRaftLog();
+    if (log.getStartIndex() > log.getSnapshotIndex() + 1) {
+      throw new IOException("the snapshot of entries before " + log.getStartIndex() + " is gone");
+    }
+  }
+
+  private void watch() {
+    try {
+      while (!closed) {
+        // Ratis meets some errors by closing a part of itself, and tells nobody.
+        if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+          throw new IOException("the log closed itself after an error");
+        }
+        poller.round();
+        if (!roster.seats(roster.self())) {
+          throw new IOException("this coordinator was " + poller.condition());
+        }
+        Thread.sleep(gate.isOpen() ? POLL_MS : GATE_POLL_MS);
+      }
+    } catch (InterruptedException _) {
+      // Closed.
+    } catch (IOException | RuntimeException e) {
+      if (!closed) {
+        listener.failed(new IOException(e.getMessage(), e));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    watcher.interrupt();
+    server.close();
+  }
+}

@@ -1,0 +1,188 @@
+package dev.tidemark.coordinator.log;
+
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.group.Gate;
+import dev.tidemark.coordinator.group.GroupRequest;
+import dev.tidemark.coordinator.group.LogEnd;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Roster;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Sends Ratis's requests over the cluster's own {@link Network}, so that they share its port, its
+ * TLS and its fault hooks. {@link Receiver} is the other end.
+ */
+final class Transport implements ServerFactory, RaftServerRpc {
+  /** Short enough that a paused member does not hold up the count of an election. */
+  private static final long VOTE_TIMEOUT_MS = RatisSettings.ELECTION_MAX_MS;
+
+  /** Long enough for a slow disk to take a full request. */
+  private static final long WRITE_TIMEOUT_MS = 5_000;
+
+  /** What Ratis makes, by reflection, to find the transport among its parameters. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(name(), Transport.class);
+    }
+  }
+
+  private final Roster roster;
+  private final Gate gate;
+  private final Network network;
+
+  Transport(Roster roster, Gate gate, Network network) {
+    this.roster = roster;
+    this.gate = gate;
+    this.network = network;
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(new Type().name(), this, Transport.class);
+    return parameters;
+  }
+
+  /** Applies the gate to a request for a vote, whether it is going out or coming in. */
+  static void checkVote(Gate gate, RequestVoteRequestProto request) throws IOException {
+    LogEnd candidate =
+        request.hasCandidateLastEntry()
+            ? new LogEnd(
+                request.getCandidateLastEntry().getTerm(),
+                request.getCandidateLastEntry().getIndex())
+            : LogEnd.EMPTY;
+    boolean allowed =
+        request.getPreVote()
+            ? gate.mayPreVote(candidate)
+            : gate.mayVote(request.getCandidateTerm(), candidate);
+    if (!allowed) {
+      throw new IOException("the gate refuses the vote");
+    }
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    checkVote(gate, request);
+    byte[] reply =
+        await(send(request.getServerRequest(), GroupRequest.Kind.VOTE, request, VOTE_TIMEOUT_MS));
+    // Ratis discounts a vote from an empty log, which its reply would show. The gate has already
+    // vouched for it, and without it a member whose peers were both wiped could never lead.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+  }
+
+  CompletableFuture<byte[]> append(AppendEntriesRequestProto request) {
+    long timeoutMs =
+        request.getEntriesCount() == 0 ? RatisSettings.ELECTION_MAX_MS : WRITE_TIMEOUT_MS;
+    return send(request.getServerRequest(), GroupRequest.Kind.APPEND, request, timeoutMs);
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(await(append(request)));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        await(
+            send(
+                request.getServerRequest(),
+                GroupRequest.Kind.SNAPSHOT,
+                request,
+                WRITE_TIMEOUT_MS)));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership is never handed over");
+  }
+
+  private CompletableFuture<byte[]> send(
+      RaftRpcRequestProto header, GroupRequest.Kind kind, MessageLite request, long timeoutMs) {
+    Member to = roster.seat(header.getReplyId().toStringUtf8());
+    byte[] bytes = Format.encode(new GroupRequest.Raft(roster.self(), kind, request.toByteArray()));
+    return network.ask(to, bytes, timeoutMs);
+  }
+
+  static byte[] await(CompletableFuture<byte[]> reply) throws IOException {
+    try {
+      return reply.get();
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+    return new Appender(server, leader, follower, this);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  // The network has its own life, and the roster its own addresses, so the rest has nothing to do.
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved(roster.self().id(), 0);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+}

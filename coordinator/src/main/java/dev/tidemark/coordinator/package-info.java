@@ -1,0 +1,2 @@
+/** The coordinator process: the catalog on a replicated log, and the planner on its leader. */
+package dev.tidemark.coordinator;
