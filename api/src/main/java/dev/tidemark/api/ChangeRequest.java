@@ -1,6 +1,11 @@
 package dev.tidemark.api;
 
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
 
 /**
  * A change that a user's own pipeline built and uploaded.
@@ -10,6 +15,43 @@ import dev.tidemark.model.Change;
 public record ChangeRequest(long collectionId, Change change) {
   public ChangeRequest {
     Checks.between("collection_id", collectionId, 1, Long.MAX_VALUE);
-    Checks.required("change", change);
+    switch (Checks.required("change", change)) {
+      case Change.Seal seal -> checkWhole("change.segments", seal.segments());
+      case Change.Compact compact -> {
+        for (Change.Input input : all("change.inputs", compact.inputs())) {
+          Checks.required("each input's shards", input.shards());
+        }
+        checkWhole("change.outputs", compact.outputs());
+      }
+      case Change.Swap swap -> checkWhole(Checks.required("change.index", swap.index()));
+      case Change.Fold _ -> throw Checks.bad("change.type must be seal, compact or swap");
+    }
+  }
+
+  // JSON can leave out what the records take for granted. Whether it all makes sense is checked
+  // against the objects and the catalog.
+
+  private static void checkWhole(String key, List<Content> segments) {
+    for (Content segment : all(key, segments)) {
+      Checks.required("each segment's shards", segment.shards());
+      checkWhole(Checks.required("each segment's rows", segment.rows()));
+      segment.indexes().forEach(ChangeRequest::checkWhole);
+    }
+  }
+
+  private static void checkWhole(Index index) {
+    Checks.required("each index's field", index.field());
+    Checks.required("each index's settings", index.settings());
+    checkWhole(Checks.required("each index's object", index.object()));
+  }
+
+  private static void checkWhole(StoredObject object) {
+    if (FileName.parse(Checks.required("each object's file", object.file())).isEmpty()) {
+      throw Checks.bad(Checks.quote(object.file()) + " is not a file name like 12/7-9f3c");
+    }
+  }
+
+  private static <T> List<T> all(String key, List<T> values) {
+    return Checks.list(key, Checks.required(key, values), Integer.MAX_VALUE);
   }
 }

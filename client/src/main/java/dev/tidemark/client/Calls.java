@@ -5,7 +5,6 @@ import dev.tidemark.api.Json;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.net.URI;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,20 +27,12 @@ final class Calls implements AutoCloseable {
 
   Calls(List<URI> urls, @Nullable SSLContext tls, @Nullable String token, Duration timeout) {
     boolean secure = urls.getFirst().getScheme().equals("https");
-    this.nodes = new Nodes(urls, !secure ? null : tls != null ? tls : defaultTls());
+    this.nodes = new Nodes(urls, !secure ? null : tls != null ? tls : Trust.ofJvm());
     this.common =
         token == null
             ? Map.of("Content-Type", "application/json")
             : Map.of("Content-Type", "application/json", "Authorization", "Bearer " + token);
     this.timeout = timeout;
-  }
-
-  private static SSLContext defaultTls() {
-    try {
-      return SSLContext.getDefault();
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
   }
 
   static String collectionPath(String collection) {

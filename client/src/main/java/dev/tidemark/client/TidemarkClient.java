@@ -11,6 +11,7 @@ import dev.tidemark.api.WriteResponse;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -192,6 +193,13 @@ public final class TidemarkClient implements AutoCloseable {
     public Builder tls(@Nullable SSLContext context) {
       tls = context;
       return this;
+    }
+
+    /**
+     * Trusts the authorities in a PEM file, such as the cluster's {@code ca.pem}, and no others.
+     */
+    public Builder trust(Path authorities) {
+      return tls(Trust.of(authorities));
     }
 
     /** How long any call but a search is retried. By default, a minute. */
