@@ -1,0 +1,165 @@
+import { type Call, type Options, TidemarkError, Transport } from "./transport.js";
+import type {
+  CollectionStatus,
+  CreateRequest,
+  Fields,
+  Schemas,
+  SearchRequest,
+  SearchResponse,
+  Write,
+} from "./types.js";
+
+const DEFAULT_SEARCH_TIMEOUT_MS = 5000;
+
+/** Past a search's own timeout, so that the entry's explanation can arrive. */
+const SEARCH_GRACE_MS = 250;
+
+/**
+ * A connection to a cluster. Each search carries the newest version of its collection that this
+ * client has seen, and every call is retried on other nodes. A failure is a {@link TidemarkError}.
+ */
+export class Tidemark {
+  readonly #transport: Transport;
+  readonly #hedgeAfterMs: number;
+  readonly #seen = new Map<string, number>();
+
+  constructor(options: Options) {
+    this.#transport = new Transport(options);
+    this.#hedgeAfterMs = options.hedgeAfterMs ?? 150;
+  }
+
+  async search<Row = Fields>(
+    collection: string,
+    request: SearchRequest = {},
+  ): Promise<SearchResponse<Row>> {
+    const laterPinnedPage = request.pin === true && request.cursor !== undefined;
+    const floor = Math.max(
+      request.min_version ?? 0,
+      laterPinnedPage ? 0 : this.seenVersion(collection),
+    );
+    const response = await this.#transport.send<SearchResponse<Row>>({
+      method: "POST",
+      path: pathOf(collection, "search"),
+      body: json({ ...request, min_version: floor || undefined }),
+      timeoutMs: (request.timeout_ms ?? DEFAULT_SEARCH_TIMEOUT_MS) + SEARCH_GRACE_MS,
+      patienceMs: this.#hedgeAfterMs,
+    });
+    this.#seen.set(collection, Math.max(response.version, this.seenVersion(collection)));
+    return response;
+  }
+
+  /** Every page of a search. With `pin`, they are all of one version. */
+  async *pages<Row = Fields>(
+    collection: string,
+    request: SearchRequest = {},
+  ): AsyncGenerator<SearchResponse<Row>> {
+    let cursor = request.cursor;
+    do {
+      const page = await this.search<Row>(collection, { ...request, cursor });
+      yield page;
+      cursor = page.cursor;
+    } while (cursor !== undefined);
+  }
+
+  /**
+   * Saves rows and deletes as one atomic change, exactly once, and returns its number, for
+   * `min_change`. After a retryable failure, a call with the same key settles whether it was saved.
+   */
+  async write<Row = Fields>(
+    collection: string,
+    rows: Write<Row>[],
+    idempotencyKey: string = crypto.randomUUID(),
+  ): Promise<number> {
+    if (!/^[ -~]{1,128}$/.test(idempotencyKey)) {
+      throw badRequest("the idempotency key must be 1 to 128 printable ASCII characters");
+    }
+    const body = rows.map(json).join("\n");
+    const saved = await this.#transport.send<Schemas["Saved"]>({
+      method: "POST",
+      path: pathOf(collection, "rows"),
+      body,
+      headers: { "idempotency-key": idempotencyKey },
+      // A large batch takes seconds to build, and a hedge would build it twice.
+      patienceMs: 1000 + body.length / 1000,
+    });
+    return saved.change;
+  }
+
+  /** The newest version of a collection that this client has seen, or 0. */
+  seenVersion(collection: string): number {
+    return this.#seen.get(collection) ?? 0;
+  }
+
+  /** Resolves once the collection can be searched. */
+  create(collection: string, definition: CreateRequest): Promise<CollectionStatus> {
+    return this.#redefine(collection, "PUT", definition);
+  }
+
+  drop(collection: string): Promise<CollectionStatus> {
+    return this.#redefine(collection, "DELETE");
+  }
+
+  async status(collection: string): Promise<CollectionStatus> {
+    return this.#call("GET", pathOf(collection));
+  }
+
+  async compact(collection: string): Promise<CollectionStatus> {
+    return this.#call("POST", pathOf(collection, "compact"), {});
+  }
+
+  async setIndex(
+    collection: string,
+    field: string,
+    settings: Schemas["IndexRequest"],
+  ): Promise<CollectionStatus> {
+    return this.#call("PUT", pathOf(collection, "indexes", field), settings);
+  }
+
+  async setCopies(collection: string, copies: number): Promise<CollectionStatus> {
+    return this.#call("PUT", pathOf(collection, "copies"), { copies });
+  }
+
+  async collections(): Promise<Schemas["CollectionSummary"][]> {
+    return (await this.#call<Schemas["CollectionList"]>("GET", "/v1/collections")).collections;
+  }
+
+  async nodes(): Promise<Schemas["NodeStatus"][]> {
+    return (await this.#call<Schemas["NodeList"]>("GET", "/v1/nodes")).nodes;
+  }
+
+  /** The next search then confirms its version, and so cannot land on a dropped predecessor. */
+  async #redefine(
+    collection: string,
+    method: Call["method"],
+    body?: object,
+  ): Promise<CollectionStatus> {
+    const status = await this.#call<CollectionStatus>(method, pathOf(collection), body);
+    this.#seen.delete(collection);
+    return status;
+  }
+
+  #call<T>(method: Call["method"], path: string, body?: object): Promise<T> {
+    return this.#transport.send({ method, path, body: body && json(body) });
+  }
+}
+
+function pathOf(...names: string[]): string {
+  for (const name of names) {
+    // Escaping would not do: a URL treats ".." as a step up, however it is written.
+    if (!/^[A-Za-z0-9][\w.-]*$/.test(name))
+      throw badRequest(`${JSON.stringify(name)} is not a valid name`);
+  }
+  return `/v1/collections/${names.join("/")}`;
+}
+
+/** JSON has no NaN or Infinity, and `stringify` would quietly send null in their place. */
+function json(value: unknown): string {
+  return JSON.stringify(value, (key, each: unknown) => {
+    if (typeof each === "number" && !Number.isFinite(each)) throw badRequest(`${key} is ${each}`);
+    return each;
+  });
+}
+
+function badRequest(message: string): TidemarkError {
+  return new TidemarkError("bad_request", message, false);
+}

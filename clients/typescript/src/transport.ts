@@ -1,0 +1,140 @@
+import type { ErrorCode, Schemas } from "./types.js";
+
+export interface Options {
+  /** One or more query nodes, or a load balancer in front of them. */
+  urls: string[];
+  token?: string;
+  /** How long any call but a search is retried. By default, a minute. */
+  timeoutMs?: number;
+  /** How long a search waits before it also goes to another node. By default, 150 ms. */
+  hedgeAfterMs?: number;
+}
+
+export class TidemarkError extends Error {
+  override readonly name = "TidemarkError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    /** Whether the same call may succeed later. */
+    readonly retryable: boolean,
+    options?: ErrorOptions,
+  ) {
+    super(message, options);
+  }
+}
+
+/** One request. Every request that the client makes is safe to repeat. */
+export interface Call {
+  method: "GET" | "PUT" | "POST" | "DELETE";
+  path: string;
+  body?: string;
+  headers?: Record<string, string>;
+  timeoutMs?: number;
+  /** How long an attempt may take before another starts beside it. */
+  patienceMs?: number;
+}
+
+const AVOID_MS = 2000;
+const LONGEST_PAUSE_MS = 1000;
+
+/** Sends each call to one node after another until it is answered or its time is up. */
+export class Transport {
+  readonly #urls: string[];
+  readonly #headers: Record<string, string> = { "content-type": "application/json" };
+  readonly #timeoutMs: number;
+  readonly #avoidedUntil = new Map<string, number>();
+  #turn = 0;
+
+  constructor({ urls, token, timeoutMs = 60_000 }: Options) {
+    if (urls.length === 0) throw new TypeError("give at least one URL");
+    this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+    this.#timeoutMs = timeoutMs;
+    if (token !== undefined) this.#headers.authorization = `Bearer ${token.trim()}`;
+  }
+
+  send<T>(call: Call): Promise<T> {
+    const timeoutMs = call.timeoutMs ?? this.#timeoutMs;
+    const running = new Set<string>();
+    const over = new AbortController();
+    let failure = new TidemarkError("timeout", `no node answered within ${timeoutMs} ms`, true);
+    let failures = 0;
+    let nextAttempt: ReturnType<typeof setTimeout> | undefined;
+    let deadline: ReturnType<typeof setTimeout> | undefined;
+
+    return new Promise<T>((resolve, reject) => {
+      const attemptIn = (ms: number) => {
+        clearTimeout(nextAttempt);
+        nextAttempt = setTimeout(attempt, ms);
+      };
+      const attempt = () => {
+        running.forEach((slow) => this.#avoid(slow));
+        const url = this.#choose(running);
+        if (url === undefined) return;
+        running.add(url);
+        // Each hedge waits longer, so that hedging adds little to an overload.
+        attemptIn((call.patienceMs ?? 2000) * running.size ** 2);
+        this.#once<T>(url, call, over.signal).then(resolve, (error: TidemarkError) => {
+          if (over.signal.aborted) return;
+          if (!error.retryable) return reject(error);
+          running.delete(url);
+          failure = error;
+          attemptIn(Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2));
+        });
+      };
+      deadline = setTimeout(() => reject(failure), timeoutMs);
+      attempt();
+    }).finally(() => {
+      clearTimeout(nextAttempt);
+      clearTimeout(deadline);
+      over.abort();
+    });
+  }
+
+  async #once<T>(url: string, call: Call, signal: AbortSignal): Promise<T> {
+    let response: Response;
+    let text: string;
+    try {
+      const headers = { ...this.#headers, ...call.headers };
+      response = await fetch(url + call.path, {
+        method: call.method,
+        body: call.body,
+        headers,
+        signal,
+      });
+      text = await response.text();
+    } catch (cause) {
+      if (!signal.aborted) this.#avoid(url);
+      throw new TidemarkError("unavailable", `cannot reach ${url}`, true, { cause });
+    }
+    const json = parse(text);
+    if (response.ok && json !== undefined) return json as T;
+    const refusal = (json as Partial<Schemas["Error"]> | undefined)?.error;
+    if (refusal?.code) throw new TidemarkError(refusal.code, refusal.message, refusal.retryable);
+    // A proxy answered in the node's place.
+    const passing = [429, 502, 503, 504].includes(response.status);
+    const message = `${url} answered ${response.status}, and not with Tidemark's JSON`;
+    throw new TidemarkError(passing ? "unavailable" : "internal", message, passing);
+  }
+
+  #avoid(url: string): void {
+    this.#avoidedUntil.set(url, performance.now() + AVOID_MS);
+  }
+
+  /** The nodes take turns, and those that lately failed or hung come last. */
+  #choose(busy: Set<string>): string | undefined {
+    const now = performance.now();
+    const free = this.#urls.filter((url) => !busy.has(url));
+    const healthy = free.filter((url) => (this.#avoidedUntil.get(url) ?? 0) <= now);
+    const choice = healthy.length > 0 ? healthy : free;
+    return choice[this.#turn++ % choice.length];
+  }
+}
+
+function parse(text: string): unknown {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,21 @@
+import type { components } from "./schema.js";
+
+/** Every schema of the OpenAPI file, by name. */
+export type Schemas = components["schemas"];
+
+export type SearchRequest = Schemas["SearchRequest"];
+export type CreateRequest = Schemas["CreateRequest"];
+export type CollectionStatus = Schemas["CollectionStatus"];
+export type ErrorCode = Schemas["Error"]["error"]["code"];
+
+/** A row's fields, without its id. */
+export type Fields = Record<string, string | number | boolean | number[] | null | undefined>;
+
+/** A row that replaces the whole earlier one, or a delete. */
+export type Write<Row = Fields> = ({ id: string } & Row) | { id: string; _delete: true };
+
+export type Hit<Row = Fields> = Omit<Schemas["Hit"], "row"> & { row: Row };
+
+export type SearchResponse<Row = Fields> = Omit<Schemas["SearchResponse"], "hits"> & {
+  hits: Hit<Row>[];
+};

@@ -1,0 +1,95 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingHttpHeaders, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { Tidemark } from "../src/index.js";
+
+type Step = (response: ServerResponse) => void;
+
+const reply =
+  (status: number, body: object): Step =>
+  (response) =>
+    response.writeHead(status).end(JSON.stringify(body));
+const page = (version: number, cursor?: string) =>
+  reply(200, { version, through: 1, total: 0, hits: [], facets: {}, cursor });
+const refuse = (status: number, code: string) =>
+  reply(status, { error: { code, message: "no", retryable: status === 503 } });
+const hang: Step = () => {};
+const cut: Step = (response) => response.destroy();
+
+/** A node that takes these steps in turn, and then repeats the last. */
+async function scripted(t: TestContext, ...steps: Step[]) {
+  const requests: { headers: IncomingHttpHeaders; body: string }[] = [];
+  const server = createServer(async (request, response) => {
+    const count = requests.push({ headers: request.headers, body: await text(request) });
+    steps[Math.min(count, steps.length) - 1]?.(response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, requests };
+}
+
+test("each search carries the newest version seen of its own collection", async (t) => {
+  const node = await scripted(t, page(7), page(9), page(3), page(9));
+  const client = new Tidemark({ urls: [node.url] });
+  for (const collection of ["a", "a", "b", "a"]) await client.search(collection);
+  const carried = node.requests.map((request) => JSON.parse(request.body).min_version);
+  assert.deepEqual(carried, [undefined, 7, undefined, 9]);
+});
+
+test("a pinned read keeps its version and does not lower the client's", async (t) => {
+  const node = await scripted(t, page(7, "more"), page(9), page(7));
+  const client = new Tidemark({ urls: [node.url] });
+  for await (const each of client.pages("a", { pin: true })) {
+    if (each.cursor) await client.search("a");
+  }
+  assert.deepEqual(JSON.parse(node.requests[2]?.body ?? ""), { pin: true, cursor: "more" });
+  assert.equal(client.seenVersion("a"), 9);
+});
+
+test("a write keeps its key through refusals, proxies' errors and broken connections", async (t) => {
+  const node = await scripted(
+    t,
+    refuse(503, "not_leader"),
+    cut,
+    reply(502, []),
+    reply(200, { change: 41 }),
+  );
+  assert.equal(await new Tidemark({ urls: [node.url] }).write("a", [{ id: "x" }]), 41);
+  const keys = node.requests.map((request) => request.headers["idempotency-key"]);
+  assert.equal(keys.length, 4);
+  assert.ok(keys.every((key) => key !== undefined && key === keys[0]));
+});
+
+test("a hung node is hedged and then avoided", async (t) => {
+  const [hung, healthy] = [await scripted(t, hang), await scripted(t, page(1))];
+  const client = new Tidemark({ urls: [hung.url, healthy.url] });
+  for (let i = 0; i < 4; i++) assert.equal((await client.search("a")).version, 1);
+  assert.equal(healthy.requests.length, 4);
+});
+
+test("a bad request is not retried", async (t) => {
+  const node = await scripted(t, refuse(400, "bad_request"));
+  await assert.rejects(new Tidemark({ urls: [node.url] }).search("a"), {
+    code: "bad_request",
+    retryable: false,
+  });
+  assert.equal(node.requests.length, 1);
+});
+
+test("when time is up, the last refusal is the error", async (t) => {
+  const node = await scripted(t, refuse(503, "behind"));
+  await assert.rejects(new Tidemark({ urls: [node.url] }).search("a", { timeout_ms: 750 }), {
+    code: "behind",
+  });
+});
+
+test("what JSON or a URL would change is refused before it is sent", async (t) => {
+  const node = await scripted(t, page(1));
+  const client = new Tidemark({ urls: [node.url] });
+  await assert.rejects(client.write("a", [{ id: "x", price: NaN }]), { message: "price is NaN" });
+  await assert.rejects(client.drop(".."), { code: "bad_request" });
+  assert.equal(node.requests.length, 0);
+});

@@ -1,0 +1,64 @@
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer, type AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+const LAUNCHER = fileURLToPath(new URL("../../../../tidemark", import.meta.url));
+
+export interface Process {
+  role: string;
+  id: string;
+  pid: number;
+  url: string;
+}
+
+export interface Cluster {
+  nodes: Process[];
+  workers: Process[];
+  stop(): Promise<void>;
+}
+
+/** Runs `tidemark up` in a temporary folder, on a free port. */
+export async function startCluster(nodes: number, memory: string): Promise<Cluster> {
+  const dir = await mkdtemp(join(tmpdir(), "tidemark-"));
+  const flags = [
+    "--dir",
+    dir,
+    "--port",
+    `${await freePort()}`,
+    "--nodes",
+    `${nodes}`,
+    "--memory",
+    memory,
+  ];
+  const up = spawn(LAUNCHER, ["up", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+  const exited = once(up, "exit");
+  const file = join(dir, "cluster.json");
+  while (!existsSync(file)) {
+    if (up.exitCode !== null) throw new Error(`tidemark up exited with ${up.exitCode}; see ${dir}`);
+    await sleep(100);
+  }
+  const { processes } = JSON.parse(await readFile(file, "utf8")) as { processes: Process[] };
+  return {
+    nodes: processes.filter((each) => each.role === "node"),
+    workers: processes.filter((each) => each.role === "worker"),
+    async stop() {
+      up.kill("SIGTERM");
+      await exited;
+      await rm(dir, { recursive: true });
+    },
+  };
+}
+
+async function freePort(): Promise<number> {
+  const server = createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = server.address() as AddressInfo;
+  await once(server.close(), "close");
+  return port;
+}
