@@ -1,0 +1,24 @@
+/** @import { Schemas } from "tidemark-client" */
+import { count, facts } from "./parts.js";
+
+/** @param {Schemas["ClusterStatus"]} cluster */
+export function clusterView(cluster) {
+  const members = cluster.coordinators.length;
+  const membersUp = cluster.coordinators.filter((member) => member.up).length;
+  const nodes = cluster.nodes_up + cluster.nodes_down;
+  return [
+    facts([
+      ["Leader", cluster.leader],
+      ["Coordinators up", `${membersUp} of ${members}`, membersUp < members && "trouble"],
+      [
+        "Nodes up",
+        `${count(cluster.nodes_up)} of ${count(nodes)}`,
+        cluster.nodes_down > 0 && "trouble",
+      ],
+      ["Workers", count(cluster.workers), cluster.workers === 0 && "trouble"],
+      ["Collections", count(cluster.collections)],
+      ["Rolling", count(cluster.rolling), cluster.rolling > 0 && "rolling"],
+      ["Blocked", count(cluster.blocked), cluster.blocked > 0 && "blocked"],
+    ]),
+  ];
+}

@@ -1,0 +1,64 @@
+const TIMEOUT_MS = 4000;
+const TOKEN = "tidemark-token";
+
+/** @param {string} token kept for this tab alone */
+export const useToken = (token) => sessionStorage.setItem(TOKEN, token.trim());
+
+/**
+ * One status call, made again and again while the page is visible. It keeps its last answer
+ * through a failure, since that is when an operator wants it.
+ *
+ * @template T
+ */
+export class Feed {
+  /** @type {T | undefined} */
+  value;
+  /** @type {{ code: string, message: string, retryable: boolean } | undefined} */
+  error;
+  #path;
+  #changed;
+
+  /**
+   * @param {() => string | undefined} path
+   * @param {number} pauseMs
+   * @param {() => void} changed
+   */
+  constructor(path, pauseMs, changed) {
+    this.#path = path;
+    this.#changed = changed;
+    const poll = async () => {
+      try {
+        if (!document.hidden) await this.refresh();
+      } finally {
+        setTimeout(poll, pauseMs);
+      }
+    };
+    setTimeout(poll);
+  }
+
+  async refresh() {
+    const path = this.#path();
+    if (path === undefined) return;
+    const { value, error } = await get(path);
+    if (path !== this.#path()) return;
+    this.error = error;
+    if (!error?.retryable) this.value = value;
+    this.#changed();
+  }
+}
+
+/** @param {string} path */
+async function get(path) {
+  const token = sessionStorage.getItem(TOKEN);
+  try {
+    const response = await fetch(path, {
+      headers: token === null ? {} : { authorization: `Bearer ${token}` },
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    const body = await response.json();
+    return response.ok ? { value: body } : { error: body.error };
+  } catch {
+    const message = "this node does not answer, or cannot reach a leading coordinator";
+    return { error: { code: "unavailable", message, retryable: true } };
+  }
+}

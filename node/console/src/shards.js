@@ -1,0 +1,62 @@
+/** @import { CollectionStatus, Schemas } from "tidemark-client" */
+/** @typedef {Schemas["CopyStatus"]} Copy */
+import { h } from "./dom.js";
+import { legend, words } from "./parts.js";
+
+const BEST_FIRST = /** @type {const} */ (["next", "current", "loading"]);
+
+/** @param {CollectionStatus} status */
+export function shardsView(status) {
+  const cells = copiesByShard(status).map((copies, shard) => {
+    const tones = copies.map((copy) => toneOf(copy, status));
+    const lines = copies.map(
+      (copy) =>
+        `${copy.node}: ${words(copy.state)}, ${copy.readable > 0 ? `has version ${copy.readable}` : "not readable"}`,
+    );
+    // A shard is as far along as its best copy.
+    const tone = BEST_FIRST.find((best) => tones.includes(best)) ?? "trouble";
+    return h(
+      "li",
+      { class: tone, title: [`Shard ${shard}`, ...lines].join("\n") },
+      `${shard}`,
+      h(
+        "div",
+        { class: "pips" },
+        tones.map((each) => h("span", { class: each })),
+      ),
+    );
+  });
+  return [
+    h("ul", { class: "shards" }, cells),
+    legend([
+      ["current", "at current"],
+      ["next", "has next"],
+      ["loading", "loading"],
+      ["reserve", "leaving"],
+      ["trouble", "down"],
+    ]),
+  ];
+}
+
+/**
+ * @param {Copy} copy
+ * @param {CollectionStatus} status
+ */
+function toneOf(copy, { next }) {
+  if (copy.state === "down") return "trouble";
+  if (copy.state === "leaving") return "reserve";
+  if (next !== null) return copy.readable === next.version ? "next" : "loading";
+  return copy.readable > 0 ? "current" : "loading";
+}
+
+/** @param {CollectionStatus} status */
+function copiesByShard(status) {
+  const byShard = Array.from({ length: status.shards }, () => /** @type {Copy[]} */ ([]));
+  for (const copy of status.placement) {
+    for (const run of copy.shards.split(",").filter(Boolean)) {
+      const [first = 0, last = first] = run.split("-").map(Number);
+      for (let shard = first; shard <= last; shard++) byShard[shard]?.push(copy);
+    }
+  }
+  return byShard;
+}
