@@ -161,6 +161,11 @@ public final class Wire implements AutoCloseable {
     return dialer.connection();
   }
 
+  /** The caller's own event loop if it is on one, so that scheduling there wakes no thread. */
+  public EventLoop eventLoop() {
+    return loopFor(id);
+  }
+
   private EventLoop loopFor(String address) {
     for (EventLoop loop : pools.keySet()) {
       if (loop.inEventLoop()) {

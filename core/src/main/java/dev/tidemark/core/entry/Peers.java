@@ -58,9 +58,14 @@ public final class Peers {
       return nowMs - heardAtMs >= periodMs;
     }
 
+    /** Whether it has stopped answering, and is not due for a probe. */
+    public boolean avoided(long nowMs) {
+      return suspect && nowMs < probeAtMs;
+    }
+
     /** Roughly how many searches a new one would wait behind. */
-    public int cost(long nowMs) {
-      if (suspect && nowMs < probeAtMs) {
+    int cost(long nowMs) {
+      if (avoided(nowMs)) {
         return UNRESPONSIVE;
       }
       return outstanding.get() + (silentFor(BACKLOG_KEPT_MS, nowMs) ? 0 : backlog);

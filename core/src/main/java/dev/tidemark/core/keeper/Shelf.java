@@ -219,6 +219,16 @@ final class Shelf<S> {
     ready = slices.values().stream().filter(slice -> slice.state == Slice.State.READY).toList();
   }
 
+  /** Takes a reference to an open slice that has {@code views}. Any thread may call it. */
+  @Nullable Slice<S> acquire(SliceId views) {
+    for (Slice<S> slice : ready) {
+      if (slice.serves(views) && slice.references.tryAcquire()) {
+        return slice;
+      }
+    }
+    return null;
+  }
+
   List<Slice<S>> ready() {
     return ready;
   }

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,6 +183,15 @@ public final class ViewKeeper<S> {
     slice.shelf.openFailed(slice, culprit, detail, nowMs);
   }
 
+  /** The latest open slice of the same copy, whose work an open can build on. */
+  public @Nullable S predecessor(Slice<S> of) {
+    return of.shelf.ready().stream()
+        .filter(slice -> slice.id().shards().equals(of.id().shards()))
+        .max(Comparator.comparingLong(slice -> slice.id().stamp()))
+        .map(Slice::opened)
+        .orElse(null);
+  }
+
   /** Starts what the events so far have made possible, and tells the planner. */
   public void advance(long time) {
     nowMs = time;
@@ -259,9 +267,10 @@ public final class ViewKeeper<S> {
    * @throws TidemarkException if it does not hold one of those very views
    */
   public List<Slice<S>> acquire(String collection, List<SliceId> views) {
+    Shelf<S> shelf = published.get(collection);
     var held = new ArrayList<Slice<S>>(views.size());
     for (SliceId wanted : views) {
-      Slice<S> slice = acquireFirst(ready(collection), candidate -> candidate.serves(wanted));
+      Slice<S> slice = shelf == null ? null : shelf.acquire(wanted);
       if (slice == null) {
         held.forEach(Slice::release);
         throw new TidemarkException(
@@ -272,30 +281,6 @@ public final class ViewKeeper<S> {
       held.add(slice);
     }
     return held;
-  }
-
-  /** Takes a reference to the latest open slice of the same copy, for an open to start from. */
-  public @Nullable Slice<S> acquirePredecessor(Slice<S> of) {
-    var latestFirst = new ArrayList<>(of.shelf.ready());
-    latestFirst.sort(Comparator.comparingLong(slice -> -slice.id().stamp()));
-    return acquireFirst(
-        latestFirst,
-        slice ->
-            slice.spec().id() == of.spec().id() && slice.id().shards().equals(of.id().shards()));
-  }
-
-  private List<Slice<S>> ready(String collection) {
-    Shelf<S> shelf = published.get(collection);
-    return shelf == null ? List.of() : shelf.ready();
-  }
-
-  private @Nullable Slice<S> acquireFirst(List<Slice<S>> slices, Predicate<Slice<S>> suits) {
-    for (Slice<S> slice : slices) {
-      if (suits.test(slice) && slice.references.tryAcquire()) {
-        return slice;
-      }
-    }
-    return null;
   }
 
   public Directory directory() {

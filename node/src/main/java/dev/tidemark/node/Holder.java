@@ -1,0 +1,183 @@
+package dev.tidemark.node;
+
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.keeper.Load;
+import dev.tidemark.core.keeper.ViewKeeper;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.Slice;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.node.load.EventLog;
+import dev.tidemark.node.load.EventLog.Kind;
+import dev.tidemark.node.load.Loader;
+import dev.tidemark.store.LostObjectException;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Wire;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the view keeper: gives it its events, and carries out what it decides. */
+final class Holder implements ViewKeeper.Io<Slice>, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Holder.class);
+
+  /** The link knows which coordinator leads, so the keeper need not tell them apart. */
+  private static final String LEADER = "leader";
+
+  /**
+   * How long after catching up the cache keeps an earlier run's files, in case copies move back.
+   */
+  private static final long LEFTOVERS_MS = 60_000;
+
+  private static final int OPENING_THREADS = 4;
+
+  private final Wire wire;
+  private final Engine engine;
+  private final Loader loader;
+  private final EventLog events;
+  private final Entry entry;
+  private final ControlThread control = new ControlThread(this::advance);
+  private final ExecutorService opens =
+      Executors.newFixedThreadPool(
+          OPENING_THREADS, Thread.ofPlatform().daemon().name("open-", 0).factory());
+  final ViewKeeper<Slice> keeper;
+  final CoordinatorLink link;
+  private long entryTickMs;
+  private long trimAtMs;
+
+  Holder(
+      NodeConfig config,
+      Wire wire,
+      Loader loader,
+      EventLog events,
+      Engine engine,
+      Entry entry,
+      long incarnation) {
+    this.wire = wire;
+    this.engine = engine;
+    this.loader = loader;
+    this.events = events;
+    this.entry = entry;
+    var self =
+        new NodeInfo(
+            config.id(),
+            "",
+            "",
+            config.machine(),
+            config.zone(),
+            config.budgetBytes(),
+            config.cores());
+    keeper = new ViewKeeper<>(self, incarnation, entry, this, wire.nowMs());
+    link = new CoordinatorLink(wire, config.coordinators(), this::received);
+  }
+
+  void start(String address, String url) {
+    keeper.listensAt(address, url);
+    control.start();
+  }
+
+  private void received(ToPeer message) {
+    control.offer(() -> keeper.receive(LEADER, message));
+  }
+
+  private void advance() {
+    long nowMs = wire.nowMs();
+    if (nowMs - entryTickMs >= Entry.TICK_MS) {
+      entryTickMs = nowMs;
+      entry.advance(nowMs);
+    }
+    keeper.advance(nowMs);
+    if (!keeper.caughtUp()) {
+      trimAtMs = nowMs + LEFTOVERS_MS;
+    } else if (nowMs >= trimAtMs) {
+      trimAtMs = Long.MAX_VALUE;
+      loader.trimCache();
+    }
+  }
+
+  @Override
+  public void send(String coordinator, FromPeer message) {
+    link.send(message);
+  }
+
+  @Override
+  public void load(Load load) {
+    loader.load(load, failure -> post(() -> loadEnded(load, failure)));
+  }
+
+  private void loadEnded(Load load, @Nullable Exception failure) {
+    if (failure == null) {
+      keeper.loaded(load);
+    } else {
+      LOG.debug("Loading {} failed: {}", load.object().id(), failure.toString());
+      boolean lost =
+          failure instanceof LostObjectException || failure instanceof InvalidObjectException;
+      keeper.loadFailed(load, lost, String.valueOf(failure.getMessage()));
+    }
+  }
+
+  @Override
+  public void cancel(Load load) {
+    loader.cancel(load);
+  }
+
+  @Override
+  public void free(StoredObject object) {
+    loader.free(
+        object,
+        freed -> post(freed ? () -> keeper.freed(object) : () -> keeper.freeFailed(object)));
+  }
+
+  @Override
+  public void open(dev.tidemark.core.keeper.Slice<Slice> slice) {
+    events.log(Kind.OPEN, slice);
+    Slice previous = keeper.predecessor(slice);
+    opens.execute(
+        () -> {
+          try {
+            Slice opened =
+                engine.slice(
+                    slice.spec(), slice.id().shards(), slice.pieces(), loader::get, previous);
+            List<Holding.Waste> waste =
+                slice.pieces().stream()
+                    .map(piece -> new Holding.Waste(piece.id(), opened.hiddenRows(piece.id())))
+                    .filter(segment -> segment.hiddenRows() > 0)
+                    .toList();
+            post(() -> keeper.opened(slice, opened, waste));
+          } catch (RuntimeException e) {
+            LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), e);
+            events.log(Kind.CLOSE, slice);
+            post(() -> keeper.openFailed(slice, null, String.valueOf(e.getMessage())));
+          }
+        });
+  }
+
+  @Override
+  public void close(dev.tidemark.core.keeper.Slice<Slice> slice) {
+    events.log(Kind.CLOSE, slice); // The engine's slice owns nothing.
+  }
+
+  @Override
+  public void restore(StoredObject object) {
+    loader.restore(object);
+  }
+
+  @Override
+  public void post(Runnable event) {
+    control.execute(event);
+  }
+
+  @Override
+  public void close() {
+    control.close();
+    link.close();
+    opens.close();
+  }
+}

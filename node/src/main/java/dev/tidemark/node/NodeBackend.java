@@ -1,0 +1,80 @@
+package dev.tidemark.node;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.node.http.Backend;
+import dev.tidemark.node.http.Vitals;
+import dev.tidemark.node.relay.Writes;
+import dev.tidemark.node.search.SearchService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Directs the HTTP server's calls to the parts of the node that answer them. */
+record NodeBackend(
+    NodeConfig config, Holder holder, Entry entry, SearchService searches, Writes writes)
+    implements Backend {
+  private static final long CALL_TIMEOUT_MS = 10_000;
+
+  /** Creating a collection waits for its copies to open. */
+  private static final long CREATE_TIMEOUT_MS = 30_000;
+
+  @Override
+  public CompletableFuture<SearchResponse> search(String collection, SearchRequest request) {
+    return searches.search(collection, request);
+  }
+
+  @Override
+  public CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows) {
+    return writes.seal(collection, key, rows);
+  }
+
+  @Override
+  public CompletableFuture<Long> submit(
+      String collection, @Nullable String key, ChangeRequest change) {
+    return writes.submit(collection, key, change);
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(Call<R> call) {
+    return holder.link.call(
+        call, call instanceof Call.Create ? CREATE_TIMEOUT_MS : CALL_TIMEOUT_MS);
+  }
+
+  @Override
+  public List<String> entries(String collection) {
+    Directory directory = holder.keeper.directory();
+    var urls = new ArrayList<String>();
+    for (String id : directory.entries(collection)) {
+      NodeInfo node = directory.node(id);
+      if (node != null) {
+        urls.add(node.url());
+      }
+    }
+    return urls;
+  }
+
+  /** Losing the coordinators leaves it ready, since searches that carry a version go on. */
+  @Override
+  public Optional<String> whyNotReady() {
+    if (holder.keeper.caughtUp()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        holder.link.isConnected()
+            ? "loading the current versions"
+            : "waiting for a leading coordinator");
+  }
+
+  @Override
+  public Vitals vitals() {
+    return new Vitals(config.budgetBytes(), holder.keeper.memory(), entry.oldestPinMs());
+  }
+}

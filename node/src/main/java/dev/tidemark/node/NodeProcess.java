@@ -1,0 +1,138 @@
+package dev.tidemark.node;
+
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.node.http.HttpServer;
+import dev.tidemark.node.load.EventLog;
+import dev.tidemark.node.load.Loader;
+import dev.tidemark.node.relay.Forwarder;
+import dev.tidemark.node.relay.Writes;
+import dev.tidemark.node.search.SearchPool;
+import dev.tidemark.node.search.SearchService;
+import dev.tidemark.node.search.ShardServer;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreConditions;
+import dev.tidemark.wire.Addresses;
+import dev.tidemark.wire.DirectoryLock;
+import dev.tidemark.wire.FaultPlan;
+import dev.tidemark.wire.Handlers;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running query node. */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+  /** The entry sends an unanswered confirmation again well before this. */
+  private static final long CONFIRM_TIMEOUT_MS = 3_000;
+
+  /** The last to be opened comes first. */
+  private final Deque<AutoCloseable> parts;
+
+  private final SearchPool pool;
+  private final Holder holder;
+  private final String url;
+
+  /** Starts a node, which joins the cluster as soon as a coordinator leads. */
+  public static NodeProcess start(NodeConfig config) throws IOException {
+    var parts = new ArrayDeque<AutoCloseable>();
+    try {
+      return new NodeProcess(config, parts);
+    } catch (IOException | RuntimeException e) {
+      closeAll(parts);
+      throw e;
+    }
+  }
+
+  private NodeProcess(NodeConfig config, Deque<AutoCloseable> parts) throws IOException {
+    this.parts = parts;
+    own(new DirectoryLock(config.dir()));
+    Wire wire = own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
+    ObjectStore store = own(ObjectStore.open(config.store()));
+    wire.faults().watch(plan -> store.setConditions(conditions(config, plan)));
+    Engine engine = Engine.configured();
+    EventLog events = own(new EventLog(config.eventLog()));
+    Loader loader =
+        own(new Loader(engine, store, config.dir().resolve("cache"), wire.faults(), events));
+    pool = own(new SearchPool(config.cores()));
+
+    long incarnation = new SecureRandom().nextLong();
+    var entry = new Entry(config.id(), incarnation, new EntryIo(), wire.nowMs());
+    holder = own(new Holder(config, wire, loader, events, engine, entry, incarnation));
+    Directory directory = holder.keeper.directory();
+    var shards = new ShardServer(config.id(), holder.keeper, pool);
+    var forwarder = new Forwarder(wire, holder.link, directory, entry.peers());
+    var searches = new SearchService(wire, entry, directory, shards, forwarder);
+
+    String bound =
+        wire.listen(
+            config.listen(),
+            new Handlers()
+                .serve(ShardServer.SEARCH, (_, request) -> shards.serve(request))
+                .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
+    String address = Objects.requireNonNullElse(config.advertise(), bound);
+    var backend = new NodeBackend(config, holder, entry, searches, new Writes(wire, directory));
+    HttpServer http = own(HttpServer.start(config.http(), wire, backend));
+    String scheme = wire.tls().isPresent() ? "https://" : "http://";
+    url =
+        Objects.requireNonNullElse(
+            config.url(), scheme + Addresses.format(config.http().host(), http.port()));
+    holder.start(address, url);
+    LOG.info("Node {} serves clients at {} and other nodes at {}", config.id(), url, address);
+  }
+
+  /** Where clients reach it. */
+  public String url() {
+    return url;
+  }
+
+  private final class EntryIo implements Entry.Io {
+    @Override
+    public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
+      var _ = holder.link.call(call, CONFIRM_TIMEOUT_MS).thenAccept(reply);
+    }
+
+    @Override
+    public int backlog() {
+      return pool.backlog();
+    }
+  }
+
+  private static StoreConditions conditions(NodeConfig config, FaultPlan plan) {
+    return StoreConditions.parse(
+        Stream.of(config.storeConditions(), plan.store())
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining(",")));
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  @Override
+  public void close() {
+    closeAll(parts);
+  }
+
+  private static void closeAll(Deque<AutoCloseable> parts) {
+    for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
+      try {
+        part.close();
+      } catch (Exception e) {
+        LOG.warn("Cannot close {}", part.getClass().getSimpleName(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The query node: the threads, sockets and files around the view keeper and the entry. */
+package dev.tidemark.node;

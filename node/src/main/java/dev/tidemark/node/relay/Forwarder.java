@@ -1,0 +1,121 @@
+package dev.tidemark.node.relay;
+
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Sends a search to one of its collection's entries. It needs a coordinator only to find one. */
+public final class Forwarder {
+  public record Request(String collection, SearchRequest search) {}
+
+  public static final Method<Request, SearchResponse> FORWARD =
+      Method.cbor(41, Request.class, SearchResponse.class);
+
+  private static final long HEDGE_MS = 100;
+
+  /** A search that waits for a change is slow through no fault of its entry. */
+  private static final long WAITING_HEDGE_MS = 1_000;
+
+  /** Lets the entry's own refusal, which says more, arrive before the call times out. */
+  private static final long GRACE_MS = 100;
+
+  private final Wire wire;
+  private final CoordinatorLink link;
+  private final Directory directory;
+  private final Peers peers;
+
+  public Forwarder(Wire wire, CoordinatorLink link, Directory directory, Peers peers) {
+    this.wire = wire;
+    this.link = link;
+    this.directory = directory;
+    this.peers = peers;
+  }
+
+  public CompletableFuture<SearchResponse> toEntry(String collection, SearchRequest search) {
+    var request = new Request(collection, search);
+    long deadlineMs = wire.nowMs() + search.timeoutMs();
+    List<String> known = directory.entries(collection);
+    if (known.isEmpty()) {
+      return locateAndAsk(request, deadlineMs);
+    }
+    return ask(known, request, deadlineMs)
+        .exceptionallyCompose(
+            failure -> {
+              TidemarkException refusal = Failures.refusal(failure);
+              boolean maybeMoved =
+                  refusal.code() == ErrorCode.VIEW_NOT_HELD
+                      || refusal.code() == ErrorCode.UNAVAILABLE;
+              return maybeMoved && link.isConnected() && wire.nowMs() < deadlineMs
+                  ? locateAndAsk(request, deadlineMs)
+                  : CompletableFuture.failedFuture(refusal);
+            });
+  }
+
+  /** Sends a pinned cursor's page to the entry that holds its pin. */
+  public CompletableFuture<SearchResponse> toPin(
+      String node, String collection, SearchRequest search) {
+    return call(node, new Request(collection, search), wire.nowMs() + search.timeoutMs());
+  }
+
+  private CompletableFuture<SearchResponse> locateAndAsk(Request request, long deadlineMs) {
+    String collection = request.collection();
+    return link.call(new Call.Locate(collection), leftMs(deadlineMs))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null && Failures.refusal(failure).code() == ErrorCode.NOT_FOUND) {
+                directory.learn(collection, List.of());
+              }
+            })
+        .thenCompose(
+            located -> {
+              if (located.entries().isEmpty()) {
+                throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE, "no live node admits searches of " + collection);
+              }
+              directory.learn(collection, located.entries());
+              return ask(
+                  located.entries().stream().map(NodeInfo::id).toList(), request, deadlineMs);
+            });
+  }
+
+  private CompletableFuture<SearchResponse> ask(
+      List<String> entries, Request request, long deadlineMs) {
+    var order = new ArrayList<>(entries);
+    Collections.shuffle(order, ThreadLocalRandom.current());
+    return Race.run(
+        wire,
+        peers,
+        order,
+        new Race.Rules<>(
+            node -> call(node, request, deadlineMs),
+            request.search().minChange() == 0 ? HEDGE_MS : WAITING_HEDGE_MS,
+            // An entry that is overloaded has already tried the other copies.
+            code -> code.httpStatus() == 503 && wire.nowMs() < deadlineMs));
+  }
+
+  private CompletableFuture<SearchResponse> call(String node, Request request, long deadlineMs) {
+    NodeInfo info = directory.node(node);
+    return info == null
+        ? CompletableFuture.failedFuture(
+            new TidemarkException(ErrorCode.UNAVAILABLE, "the search's entry is not known here"))
+        : wire.call(info.address(), FORWARD, request, leftMs(deadlineMs) + GRACE_MS);
+  }
+
+  private long leftMs(long deadlineMs) {
+    return Math.max(1, deadlineMs - wire.nowMs());
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tidemark.node.relay;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WorkerProtocol;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Hands writes to workers. Every write has a key, so one that reaches two is saved once. */
+public final class Writes {
+  private static final long TIMEOUT_MS = 120_000;
+  private static final long HEDGE_MS = 1_000;
+
+  /** A worker builds at least this much a millisecond, so a large body is given longer. */
+  private static final long BYTES_PER_MS = 500;
+
+  /**
+   * Up to this size, a collection's writes all go to one worker, where they can share a segment.
+   */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  private final Wire wire;
+  private final Directory directory;
+  private final Peers workers = new Peers();
+
+  public Writes(Wire wire, Directory directory) {
+    this.wire = wire;
+    this.directory = directory;
+  }
+
+  public CompletableFuture<Long> seal(String collection, @Nullable String key, byte[] rows) {
+    var seal = new WorkerProtocol.Seal(collection, key == null ? newKey() : key, rows);
+    int turn =
+        rows.length <= SMALL_BYTES ? collection.hashCode() : ThreadLocalRandom.current().nextInt();
+    return save(WorkerProtocol.SEAL, seal, turn, HEDGE_MS + rows.length / BYTES_PER_MS);
+  }
+
+  /** Without a key, the change's first file makes a repeat the same change. */
+  public CompletableFuture<Long> submit(
+      String collection, @Nullable String key, ChangeRequest request) {
+    var external = new WorkerProtocol.External(collection, key, request.change());
+    long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
+    return save(
+        WorkerProtocol.SUBMIT,
+        external,
+        ThreadLocalRandom.current().nextInt(),
+        HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
+  }
+
+  private <Q> CompletableFuture<Long> save(
+      Method<Q, Call.Saved> method, Q request, int turn, long hedgeMs) {
+    var order = new ArrayList<>(directory.workers());
+    if (order.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new TidemarkException(ErrorCode.UNAVAILABLE, "no worker is running"));
+    }
+    Collections.rotate(order, turn);
+    var rules =
+        new Race.Rules<>(
+            worker -> wire.call(worker, method, request, TIMEOUT_MS),
+            hedgeMs,
+            code ->
+                code == ErrorCode.UNAVAILABLE
+                    || code == ErrorCode.OVERLOADED
+                    || code == ErrorCode.INTERNAL);
+    return Race.run(wire, workers, order, rules).thenApply(Call.Saved::change);
+  }
+
+  private static String newKey() {
+    return UUID.randomUUID().toString();
+  }
+}

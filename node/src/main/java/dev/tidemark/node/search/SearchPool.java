@@ -1,0 +1,157 @@
+package dev.tidemark.node.search;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that search slices, shared fairly between collections.
+ *
+ * <p>Each collection has its own queue, and the one that has used the least time goes next. None
+ * may take the last thread, so a light search never waits for another collection's heavy ones. A
+ * queue that has stopped moving refuses at once, which leaves the caller time to ask elsewhere.
+ */
+public final class SearchPool implements AutoCloseable {
+  static final int MAX_QUEUED = 4_096;
+  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record Task(Runnable work, long queuedAtNanos) {}
+
+  /** A collection that has searches queued or running. */
+  private static final class Tenant {
+    final String collection;
+    final ArrayDeque<Task> queue = new ArrayDeque<>();
+    int running;
+    long usedNanos;
+
+    Tenant(String collection, long usedNanos) {
+      this.collection = collection;
+      this.usedNanos = usedNanos;
+    }
+  }
+
+  private final int cores;
+  private final List<Thread> threads = new ArrayList<>();
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition runnable = lock.newCondition();
+  private final Map<String, Tenant> tenants = new LinkedHashMap<>();
+  private final AtomicInteger queued = new AtomicInteger();
+
+  /** The usage of the tenant last served. A newcomer starts there, with no credit saved up. */
+  private long floorNanos;
+
+  private boolean closed;
+
+  public SearchPool(int cores) {
+    this.cores = cores;
+    for (int i = 0; i <= cores; i++) {
+      threads.add(Thread.ofPlatform().daemon().name("search-" + i).start(this::serve));
+    }
+  }
+
+  /** How many searches wait for a thread. */
+  public int backlog() {
+    return queued.get();
+  }
+
+  /** Queues {@code work}, which must not throw, or returns false if it would wait too long. */
+  boolean submit(String collection, Runnable work) {
+    long nowNanos = System.nanoTime();
+    lock.lock();
+    try {
+      if (closed || queued.get() >= MAX_QUEUED) {
+        return false;
+      }
+      Tenant tenant = tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
+      Task oldest = tenant.queue.peek();
+      if (tenant.queue.size() >= MAX_QUEUED / 4
+          || (oldest != null && nowNanos - oldest.queuedAtNanos() > MAX_WAIT_NANOS)) {
+        return false;
+      }
+      tenant.queue.add(new Task(work, nowNanos));
+      queued.incrementAndGet();
+      if (tenant.running < cores) {
+        runnable.signal();
+      }
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void serve() {
+    lock.lock();
+    try {
+      while (!closed) {
+        Tenant tenant = leastServed();
+        if (tenant == null) {
+          runnable.awaitUninterruptibly();
+        } else {
+          runNext(tenant);
+        }
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable Tenant leastServed() {
+    Tenant least = null;
+    for (Tenant tenant : tenants.values()) {
+      if (!tenant.queue.isEmpty()
+          && tenant.running < cores
+          && (least == null || tenant.usedNanos < least.usedNanos)) {
+        least = tenant;
+      }
+    }
+    return least;
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // It gives up its caller's lock while the search runs.
+  private void runNext(Tenant tenant) {
+    Task task = tenant.queue.remove();
+    queued.decrementAndGet();
+    tenant.running++;
+    floorNanos = Math.max(floorNanos, tenant.usedNanos);
+    if (leastServed() != null) {
+      runnable.signal();
+    }
+    lock.unlock();
+    long startNanos = System.nanoTime();
+    try {
+      task.work().run();
+    } finally {
+      lock.lock();
+      tenant.usedNanos += System.nanoTime() - startNanos;
+      if (--tenant.running == 0 && tenant.queue.isEmpty()) {
+        tenants.remove(tenant.collection);
+      }
+    }
+  }
+
+  /** Waits for the searches that are running, and drops those that are queued. */
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      runnable.signalAll();
+    } finally {
+      lock.unlock();
+    }
+    try {
+      for (Thread thread : threads) {
+        thread.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

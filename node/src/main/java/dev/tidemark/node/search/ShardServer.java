@@ -1,0 +1,110 @@
+package dev.tidemark.node.search;
+
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.core.entry.Part;
+import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.keeper.ViewKeeper;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.engine.Partial;
+import dev.tidemark.engine.Query;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Method;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Searches the views that an entry names, exactly those, under a reference to each one's slice. */
+public final class ShardServer {
+  /** All that one search wants of this node. Its cursor, if any, is the engine's own. */
+  public record Request(
+      String collection, List<SliceId> views, SearchRequest search, long timeoutMs) {}
+
+  /** One part for each of the views, and how many searches wait here. */
+  public record Reply(List<Part<Partial>> parts, int backlog) {}
+
+  public static final Method<Request, Reply> SEARCH = Method.cbor(40, Request.class, Reply.class);
+
+  private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
+
+  private final String self;
+  private final ViewKeeper<dev.tidemark.engine.Slice> keeper;
+  private final SearchPool pool;
+
+  public ShardServer(String self, ViewKeeper<dev.tidemark.engine.Slice> keeper, SearchPool pool) {
+    this.self = self;
+    this.keeper = keeper;
+    this.pool = pool;
+  }
+
+  /** Serves another node. */
+  public CompletableFuture<Reply> serve(Request request) {
+    return serve(
+        request.collection(),
+        request.views(),
+        spec -> Query.compile(spec, request.search()),
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.timeoutMs()));
+  }
+
+  CompletableFuture<Reply> serve(
+      String collection,
+      List<SliceId> views,
+      Function<CollectionSpec, Query> compile,
+      long deadlineNanos) {
+    List<Slice<dev.tidemark.engine.Slice>> slices;
+    try {
+      slices = keeper.acquire(collection, views);
+    } catch (TidemarkException notHeld) {
+      return CompletableFuture.failedFuture(notHeld);
+    }
+    var reply = new CompletableFuture<Reply>();
+    Runnable work =
+        () -> {
+          List<Part<Partial>> parts;
+          try {
+            parts = search(slices, views, compile.apply(slices.getFirst().spec()), deadlineNanos);
+          } catch (RuntimeException | Error e) {
+            reply.completeExceptionally(e);
+            return;
+          } finally {
+            slices.forEach(Slice::release);
+          }
+          reply.complete(new Reply(parts, pool.backlog()));
+        };
+    if (!pool.submit(collection, work)) {
+      slices.forEach(Slice::release);
+      reply.completeExceptionally(
+          new TidemarkException(
+              ErrorCode.OVERLOADED, "too many searches of " + collection + " wait on " + self));
+    }
+    return reply;
+  }
+
+  private List<Part<Partial>> search(
+      List<Slice<dev.tidemark.engine.Slice>> slices,
+      List<SliceId> views,
+      Query query,
+      long deadlineNanos) {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + self);
+    }
+    long startNanos = CPU.getCurrentThreadCpuTime();
+    try {
+      var parts = new ArrayList<Part<Partial>>(views.size());
+      for (int i = 0; i < views.size(); i++) {
+        ShardSet shards = views.get(i).shards();
+        Partial found = slices.get(i).opened().search(query, shards, deadlineNanos);
+        parts.add(slices.get(i).part(self, shards, found));
+      }
+      return parts;
+    } finally {
+      slices.getFirst().spent((CPU.getCurrentThreadCpuTime() - startNanos) / 1_000);
+    }
+  }
+}
