@@ -1,0 +1,111 @@
+package dev.tidemark.engine.lucene;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An array of byte strings, read in place: their count, their common length or else -1 and the
+ * offset of each and of the end, and then their bytes.
+ */
+final class Strings {
+  private static final int UNEVEN = -1;
+
+  private final ByteBuffer bytes;
+  private final int count;
+  private final int length;
+  private final @Nullable Numbers offsets;
+  private final int start;
+
+  Strings(ByteBuffer bytes, int at) {
+    this.bytes = bytes;
+    count = bytes.getInt(at);
+    length = bytes.getInt(at + 4);
+    offsets = length == UNEVEN ? new Numbers(bytes, at + 8) : null;
+    start = offsets == null ? at + 8 : offsets.end(count + 1);
+  }
+
+  static void write(ByteBuffersDataOutput out, List<byte[]> strings) {
+    var offsets = new long[strings.size() + 1];
+    int common = strings.isEmpty() ? 0 : strings.getFirst().length;
+    for (int i = 0; i < strings.size(); i++) {
+      offsets[i + 1] = offsets[i] + strings.get(i).length;
+      common = strings.get(i).length == common ? common : UNEVEN;
+    }
+    out.writeInt(strings.size());
+    out.writeInt(common);
+    if (common == UNEVEN) {
+      Numbers.write(out, offsets);
+    }
+    strings.forEach(out::writeBytes);
+  }
+
+  int size() {
+    return count;
+  }
+
+  int end() {
+    return offset(count);
+  }
+
+  int length(int index) {
+    return offset(index + 1) - offset(index);
+  }
+
+  byte[] get(int index) {
+    int from = offset(index);
+    int to = offset(index + 1);
+    Objects.checkFromToIndex(from, to, bytes.limit());
+    var string = new byte[to - from];
+    bytes.get(from, string);
+    return string;
+  }
+
+  /** Compares a string with {@code other}, as unsigned bytes. */
+  int compare(int index, byte[] other) {
+    int from = offset(index);
+    int own = offset(index + 1) - from;
+    int shared = Math.min(own, other.length);
+    int at = 0;
+    for (; at + Long.BYTES <= shared; at += Long.BYTES) {
+      long a = Long.reverseBytes(bytes.getLong(from + at));
+      long b = (long) BitUtil.VH_BE_LONG.get(other, at);
+      if (a != b) {
+        return Long.compareUnsigned(a, b);
+      }
+    }
+    for (; at < shared; at++) {
+      int order = Byte.compareUnsigned(bytes.get(from + at), other[at]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return own - other.length;
+  }
+
+  /** As {@link Arrays#binarySearch}, in a range that is sorted. */
+  int find(int from, int to, byte[] wanted) {
+    int low = from;
+    int high = to - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = compare(middle, wanted);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1 - low;
+  }
+
+  private int offset(int index) {
+    return start + (offsets == null ? index * length : offsets.get(index));
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tidemark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.IndexRequest;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whatever changes a collection has been through, every search gives the model's answer. */
+class AgainstModelTest {
+  private final Model model = new Model();
+  private SplittableRandom random;
+  private Samples samples;
+  private Shelf shelf;
+  private int batchRows;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 16));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void throughSealsCompactionsFoldsAndSwaps(int seed, @TempDir Path folder) throws IOException {
+    random = new SplittableRandom(seed);
+    CollectionSpec spec = Samples.spec(List.of(1, 3, 8, 70).get(seed % 4));
+    batchRows = seed % 3 == 0 && spec.shards() < 70 ? 600 : 30;
+    samples = new Samples(random, spec, 3 * batchRows);
+    var rules = new BuildRules(spec, 0, seed % 5 == 0 ? 110_000 : 1 << 20, 120_000);
+    try (var opened = new Shelf(Engine.configured(), rules, folder)) {
+      shelf = opened;
+      Slice whole = null;
+      Slice part = null;
+      for (int step = 0; step < 25; step++) {
+        if (random.nextInt(6) == 0) {
+          whole = abandonedNext(whole);
+        }
+        change();
+        shelf.free();
+        whole = shelf.slice(spec.allShards(), whole);
+        ShardSet some = someShards();
+        part = shelf.slice(some, random.nextBoolean() ? part : whole);
+        Slice afresh = shelf.slice();
+        for (Piece piece : shelf.pieces) {
+          assertThat(whole.hiddenRows(piece.id())).isEqualTo(afresh.hiddenRows(piece.id()));
+        }
+        for (int i = 0; i < 8; i++) {
+          check(samples.search(), whole, part, some);
+        }
+      }
+    }
+  }
+
+  private Slice abandonedNext(Slice previous) {
+    List<Segment> added = shelf.seal(samples.batch(batchRows));
+    Slice ahead = shelf.slice(shelf.spec().allShards(), previous);
+    shelf.pieces.removeIf(piece -> added.contains(piece.segment()));
+    Slice back = shelf.slice(shelf.spec().allShards(), ahead);
+    added.forEach(segment -> assertThat(back.hiddenRows(segment.id())).isZero());
+    return back;
+  }
+
+  private void change() throws IOException {
+    switch (shelf.pieces.isEmpty() ? 0 : random.nextInt(8)) {
+      case 0, 1, 2 -> seal();
+      case 3 -> shelf.compact(_ -> random.nextBoolean(), someShards(), random.nextBoolean());
+      case 4 ->
+          shelf.compact(
+              _ -> random.nextInt(4) > 0, ShardSet.of(random.nextInt(shelf.spec().shards())), true);
+      case 5 -> shelf.compact(_ -> true, someShards(), true);
+      case 6 -> shelf.fold(Stream.of(seal(), seal(), seal()).flatMap(List::stream).toList());
+      default -> {
+        String field = List.of("title", "notes", "look").get(random.nextInt(3));
+        shelf.want(
+            field,
+            field.equals("look")
+                ? new IndexSettings.Vector(8, 50)
+                : new IndexSettings.Text(IndexRequest.ANALYZERS.get(random.nextInt(3))));
+        shelf.swap(random.nextInt(shelf.pieces.size()), field);
+      }
+    }
+  }
+
+  private List<Segment> seal() {
+    List<Row> batch = samples.batch(1 + random.nextInt(random.nextBoolean() ? 3 : batchRows));
+    model.apply(batch);
+    return shelf.seal(batch);
+  }
+
+  private ShardSet someShards() {
+    return shelf.spec().allShards().stream()
+        .filter(_ -> random.nextBoolean())
+        .mapToObj(ShardSet::of)
+        .reduce(ShardSet.EMPTY, ShardSet::union);
+  }
+
+  /** Reads up to four pages, each from two slices and through the wire form. */
+  private void check(SearchRequest first, Slice whole, Slice part, ShardSet some) {
+    Model.Answer expected = model.search(first);
+    SearchRequest request = first;
+    for (int from = 0, pages = 0; pages < 4; pages++) {
+      Query query = Query.compile(shelf.spec(), request);
+      Partial near = whole.search(query, query.shards().minus(some), Shelf.noDeadline());
+      Partial far = part.search(query, some, Shelf.noDeadline());
+      SearchResponse page = query.merge(1, 1, List.of(near, Partial.fromBytes(far.toBytes())));
+
+      int to = Math.min(from + request.limit(), expected.all().size());
+      assertThat(page.hits()).as("%s", request).isEqualTo(expected.all().subList(from, to));
+      assertThat(page.total()).as("%s", request).isEqualTo(expected.all().size());
+      assertThat(page.facets()).as("%s", request).isEqualTo(expected.facets());
+      if (page.cursor() == null) {
+        assertThat(to == expected.all().size() || request.limit() == 0 || request.vector() != null)
+            .isTrue();
+        return;
+      }
+      request = first.toBuilder().cursor(page.cursor()).build();
+      from = to;
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.Sort;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/** Answers searches the slow and obvious way, for text of plain lower-case words. */
+final class Model {
+  private final Map<String, Row> rows = new HashMap<>();
+
+  record Answer(List<Hit> all, Map<String, List<FacetCount>> facets) {}
+
+  void apply(List<Row> batch) {
+    batch.forEach(row -> rows.compute(row.id(), (_, _) -> row.delete() ? null : row));
+  }
+
+  Answer search(SearchRequest request) {
+    List<Row> matches = rows.values().stream().filter(row -> matches(row, request)).toList();
+    Comparator<Row> order = (_, _) -> 0;
+    for (Sort sort : request.sort()) {
+      Comparator<Object> values = Model::compare;
+      order =
+          order.thenComparing(
+              row -> row.values().get(sort.field()),
+              Comparator.nullsLast(sort.order() == Sort.Order.ASC ? values : values.reversed()));
+    }
+    if (request.sort().isEmpty()) {
+      order = Comparator.comparingDouble(row -> -score(row, request));
+    }
+    var facets = new HashMap<String, List<FacetCount>>();
+    for (String field : request.facets()) {
+      var counts = new TreeMap<Object, Long>(Model::compare);
+      matches.stream()
+          .map(row -> row.values().get(field))
+          .filter(Objects::nonNull)
+          .forEach(value -> counts.merge(value, 1L, Long::sum));
+      facets.put(
+          field,
+          counts.entrySet().stream()
+              .map(entry -> new FacetCount(entry.getKey(), entry.getValue()))
+              .sorted(Comparator.comparingLong(count -> -count.count()))
+              .limit(request.facetSize())
+              .toList());
+    }
+    return new Answer(
+        matches.stream()
+            .sorted(order.thenComparing(Row::id, Model::compare))
+            .map(row -> new Hit(row.id(), score(row, request), row.json()))
+            .toList(),
+        facets);
+  }
+
+  private static boolean matches(Row row, SearchRequest request) {
+    return (request.ids() == null || request.ids().contains(row.id()))
+        && (request.vector() == null || row.values().containsKey(request.vector().field()))
+        && words(request.text()).stream().allMatch(word -> weight(row, word) > 0)
+        && request.filter().stream().allMatch(f -> passes(row.values().get(f.field()), f));
+  }
+
+  private static boolean passes(Object value, Filter filter) {
+    return (filter.exists() == null || filter.exists() == (value != null))
+        && (filter.in() == null || (value != null && filter.in().contains(value)))
+        && holds(value, filter.eq(), order -> order == 0)
+        && holds(value, filter.gt(), order -> order > 0)
+        && holds(value, filter.gte(), order -> order >= 0)
+        && holds(value, filter.lt(), order -> order < 0)
+        && holds(value, filter.lte(), order -> order <= 0);
+  }
+
+  private static boolean holds(Object value, Object bound, IntPredicate test) {
+    return bound == null || (value != null && test.test(compare(value, bound)));
+  }
+
+  private static float score(Row row, SearchRequest request) {
+    if (request.vector() != null) {
+      float[] a = unit(request.vector().values());
+      float[] b = unit((float[]) row.values().get(request.vector().field()));
+      return (float) dot(a, b);
+    }
+    long sum = words(request.text()).stream().distinct().mapToLong(w -> weight(row, w)).sum();
+    return (float) (sum / 1000.0);
+  }
+
+  private static long weight(Row row, String word) {
+    long sum = 0;
+    for (String field : List.of("title", "notes")) {
+      List<String> words = words((String) row.values().get(field));
+      int count = Collections.frequency(words, word);
+      sum += Math.round(1000 * count * 2.2 / (count + 1.2 * (0.25 + 0.75 * words.size() / 10)));
+    }
+    return sum;
+  }
+
+  private static List<String> words(String text) {
+    return text == null || text.isEmpty() ? List.of() : List.of(text.split(" "));
+  }
+
+  private static float[] unit(float[] vector) {
+    var unit = new float[vector.length];
+    for (int i = 0; i < unit.length; i++) {
+      unit[i] = (float) (vector[i] / Math.sqrt(dot(vector, vector)));
+    }
+    return unit;
+  }
+
+  private static double dot(float[] a, float[] b) {
+    double sum = 0;
+    for (int i = 0; i < a.length; i++) {
+      sum += (double) a[i] * b[i];
+    }
+    return sum;
+  }
+
+  private static int compare(Object a, Object b) {
+    return switch (a) {
+      case String s ->
+          Arrays.compare(s.codePoints().toArray(), ((String) b).codePoints().toArray());
+      case Long n -> n.compareTo((Long) b);
+      case Double n -> n.compareTo((Double) b);
+      default -> ((Boolean) a).compareTo((Boolean) b);
+    };
+  }
+}

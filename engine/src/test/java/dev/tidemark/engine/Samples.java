@@ -1,0 +1,170 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.Sort;
+import dev.tidemark.api.VectorQuery;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Seeded rows and searches, rich in ties, gaps and extreme values. */
+final class Samples {
+  /** Every analyzer leaves these as they are. */
+  private static final List<String> WORDS =
+      List.of("oak", "elm", "red", "lamp", "desk", "rug", "ash");
+
+  private static final List<String> COLUMNS = List.of("brand", "price", "rev", "in_stock");
+  private static final List<String> BRANDS =
+      List.of(
+          "",
+          "\0",
+          "a",
+          "a\0",
+          "ab",
+          "Zeta",
+          "é",
+          "\uFFFD",
+          "😀",
+          "longer than eight",
+          "longer than nine");
+
+  private final SplittableRandom random;
+  private final RowParser parser;
+  private final int ids;
+
+  Samples(SplittableRandom random, CollectionSpec spec, int ids) {
+    this.random = random;
+    this.parser = new RowParser(spec);
+    this.ids = ids;
+  }
+
+  static CollectionSpec spec(int shards) {
+    var text = new IndexSettings.Text("standard");
+    return new CollectionSpec(
+        "products",
+        1,
+        shards,
+        1,
+        List.of(
+            Field.of("title", FieldType.TEXT),
+            Field.of("brand", FieldType.KEYWORD),
+            Field.of("price", FieldType.DOUBLE),
+            Field.of("notes", FieldType.TEXT),
+            Field.of("rev", FieldType.LONG),
+            Field.of("in_stock", FieldType.BOOLEAN),
+            new Field("look", FieldType.VECTOR, 4)),
+        Map.of("title", text, "notes", text, "look", new IndexSettings.Vector(16, 100)));
+  }
+
+  static BuildRules rules(int shards) {
+    return new BuildRules(spec(shards), 0, 64 << 20, 1 << 20);
+  }
+
+  List<Row> batch(int size) {
+    return Stream.generate(this::row).limit(size).toList();
+  }
+
+  private Row row() {
+    if (random.nextInt(6) == 0) {
+      return Row.deleteOf(id());
+    }
+    var values = new LinkedHashMap<String, Object>();
+    values.put("title", words(5));
+    values.put("notes", words(3));
+    COLUMNS.forEach(field -> values.put(field, value(field)));
+    values.put("look", vector());
+    values.keySet().removeIf(_ -> random.nextInt(5) == 0);
+    return parser.row(id(), values);
+  }
+
+  SearchRequest search() {
+    var search =
+        SearchRequest.builder()
+            .text(random.nextBoolean() ? words(3) : null)
+            .filter(some(2, this::filter))
+            .facets(some(2, () -> pick(COLUMNS)))
+            .facetSize(pick(List.of(2, 1000)))
+            .limit(pick(List.of(0, 1, 3, 10, 10, 40, 1000)));
+    if (random.nextInt(6) == 0) {
+      search.ids(some(20, this::id));
+    }
+    if (random.nextInt(6) == 0) {
+      return search.vector(new VectorQuery("look", vector(), 1000)).build();
+    }
+    return search
+        .sort(some(3, () -> new Sort(pick(COLUMNS), pick(List.of(Sort.Order.values())))))
+        .build();
+  }
+
+  private Filter filter() {
+    String field = pick(COLUMNS);
+    return switch (random.nextInt(field.equals("in_stock") ? 3 : 8)) {
+      case 0 -> Filter.eq(field, value(field));
+      case 1 -> Filter.in(field, some(5, () -> value(field)));
+      case 2 -> Filter.exists(field, random.nextBoolean());
+      case 3 -> Filter.gt(field, value(field));
+      case 4 -> Filter.lt(field, value(field));
+      case 5 -> Filter.between(field, value(field), value(field));
+      case 6 -> Filter.between(field, null, value(field));
+      default ->
+          new Filter(
+              field,
+              null,
+              some(9, () -> value(field)),
+              null,
+              value(field),
+              value(field),
+              null,
+              random.nextInt(4) > 0);
+    };
+  }
+
+  private Object value(String field) {
+    boolean extreme = random.nextInt(10) == 0;
+    return switch (field) {
+      case "brand" -> pick(BRANDS);
+      case "price" ->
+          extreme
+              ? pick(List.of(-Double.MAX_VALUE, Double.MIN_VALUE, Double.MAX_VALUE))
+              : random.nextInt(-8, 8) / 4.0;
+      case "rev" ->
+          extreme ? pick(List.of(Long.MIN_VALUE, Long.MAX_VALUE)) : random.nextLong(-500, 500);
+      default -> random.nextBoolean();
+    };
+  }
+
+  private String id() {
+    int n = random.nextInt(ids);
+    return List.of("", "product-number-", "😀", "\uFFFD").get(n % 4) + n;
+  }
+
+  private float[] vector() {
+    return new float[] {1, random.nextInt(-2, 3), random.nextInt(-2, 3), random.nextInt(-9, 9)};
+  }
+
+  private String words(int most) {
+    return String.join(" ", some(most, () -> pick(WORDS)));
+  }
+
+  /** Up to {@code most} values, and often none. */
+  private <T> List<T> some(int most, Supplier<T> next) {
+    return Stream.generate(next)
+        .limit(random.nextInt(3) == 0 ? 0 : random.nextInt(most + 1))
+        .toList();
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

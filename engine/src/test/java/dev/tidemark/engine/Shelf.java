@@ -1,0 +1,169 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Row;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One collection without a cluster: its store, its current pieces and its open objects. */
+final class Shelf implements AutoCloseable {
+  final Engine engine;
+  final List<Piece> pieces = new ArrayList<>();
+  BuildRules rules;
+
+  private final Path folder;
+  private final Map<String, byte[]> files = new HashMap<>();
+  private final Map<StoredObject, OpenObject> open = new HashMap<>();
+  private long lastNumber;
+
+  Shelf(Engine engine, BuildRules rules, Path folder) {
+    this.engine = engine;
+    this.rules = rules;
+    this.folder = folder;
+  }
+
+  CollectionSpec spec() {
+    return rules.spec();
+  }
+
+  SegmentBuilder builder() {
+    return new SegmentBuilder(engine, rules);
+  }
+
+  ByteBuffer read(StoredObject object) {
+    return ByteBuffer.wrap(files.get(object.file()), (int) object.offset(), (int) object.length());
+  }
+
+  List<Content> upload(List<BuiltSegment> built) {
+    SegmentFile file = SegmentFile.of("file" + files.size(), built);
+    files.put(file.name(), file.bytes());
+    return file.contents();
+  }
+
+  Index upload(BuiltIndex built) {
+    String name = "file" + files.size();
+    files.put(name, built.bytes());
+    return built.at(name, 0);
+  }
+
+  List<Segment> add(List<Content> contents, Segment.Origin origin) {
+    long change = ++lastNumber;
+    List<Segment> added =
+        contents.stream().map(c -> new Segment(++lastNumber, change, origin, c)).toList();
+    added.forEach(segment -> pieces.add(Piece.whole(segment)));
+    return added;
+  }
+
+  List<Segment> seal(List<Row> rows) {
+    return add(upload(builder().seal(rows)), Segment.Origin.SEAL);
+  }
+
+  /** Compacts what the chosen pieces have of {@code shards}. */
+  void compact(Predicate<Piece> chosen, ShardSet shards, boolean withContext) throws IOException {
+    var inputs = new ArrayList<Piece>();
+    var left = new ArrayList<Piece>();
+    for (Piece piece : pieces) {
+      ShardSet taken = chosen.test(piece) ? piece.shards().intersection(shards) : ShardSet.EMPTY;
+      if (!taken.isEmpty()) {
+        inputs.add(new Piece(piece.segment(), taken));
+      }
+      if (!taken.equals(piece.shards())) {
+        left.add(new Piece(piece.segment(), piece.shards().minus(taken)));
+      }
+    }
+    List<Content> outputs =
+        upload(builder().compact(inputs, withContext ? left : null, this::read));
+    pieces.clear();
+    pieces.addAll(left);
+    add(outputs, Segment.Origin.COMPACT);
+  }
+
+  void fold(List<Segment> seals) throws IOException {
+    List<Content> outputs = upload(builder().fold(seals, this::read));
+    pieces.removeIf(piece -> seals.contains(piece.segment()));
+    add(outputs, Segment.Origin.FOLD);
+  }
+
+  void want(String field, IndexSettings settings) {
+    rules =
+        new BuildRules(
+            spec().withIndex(field, settings),
+            0,
+            rules.maxSegmentBytes(),
+            rules.maxSpanningBytes());
+  }
+
+  void swap(int place, String field) throws IOException {
+    Piece piece = pieces.get(place);
+    Index index = upload(builder().rebuild(piece.content(), field, this::read));
+    pieces.set(place, new Piece(piece.segment().with(index), piece.shards()));
+  }
+
+  Slice slice(ShardSet shards, @Nullable Slice previous) {
+    List<Piece> cut = new Version(1, 1, List.of(), pieces).piecesOf(shards);
+    return engine.slice(spec(), shards, cut, this::open, previous);
+  }
+
+  Slice slice() {
+    return slice(spec().allShards(), null);
+  }
+
+  SearchResponse search(Slice slice, SearchRequest request) {
+    Query query = Query.compile(spec(), request);
+    return query.merge(1, 1, List.of(slice.search(query, query.shards(), noDeadline())));
+  }
+
+  static long noDeadline() {
+    return System.nanoTime() + 3_600_000_000_000L;
+  }
+
+  OpenObject open(StoredObject object) {
+    return open.computeIfAbsent(object, this::load);
+  }
+
+  private OpenObject load(StoredObject object) {
+    try {
+      var bytes = new byte[(int) object.length()];
+      read(object).get(bytes);
+      return engine.open(Files.write(Files.createTempFile(folder, "object", ""), bytes), object);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Closes the objects that current does not use. */
+  void free() throws IOException {
+    var unused = new HashSet<>(open.keySet());
+    pieces.forEach(piece -> piece.content().objects().forEach(unused::remove));
+    for (StoredObject object : unused) {
+      open.remove(object).close();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    pieces.clear();
+    free();
+  }
+}
