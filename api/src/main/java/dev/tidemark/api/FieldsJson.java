@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -65,7 +66,7 @@ final class FieldsJson {
             return context.reportInputMismatch(FieldType.class, "a field has a type");
           }
           fields.add(new Field(name, form.type(), form.dimensions()));
-        } catch (tools.jackson.core.JacksonException e) {
+        } catch (JacksonException e) {
           throw e.prependPath(fields, name);
         }
       }

@@ -26,13 +26,6 @@ public record Filter(
   public Filter {
     Checks.required("field", field);
     in = in == null ? null : Checks.list("in", in, Limits.MAX_IN_VALUES);
-    boolean range = gt != null || gte != null || lt != null || lte != null;
-    if (eq == null && in == null && exists == null && !range) {
-      throw Checks.bad(
-          "the filter on "
-              + Checks.quote(field)
-              + " needs one of eq, in, gt, gte, lt, lte and exists");
-    }
   }
 
   public static Filter eq(String field, Object value) {
@@ -65,8 +58,12 @@ public record Filter(
     if (on.type() == FieldType.TEXT || on.type() == FieldType.VECTOR) {
       throw Checks.bad("filter: field \"" + field + "\" is not a keyword, number or boolean");
     }
-    if (on.type() == FieldType.BOOLEAN
-        && (gt != null || gte != null || lt != null || lte != null)) {
+    boolean range = gt != null || gte != null || lt != null || lte != null;
+    if (eq == null && in == null && exists == null && !range) {
+      throw Checks.bad(
+          "filter: field \"" + field + "\" needs one of eq, in, gt, gte, lt, lte and exists");
+    }
+    if (on.type() == FieldType.BOOLEAN && range) {
       throw Checks.bad("filter: field \"" + field + "\" is a boolean, and has no ranges");
     }
     List<Object> anyOf = in == null ? null : in.stream().map(v -> Values.of(on, v)).toList();

@@ -12,6 +12,7 @@ import tools.jackson.core.exc.InputCoercionException;
 import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.exc.UnexpectedEndOfInputException;
+import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.exc.InvalidTypeIdException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -21,7 +22,8 @@ final class JsonErrors {
   /** Where Jackson's messages turn to its own settings. */
   private static final Pattern ADVICE =
       Pattern.compile(
-          "(: enable `| \\(not recognized as| \\(for | \\(start marker).*", Pattern.DOTALL);
+          "(: enable `| \\(consider| \\(not recognized as| \\(for | \\(start marker).*",
+          Pattern.DOTALL);
 
   private JsonErrors() {}
 
@@ -42,6 +44,7 @@ final class JsonErrors {
                   .map(String::valueOf)
                   .sorted()
                   .collect(Collectors.joining(", "));
+      case InvalidNullException _ -> "null is not allowed here";
       case InvalidTypeIdException _ -> "the type is missing or unknown";
       case MismatchedInputException mismatch -> "expected " + kind(mismatch.getTargetType());
       case StreamConstraintsException _ ->

@@ -1,5 +1,7 @@
 package dev.tidemark.api;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param candidates how many neighbours each index search keeps, or 0 to let the engine choose
  */
 @SuppressWarnings("ArrayRecordComponent") // Boxed floats would cost more than the search.
-public record VectorQuery(String field, float[] values, int candidates) {
+public record VectorQuery(
+    String field, @JsonSetter(contentNulls = Nulls.FAIL) float[] values, int candidates) {
   public VectorQuery {
     Checks.required("field", field);
     Checks.required("values", values);

@@ -1,0 +1,127 @@
+package dev.tidemark.api;
+
+import static dev.tidemark.api.Shop.bytes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.model.ErrorCode;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowParserTest {
+  private final RowParser parser = new RowParser(Shop.SPEC);
+
+  @Test
+  void valuesTakeTheirFieldsTypes() {
+    Row row =
+        parser
+            .parseLines(
+                bytes(
+                    """
+        {"id":"é😀","title":"Oak \\"😀\\"","price":12,"rev":9007199254740993,"in_stock":true,"brand":null,"look":[1,0.5]}
+        """))
+            .getFirst();
+    assertThat(row.id()).isEqualTo("é😀");
+    assertThat(row.values())
+        .containsEntry("price", 12.0)
+        .containsEntry("rev", 9007199254740993L)
+        .containsEntry("look", new float[] {1, 0.5f})
+        .doesNotContainKey("brand");
+    assertThat(row.json())
+        .hasToString(
+            """
+        {"title":"Oak \\"😀\\"","price":12.0,"rev":9007199254740993,"in_stock":true,"look":[1.0,0.5]}""");
+  }
+
+  @Test
+  void theLastLineForAnIdWins() {
+    List<Row> rows =
+        parser.parseLines(
+            bytes(
+                """
+        {"id":"a","rev":1}
+        {"id":"b","_delete":true}
+        {"id":"a","_delete":true}
+        {"id":"b","rev":2,"_delete":false}
+        """));
+    assertThat(rows).containsExactly(Row.deleteOf("a"), parser.row("b", Map.of("rev", 2)));
+  }
+
+  @Test
+  void takesWhatEditorsSave() {
+    assertThat(parser.parseLines(bytes("\uFEFF{\"id\":\"a\"}\r\n \r\n\n{\"id\":\"b\"}")))
+        .extracting(Row::id)
+        .containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      {"title":"x"}                       | "id" is required
+      {"id":7}                            | "id" must be a string
+      {"id":""}                           | "id" cannot be empty
+      {"id":"\\ud800"}                    | surrogate
+      {"id":"a","colour":"red"}           | no field "colour"
+      {"id":"a","co\\nlour":1}            | no field "co?lour"
+      {"id":"a","price":"12"}             | field "price" must be a finite number, not "12"
+      {"id":"a","price":1e999}            | field "price" must be a finite number
+      {"id":"a","price":NaN}              | bad JSON
+      {"id":"a","rev":1.5}                | field "rev" must be a whole number
+      {"id":"a","rev":9223372036854775808}| field "rev" must be a whole number
+      {"id":"a","rev":9007199254740993.0} | field "rev" must be a whole number
+      {"id":"a","in_stock":1}             | field "in_stock" must be true or false
+      {"id":"a","brand":["x"]}            | field "brand" must be a string, not an array
+      {"id":"a","title":"\\udc00x"}       | field "title" holds half of a surrogate pair
+      {"id":"a","look":[1]}               | field "look" must be an array of 2
+      {"id":"a","look":[1e30,1]}          | field "look" must be an array of 2
+      {"id":"a","look":[0,0]}             | field "look" cannot be all zeros
+      {"id":"a","rev":1,"rev":2}          | "rev"
+      {"id":"a","_delete":"yes"}          | "_delete" must be true or false
+      {"id":"a"} {"id":"b"}               | nothing after it
+      [{"id":"a"}]                        | one JSON object on each line
+      {"id":"a"                           | ends too soon
+      {"id":"a","look":[[[[[[[[[[[[[[[[[[ | nested more than 16
+      """)
+  void aBadLineIsNamedWithItsCause(String line, String cause) {
+    assertThatThrownBy(() -> parser.parseLines(bytes("{\"id\":\"fine\"}\n\n" + line)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST)
+        .hasMessageStartingWith("line 3: ")
+        .hasMessageContaining(cause);
+  }
+
+  /** The id is Latin-1, overlong, and an encoded surrogate. */
+  @ParameterizedTest
+  @ValueSource(strings = {"e9", "c0af", "eda080"})
+  void refusesWhatIsNotUtf8(String id) {
+    assertThatThrownBy(
+            () -> parser.parseLines(HexFormat.of().parseHex("7b226964223a22" + id + "227d")))
+        .hasMessage("line 1: the text is not valid UTF-8");
+  }
+
+  @Test
+  void limitsCountBytes() {
+    assertThat(parser.row("é".repeat(256), Map.of()).id()).hasSize(256);
+    assertThatThrownBy(() -> parser.row("é".repeat(257), Map.of()))
+        .hasMessageContaining("512 bytes");
+    assertThatThrownBy(() -> parser.row("a", Map.of("brand", "x".repeat(4097))))
+        .hasMessageContaining("4096 bytes");
+    assertThatThrownBy(
+            () ->
+                parser.parseLines(
+                    bytes("{\"id\":\"a\",\"title\":\"" + "x".repeat(1 << 20) + "\"}")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void anEmptyBodyIsRefused() {
+    assertThatThrownBy(() -> parser.parseLines(bytes("\n"))).hasMessageContaining("no rows");
+  }
+}

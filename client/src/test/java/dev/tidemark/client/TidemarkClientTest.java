@@ -1,0 +1,171 @@
+package dev.tidemark.client;
+
+import static dev.tidemark.client.ScriptedNode.CUT;
+import static dev.tidemark.client.ScriptedNode.HANG;
+import static dev.tidemark.client.ScriptedNode.at;
+import static dev.tidemark.client.ScriptedNode.naming;
+import static dev.tidemark.client.ScriptedNode.page;
+import static dev.tidemark.client.ScriptedNode.refuse;
+import static dev.tidemark.client.ScriptedNode.reply;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.WriteResponse;
+import dev.tidemark.client.ScriptedNode.Received;
+import dev.tidemark.client.ScriptedNode.Step;
+import dev.tidemark.model.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TidemarkClientTest {
+  private static final SearchRequest ALL = SearchRequest.builder().build();
+
+  private final List<AutoCloseable> open = new ArrayList<>();
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable each : open) {
+      each.close();
+    }
+  }
+
+  private ScriptedNode node(Step... steps) throws IOException {
+    var node = new ScriptedNode(steps);
+    open.add(node);
+    return node;
+  }
+
+  /** It does not hedge, so a slow machine cannot change what the nodes receive. */
+  private static TidemarkClient.Builder settings(ScriptedNode... nodes) {
+    return TidemarkClient.builder(Stream.of(nodes).map(ScriptedNode::url).toList())
+        .hedgeAfter(Duration.ofMinutes(1));
+  }
+
+  private TidemarkClient client(TidemarkClient.Builder settings) {
+    TidemarkClient client = settings.build();
+    open.add(client);
+    return client;
+  }
+
+  private static Stream<Long> carried(ScriptedNode node) {
+    return node.received.stream().map(each -> each.search().minVersion());
+  }
+
+  @Test
+  void eachSearchCarriesTheNewestVersionSeenOfItsOwnCollection() throws IOException {
+    ScriptedNode node = node(at(7), at(9), at(3), at(9), at(12));
+    TidemarkClient client = client(settings(node));
+    List.of("a", "a", "b", "a").forEach(collection -> client.search(collection, ALL));
+    client.searchAsync("a", ALL.toBuilder().minVersion(12).build()).join();
+    assertThat(carried(node)).containsExactly(0L, 7L, 0L, 9L, 12L);
+  }
+
+  @Test
+  void aPinnedReadKeepsItsVersionAndDoesNotLowerTheClients() throws IOException {
+    ScriptedNode node = node(page(7, "more"), at(9), at(7));
+    TidemarkClient client = client(settings(node));
+    Iterator<SearchResponse> pages =
+        client.pages("a", ALL.toBuilder().pin(true).build()).iterator();
+    pages.next();
+    client.search("a", ALL);
+    assertThat(pages.next().version()).isEqualTo(7);
+    assertThat(pages.hasNext()).isFalse();
+    assertThat(node.received.getLast().search())
+        .isEqualTo(ALL.toBuilder().pin(true).cursor("more").build());
+    assertThat(client.seenVersion("a")).isEqualTo(9);
+  }
+
+  @Test
+  void aWriteKeepsItsKeyThroughRefusalsProxiesAndBrokenConnections() throws IOException {
+    ScriptedNode node =
+        node(
+            refuse(ErrorCode.BACKLOG),
+            CUT,
+            reply(502, "Bad Gateway"),
+            reply(200, new WriteResponse(41)));
+    assertThat(
+            client(settings(node).token("secret\n"))
+                .write("a", new Batch().put("x", Map.of("n", 1)).delete("y")))
+        .isEqualTo(41);
+    Received first = node.received.getFirst();
+    assertThat(node.received).hasSize(4).containsOnly(first);
+    assertThat(first.key()).isNotBlank();
+    assertThat(first.authorization()).isEqualTo("Bearer secret");
+    assertThat(first.body()).isEqualTo("{\"n\":1,\"id\":\"x\"}\n{\"_delete\":true,\"id\":\"y\"}\n");
+  }
+
+  @Test
+  void searchesGoToTheEntriesAndComeBackWhenThoseDie() throws IOException {
+    ScriptedNode entry = node(at(2));
+    ScriptedNode seed = node(naming(entry.url()), at(3));
+    TidemarkClient client = client(settings(seed));
+    assertThat(Stream.generate(() -> client.search("a", ALL).version()).limit(3))
+        .containsExactly(1L, 2L, 2L);
+    entry.close();
+    assertThat(client.search("a", ALL).version()).isEqualTo(3);
+  }
+
+  @Test
+  void behindALoadBalancerItKeepsToItsUrl() throws IOException {
+    ScriptedNode entry = node(at(2));
+    TidemarkClient client = client(settings(node(naming(entry.url()))).routeToEntries(false));
+    client.search("a", ALL);
+    client.search("a", ALL);
+    assertThat(entry.received).isEmpty();
+  }
+
+  @Test
+  void noSearchFailsWhileTwoEntriesHang() throws IOException {
+    ScriptedNode first = node(HANG);
+    ScriptedNode second = node(HANG);
+    TidemarkClient client =
+        client(
+            settings(node(naming(first.url() + " " + second.url())))
+                .hedgeAfter(Duration.ofMillis(50)));
+    client.search("a", ALL);
+    var searches = Stream.generate(() -> client.searchAsync("a", ALL)).limit(20).toList();
+    assertThat(searches).allSatisfy(search -> assertThat(search.join().version()).isEqualTo(1));
+    assertThat(first.received.size() + second.received.size()).isPositive();
+  }
+
+  @Test
+  void aRefusingNodeIsAskedAgainWhileTheOtherHangs() throws IOException {
+    ScriptedNode behind = node(refuse(ErrorCode.BEHIND), refuse(ErrorCode.BEHIND), at(4));
+    assertThat(
+            client(settings(node(HANG), behind).hedgeAfter(Duration.ofMillis(20)))
+                .search("a", ALL)
+                .version())
+        .isEqualTo(4);
+  }
+
+  @Test
+  void aBadRequestIsNotRetried() throws IOException {
+    ScriptedNode node = node(refuse(ErrorCode.BAD_REQUEST));
+    assertThatThrownBy(() -> client(settings(node)).search("a", ALL))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+    assertThat(node.received).hasSize(1);
+  }
+
+  @Test
+  void aCallThatIsNeverAnsweredTimesOut() throws IOException {
+    TidemarkClient client = client(settings(node(HANG)).timeout(Duration.ofMillis(100)));
+    assertThatThrownBy(() -> client.admin().cluster())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TIMEOUT);
+  }
+
+  @Test
+  void aKeyCannotAddHeaders() throws IOException {
+    TidemarkClient client = client(settings(node(HANG)));
+    assertThatThrownBy(() -> client.write("a", new byte[1], "k\r\nX: y"))
+        .hasMessageContaining("Idempotency-Key");
+  }
+}
