@@ -22,7 +22,7 @@ final class JsonErrors {
   /** Where Jackson's messages turn to its own settings. */
   private static final Pattern ADVICE =
       Pattern.compile(
-          "(: enable `| \\(consider| \\(not recognized as| \\(for | \\(start marker).*",
+          "(: [^:]*Feature| \\(consider| \\(not recognized as| \\(for | \\(start marker).*",
           Pattern.DOTALL);
 
   private JsonErrors() {}

@@ -1,0 +1,194 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.RawJson;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.ShardView;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Memory;
+import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.State;
+import dev.tidemark.model.status.Target;
+import dev.tidemark.model.status.Wait;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A node that answers every call with a sample in which every optional part is present. */
+class SampleBackend implements Backend {
+  static final CollectionSpec SPEC =
+      CreateRequest.of(
+              2,
+              2,
+              List.of(
+                  Field.of("title", FieldType.TEXT),
+                  Field.of("price", FieldType.DOUBLE),
+                  new Field("look", FieldType.VECTOR, 2)))
+          .toSpec("shop");
+
+  private static final StoredObject OBJECT = new StoredObject("1/2-a", 0, 100, -7);
+  static final Content CONTENT =
+      new Content(
+          ShardSet.all(2),
+          3,
+          1,
+          OBJECT,
+          List.of(
+              new Index("title", SPEC.indexes().get("title"), OBJECT),
+              new Index("look", SPEC.indexes().get("look"), OBJECT)));
+  private static final List<Piece> PIECES =
+      List.of(Piece.whole(new Segment(1, 41, Segment.Origin.SEAL, CONTENT)));
+  private static final Wait WAIT =
+      new Wait(Wait.Cause.MEMORY, "no room", "add a node", null, "n1", null, 5, 9);
+  private static final Target CURRENT = new Target(7, 41);
+  private static final Memory MEMORY = new Memory(10, 4, 3, 2, 1, 1, 1);
+
+  static final CollectionStatus STATUS =
+      new CollectionStatus(
+          "shop",
+          1,
+          2,
+          2,
+          SPEC.fields(),
+          SPEC.indexes(),
+          CURRENT,
+          null,
+          42,
+          State.BLOCKED,
+          WAIT,
+          1500,
+          1,
+          100,
+          List.of(WAIT),
+          List.of(7L),
+          0,
+          List.of(
+              new CollectionStatus.CopyStatus(
+                  "n1", ShardSet.all(2), CollectionStatus.CopyState.IN_SYNC, 7)),
+          List.of("http://127.0.0.1:1"));
+
+  static final SearchResponse ANSWER =
+      new SearchResponse(
+          7,
+          41,
+          1,
+          List.of(new Hit("a", 1.5f, new RawJson(Json.write(Map.of("price", 12.5))))),
+          Map.of("price", List.of(new FacetCount(12.5, 1))),
+          "more",
+          ShardView.of(ShardSet.all(2), "n1", PIECES));
+
+  /** Each call, search, or write's key and body. */
+  final List<Object> asked = new CopyOnWriteArrayList<>();
+
+  @Override
+  public CompletableFuture<SearchResponse> search(String collection, SearchRequest request) {
+    asked.add(request);
+    return CompletableFuture.supplyAsync(() -> ANSWER);
+  }
+
+  @Override
+  public CompletableFuture<Long> write(String collection, String key, byte[] rows) {
+    asked.add(key + " " + new String(rows, StandardCharsets.UTF_8));
+    return CompletableFuture.completedFuture(41L);
+  }
+
+  @Override
+  public CompletableFuture<Long> submit(String collection, String key, ChangeRequest change) {
+    asked.add(change);
+    return CompletableFuture.completedFuture(42L);
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(Call<R> call) {
+    asked.add(call);
+    Object reply =
+        switch (call) {
+          case Call.OnCollection _ -> STATUS;
+          case Call.OnNodes _ ->
+              new Call.Nodes(
+                  List.of(
+                      new NodeStatus(
+                          "n1",
+                          "http://127.0.0.1:1",
+                          "m",
+                          "z",
+                          true,
+                          false,
+                          true,
+                          99,
+                          9,
+                          MEMORY,
+                          1,
+                          0.5)));
+          case Call.Describe _ -> new BuildRules(SPEC, 2, 1000, 100);
+          case Call.GetVersion _ -> new Version(7, 41, List.of(7L, 7L), PIECES);
+          case Call.ListCollections _ ->
+              new Call.Summaries(List.of(summary("shop", WAIT), summary("other", null)));
+          case Call.Cluster _ ->
+              new ClusterStatus(
+                  "c1",
+                  3,
+                  List.of(new ClusterStatus.Member("c1", "127.0.0.1:2", true)),
+                  1,
+                  0,
+                  1,
+                  2,
+                  1,
+                  1);
+          default -> throw new AssertionError("no endpoint asks " + call);
+        };
+    return CompletableFuture.completedFuture(call.replyType().cast(reply));
+  }
+
+  private static CollectionSummary summary(String name, Wait blocked) {
+    return new CollectionSummary(
+        name,
+        2,
+        2,
+        CURRENT,
+        new Target(8, 42),
+        42,
+        blocked == null ? State.ROLLING : State.BLOCKED,
+        blocked,
+        1500,
+        1,
+        100);
+  }
+
+  @Override
+  public List<String> entries(String collection) {
+    return STATUS.entries();
+  }
+
+  @Override
+  public Optional<String> whyNotReady() {
+    return Optional.empty();
+  }
+
+  @Override
+  public Vitals vitals() {
+    return new Vitals(99, MEMORY, 2500);
+  }
+}

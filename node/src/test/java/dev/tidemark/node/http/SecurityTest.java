@@ -1,0 +1,153 @@
+package dev.tidemark.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.wire.WireOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SecurityTest {
+  @TempDir Path dir;
+
+  private final SampleBackend backend = new SampleBackend();
+
+  private String issue(String name, Role role, String scope, int rate) throws IOException {
+    return "Authorization: Bearer "
+        + TokenFile.issue(dir.resolve("tokens.json"), new Grant(name, role, List.of(scope), rate));
+  }
+
+  private TestServer withTokens() {
+    return new TestServer(backend, dir.resolve("tokens.json"), WireOptions.DEFAULT);
+  }
+
+  /** The names of the calls that get past authentication. */
+  private List<String> allowedCalls(TestServer server, String... headers) {
+    return new Endpoints(backend, new Metrics(backend))
+        .all().stream()
+            .filter(
+                endpoint -> {
+                  String path = String.join("/", endpoint.path()).replaceAll("\\{\\w+}", "shop");
+                  int status = server.send(endpoint.method() + " " + path, "", headers).status();
+                  return status != 401 && status != 403;
+                })
+            .map(Endpoint::name)
+            .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      MONITOR | *     | status version collections cluster nodes metrics
+      MONITOR | shop  | status version collections
+      SEARCH  | *     | status version collections search
+      WRITE   | sh*   | status version collections search write submit build_rules
+      ADMIN   | shop  | status version collections search write submit build_rules create drop set_copies set_index compact
+      ADMIN   | sho   | collections
+      ADMIN   | shops*| collections
+      """)
+  void aTokenAllowsExactlyItsRoleAndScope(Role role, String scope, String calls)
+      throws IOException {
+    String token = issue("a", role, scope, 0);
+    try (TestServer server = withTokens()) {
+      List<String> open = allowedCalls(server);
+      assertThat(open).containsExactly("health", "ready", "openapi", "console", "console_file");
+      assertThat(allowedCalls(server, token + "x")).isEqualTo(open);
+      assertThat(allowedCalls(server, token))
+          .filteredOn(call -> !open.contains(call))
+          .containsExactlyInAnyOrder(calls.split(" "));
+    }
+  }
+
+  @Test
+  void theListShowsOnlyATokensOwnCollections() throws IOException {
+    String token = issue("a", Role.SEARCH, "other", 0);
+    try (TestServer server = withTokens()) {
+      assertThat(server.send("GET /v1/collections", "", token).body())
+          .contains("other")
+          .doesNotContain("shop");
+    }
+  }
+
+  @Test
+  void tokensAreKeptHashedAndChangeWithoutARestart() throws Exception {
+    String old = issue("old", Role.ADMIN, "*", 0);
+    try (TestServer server = withTokens()) {
+      String fresh = issue("new", Role.ADMIN, "*", 0);
+      assertThat(Files.readString(dir.resolve("tokens.json")))
+          .doesNotContain(fresh.substring(fresh.length() - 20));
+      TokenFile.revoke(dir.resolve("tokens.json"), "old");
+      TestServer.await(() -> server.send("GET /v1/nodes", "", old).status() == 401);
+      assertThat(allowedCalls(server, fresh))
+          .hasSameSizeAs(new Endpoints(backend, new Metrics(backend)).all());
+    }
+  }
+
+  @Test
+  void aTokenFileOfFormatOneStillOpens() throws IOException {
+    Path file =
+        Files.writeString(
+            dir.resolve("tokens.json"),
+            """
+        {"format": 1, "tokens": [{"sha256": "2bb80d537b1da3e38bd30361aa855686bde0eacd7162fef6a25fe97bf527a25b",
+          "grant": {"name": "site", "role": "search", "collections": ["shop-*"], "requests_per_second": 5}}]}""");
+    try (var tokens = new Tokens(file)) {
+      assertThat(tokens.admit("bearer secret"))
+          .isEqualTo(new Grant("site", Role.SEARCH, List.of("shop-*"), 5));
+    }
+    Files.writeString(file, "");
+    assertThatThrownBy(() -> new Tokens(file)).hasMessageContaining("tokens.json");
+  }
+
+  @Test
+  void aRateAllowsOneSecondsBurstAndThenItsPace() {
+    var rate = new RateLimit(10);
+    long start = System.nanoTime();
+    assertThat(IntStream.range(0, 50).filter(_ -> rate.tryAdmit(start))).hasSize(10);
+    assertThat(IntStream.range(0, 50).filter(_ -> rate.tryAdmit(start + 300_000_000))).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      127.0.0.1:7400,         http://127.0.0.1:7400,       200
+      localhost,              http://localhost,            200
+      [::1]:7400,             http://[::1]:7400,           200
+      127.0.0.1:7400,         https://other.example,       403
+      127.0.0.1:7400,         http://127.0.0.1:3000,       403
+      127.0.0.1:7400,         null,                        403
+      rebound.example:7400,   http://rebound.example:7400, 403
+      127.0.0.1.example:7400, http://127.0.0.1.example:7400, 403
+      """)
+  void onlyOurOwnPagesMayCall(String host, String origin, int status) {
+    try (var server = new TestServer(backend)) {
+      assertThat(
+              server
+                  .send("POST /v1/collections/shop/rows", "x", "Host: " + host, "Origin: " + origin)
+                  .status())
+          .isEqualTo(status);
+      assertThat(backend.asked).hasSize(status == 200 ? 1 : 0);
+    }
+  }
+
+  @Test
+  void beyondLoopbackItNeedsBothTlsAndTokens() {
+    var tls = new WireOptions(dir, false, null);
+    var open = new HttpConfig("0.0.0.0", 0);
+    var guarded = new HttpConfig("0.0.0.0", 0, dir);
+    assertThatThrownBy(() -> guarded.address(WireOptions.DEFAULT))
+        .hasMessageContaining("without TLS");
+    assertThatThrownBy(() -> open.address(tls)).hasMessageContaining("without tokens");
+    assertThat(guarded.address(tls)).isEqualTo(open.address(new WireOptions(null, true, null)));
+  }
+}
