@@ -30,7 +30,10 @@ final class Node implements AutoCloseable {
   Reply exchange(Request request) throws IOException {
     inFlight.incrementAndGet();
     try {
-      Reply reply = connections.exchange(request);
+      Reply reply =
+          JdkConnections.CHOSEN
+              ? JdkConnections.exchange(url, request)
+              : connections.exchange(request);
       lastReply = System.nanoTime();
       avoidedUntil = lastReply;
       return reply;
