@@ -18,6 +18,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-wire</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -52,7 +52,7 @@ public final class Checks {
     return key;
   }
 
-  static String fieldName(String name) {
+  public static String fieldName(String name) {
     if (name.equals("id")) {
       throw bad("\"id\" is part of every row and cannot be declared as a field");
     }

@@ -18,7 +18,7 @@ import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** Puts Jackson's complaints in the user's terms: JSON keys and values, not Java classes. */
-final class JsonErrors {
+public final class JsonErrors {
   /** Where Jackson's messages turn to its own settings. */
   private static final Pattern ADVICE =
       Pattern.compile(
@@ -27,7 +27,7 @@ final class JsonErrors {
 
   private JsonErrors() {}
 
-  static String describe(JacksonException e) {
+  public static String describe(JacksonException e) {
     String path = path(e);
     String problem = problem(e);
     return Checks.printable(path.isEmpty() ? problem : path + ": " + problem);

@@ -65,7 +65,7 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** Starts every process with its fault hooks on. */
+  /** Starts every process with its fault hooks on, and every node with an event log. */
   public ClusterOptions faultHooks(boolean on) {
     this.faultHooks = on;
     return this;
@@ -100,6 +100,14 @@ public final class ClusterOptions {
 
   List<String> jvmFlagsOf(Role role) {
     return jvmFlags.getOrDefault(role, List.of());
+  }
+
+  Path faultsFile(String id) {
+    return dir.resolve("faults").resolve(id + ".json");
+  }
+
+  Path eventLog(String id) {
+    return dir.resolve("logs").resolve(id + ".events");
   }
 
   int count(Role role) {

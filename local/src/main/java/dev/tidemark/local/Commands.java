@@ -58,7 +58,10 @@ final class Commands {
     command.addAll(List.of("--port=" + member.port(), "--http-port=" + member.httpPort()));
     command.addAll(argumentsOf(member, memoryBytes));
     if (options.faultHooks) {
-      command.add("--fault-hooks");
+      command.add("--faults-file=" + options.faultsFile(member.id()));
+      if (role == Role.NODE) {
+        command.add("--event-log=" + options.eventLog(member.id()));
+      }
     }
     command.addAll(options.argumentsOf(role));
     return List.copyOf(command);

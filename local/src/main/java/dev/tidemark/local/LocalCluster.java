@@ -29,7 +29,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
   private final Thread onExit = new Thread(this::stop, "stop-cluster");
   private @Nullable ClusterFile published;
-  private boolean stopped;
+  private volatile boolean stopped;
 
   /** The options for a cluster that keeps its data in {@code dir}. */
   public static ClusterOptions in(Path dir) {
@@ -64,6 +64,11 @@ public final class LocalCluster implements AutoCloseable {
     this.lock = lock;
     Files.createDirectories(options.dir.resolve("logs"));
     stopOrphans();
+    if (options.faultHooks) {
+      Path faults = options.dir.resolve("faults");
+      Trees.delete(faults);
+      Files.createDirectories(faults);
+    }
     layout = new Layout(options);
     var members = new ArrayList<Member>();
     for (Role role : Role.values()) {
@@ -157,6 +162,11 @@ public final class LocalCluster implements AutoCloseable {
       JsonFiles.write(options.dir.resolve(ClusterFile.NAME), file);
       published = file;
     }
+  }
+
+  /** Whether it has been closed, or this JVM is ending. */
+  public boolean isStopped() {
+    return stopped;
   }
 
   /** Stops every process, and keeps the data. The end of this JVM does the same. */

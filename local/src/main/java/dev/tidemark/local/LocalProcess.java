@@ -2,6 +2,7 @@ package dev.tidemark.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.wire.FaultPlan;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -187,6 +188,28 @@ public final class LocalProcess {
   public void restoreDisk(Path copy) {
     kill();
     Trees.copy(copy, dir());
+  }
+
+  /** Replaces the faults that it suffers, even across restarts. It notices within 50 ms. */
+  public void setFaults(FaultPlan plan) {
+    if (!options.faultHooks) {
+      throw new LocalClusterException("the cluster was started without fault hooks");
+    }
+    try {
+      plan.writeTo(faultsFile());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The file that it watches if it has fault hooks. */
+  public Path faultsFile() {
+    return options.faultsFile(id());
+  }
+
+  /** Where a node with fault hooks records every load and free. */
+  public Path eventLog() {
+    return options.eventLog(id());
   }
 
   /** What its present incarnation has used, or nothing if it is down. */
