@@ -1,0 +1,22 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.client.TidemarkClient;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+
+/** A command that makes calls to a running cluster. */
+abstract class ClientCommand implements Callable<Integer> {
+  @Mixin Output output;
+  @Mixin Connection connection;
+
+  abstract void run(TidemarkClient client) throws IOException, InterruptedException;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    try (TidemarkClient client = connection.open()) {
+      run(client);
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.coordinator.CoordinatorConfig;
+import dev.tidemark.coordinator.CoordinatorProcess;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.core.planner.PlannerSettings;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "coordinator", description = "Run one coordinator.")
+final class CoordinatorCommand extends ServerCommand {
+  private static final PlannerSettings DEFAULTS = PlannerSettings.DEFAULTS;
+
+  @Option(
+      names = "--members",
+      required = true,
+      split = ",",
+      paramLabel = "ID=HOST:PORT",
+      description = "The whole group, with this one. The same for each of them.")
+  List<String> members = List.of();
+
+  @Option(names = "--port", description = "For the cluster. Default: its own in --members.")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "PORT",
+      description = "For probes and metrics. Default: none.")
+  @Nullable Integer httpPort;
+
+  @Option(
+      names = "--replace-after-ms",
+      paramLabel = "MS",
+      description =
+          "How long a node is down before its copies are remade. Default: ${DEFAULT-VALUE}.")
+  long replaceAfterMs = DEFAULTS.replaceAfterMs();
+
+  @Option(
+      names = "--epoch-ms",
+      paramLabel = "MS",
+      description = "Uploads and idempotency keys last ten of these. Default: ${DEFAULT-VALUE}.")
+  long epochMs = DEFAULTS.epochMs();
+
+  @Option(
+      names = "--gather-at",
+      paramLabel = "N",
+      description = "Small segments are gathered at this many. Default: ${DEFAULT-VALUE}.")
+  int gatherAt = DEFAULTS.gatherAt();
+
+  @Option(
+      names = "--span-bytes",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description =
+          "Neighbouring shards share a segment up to this size. Default: ${DEFAULT-VALUE}.")
+  long spanBytes = DEFAULTS.spanBytes();
+
+  @Option(
+      names = "--max-segment-bytes",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description = "Default: ${DEFAULT-VALUE}.")
+  long maxSegmentBytes = DEFAULTS.maxSegmentBytes();
+
+  @Option(
+      names = "--snapshot-every",
+      paramLabel = "N",
+      description = "Log entries between snapshots. Default: ${DEFAULT-VALUE}.")
+  int snapshotEvery = CoordinatorConfig.DEFAULT_SNAPSHOT_EVERY;
+
+  @Override
+  Running start() throws IOException {
+    List<Member> group = members.stream().map(Member::parse).toList();
+    var coordinator =
+        CoordinatorProcess.start(
+            new CoordinatorConfig(
+                id,
+                group,
+                dir,
+                address(host, port != null ? port : ownPort(group)),
+                httpPort == null ? null : address(host, httpPort),
+                new PlannerSettings(replaceAfterMs, epochMs, gatherAt, spanBytes, maxSegmentBytes),
+                snapshotEvery,
+                wireOptions()));
+    return new Running(coordinator::close, coordinator.stopped());
+  }
+
+  private int ownPort(List<Member> group) {
+    String address =
+        group.stream()
+            .filter(member -> member.id().equals(id))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("--members does not name " + id))
+            .address();
+    return Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** The flags that define a new collection. */
+final class Definition {
+  @Option(
+      names = "--field",
+      paramLabel = "NAME:TYPE",
+      split = ",",
+      converter = FieldConverter.class,
+      description = "A field: text, keyword, long, double, boolean or vector:DIMENSIONS.")
+  List<Field> fields = new ArrayList<>();
+
+  @Option(names = "--shards", paramLabel = "N", description = "Default: 16.")
+  @Nullable Integer shards;
+
+  @Option(names = "--copies", paramLabel = "N", description = "Of each shard. Default: 2.")
+  @Nullable Integer copies;
+
+  CreateRequest with(List<Field> allFields) {
+    return new CreateRequest(shards, copies, allFields, null, 0);
+  }
+
+  /** Fields as {@code --field} takes them. */
+  static String format(List<Field> fields) {
+    return fields.stream()
+        .map(
+            field ->
+                field.name()
+                    + ":"
+                    + field.type().name().toLowerCase(Locale.ROOT)
+                    + (field.dimensions() == 0 ? "" : ":" + field.dimensions()))
+        .collect(Collectors.joining(","));
+  }
+
+  static final class FieldConverter implements ITypeConverter<Field> {
+    private static final Pattern FORM =
+        Pattern.compile("(.+)[:=](?:(text|keyword|long|double|boolean)|vector:(\\d{1,9}))");
+
+    @Override
+    public Field convert(String text) {
+      Matcher field = FORM.matcher(text.strip());
+      if (!field.matches()) {
+        throw new TypeConversionException(
+            "'%s' is not NAME:TYPE, with text, keyword, long, double, boolean or vector:DIMENSIONS"
+                .formatted(text));
+      }
+      return field.group(2) == null
+          ? new Field(field.group(1), FieldType.VECTOR, Integer.parseInt(field.group(3)))
+          : Field.of(field.group(1), FieldType.valueOf(field.group(2).toUpperCase(Locale.ROOT)));
+    }
+  }
+}

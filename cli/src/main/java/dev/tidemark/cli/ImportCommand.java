@@ -1,0 +1,164 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.cli.imports.Import;
+import dev.tidemark.cli.imports.ImportException;
+import dev.tidemark.cli.imports.ReadOptions;
+import dev.tidemark.cli.imports.RowSource;
+import dev.tidemark.cli.imports.Saved;
+import dev.tidemark.client.Admin;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = "Save the rows of a CSV or JSON Lines file, creating the collection if need be.")
+final class ImportCommand implements Callable<Integer> {
+  /** A bulk load may be pushed back for as long as the cluster takes to catch up. */
+  private static final Duration BATCH_TIMEOUT = Duration.ofMinutes(5);
+
+  record DryRun(long rows, String fields) {}
+
+  @Parameters(index = "0", paramLabel = "COLLECTION")
+  String collection;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      description = "It may be gzipped. - is standard input.")
+  Path file;
+
+  @Mixin ReadOptions read;
+  @Mixin Definition definition;
+
+  @Option(names = "--dry-run", description = "Check the rows and show the fields. Save nothing.")
+  boolean dryRun;
+
+  @Option(names = "--batch-rows", paramLabel = "N", description = "Rows a seal. Default: 10000.")
+  int batchRows = 10_000;
+
+  @Option(names = "--parallel", paramLabel = "N", description = "Batches at a time. Default: 4.")
+  int parallel = 4;
+
+  @Option(
+      names = "--progress",
+      negatable = true,
+      description = "Show a progress bar. Default: on a terminal.")
+  @Nullable Boolean showProgress;
+
+  @Mixin Output output;
+  @Mixin Connection connection;
+
+  @Override
+  public Integer call() throws IOException {
+    if (batchRows < 1 || batchRows > Limits.MAX_BATCH_ROWS || parallel < 1 || parallel > 64) {
+      throw new ParameterException(
+          output.spec.commandLine(),
+          "--batch-rows goes from 1 to " + Limits.MAX_BATCH_ROWS + ", and --parallel from 1 to 64");
+    }
+    var bar =
+        new ProgressBar(
+            output.err(), Objects.requireNonNullElse(showProgress, Output.isTerminal()));
+    try (TidemarkClient control = connection.open();
+        TidemarkClient writer = connection.open(BATCH_TIMEOUT)) {
+      var job = new Import(writer, collection, batchRows, parallel);
+      var onSignal = new Thread(() -> output.note("\nStopped. " + job.halt().describe()));
+      Runtime.getRuntime().addShutdownHook(onSignal);
+      try (var source = new RowSource(file, read, bar)) {
+        run(control, source, job, bar);
+        return 0;
+      } catch (ImportException e) {
+        bar.clear();
+        output.note("tidemark: " + e.getMessage());
+        Saved saved = job.halt();
+        output.result(saved, saved::describe);
+        return 1;
+      } finally {
+        Runtime.getRuntime().removeShutdownHook(onSignal);
+      }
+    }
+  }
+
+  private void run(TidemarkClient client, RowSource source, Import job, ProgressBar bar)
+      throws IOException {
+    Optional<List<Field>> existing = existingFields(client.admin());
+    List<Field> fields =
+        existing.isPresent() ? existing.get() : source.inferFields(definition.fields);
+    CreateRequest request = definition.with(fields);
+    CollectionSpec spec = request.toSpec(collection);
+    RowSource.Checked checked = source.check(spec);
+    bar.clear();
+    if (!checked.unfilled().isEmpty()) {
+      output.note(
+          "No column fills " + checked.unfilled() + ". A row replaces the whole earlier row.");
+    }
+    String flags = Definition.format(fields);
+    if (dryRun) {
+      output.result(
+          new DryRun(checked.rows(), flags),
+          () -> "%d rows suit --field %s. Nothing was saved.".formatted(checked.rows(), flags));
+      return;
+    }
+    if (existing.isEmpty()) {
+      client.admin().create(collection, request);
+      output.note("Created " + collection + " with --field " + flags);
+    }
+    job.run(source, spec);
+    bar.clear();
+    Saved saved = job.halt();
+    output.result(saved, saved::describe);
+    awaitService(client, saved.change());
+  }
+
+  private Optional<List<Field>> existingFields(Admin admin) {
+    CollectionStatus status;
+    try {
+      status = admin.status(Checks.collectionName(collection));
+    } catch (TidemarkException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+    if (!status.fields().containsAll(definition.fields)
+        || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "%s exists with --shards %d --field %s. Drop it first, or use another name"
+              .formatted(collection, status.shards(), Definition.format(status.fields())));
+    }
+    return Optional.of(status.fields());
+  }
+
+  /** So that a search typed next finds the rows. They are saved whether or not this works. */
+  private void awaitService(TidemarkClient client, long change) {
+    var probe = SearchRequest.builder().limit(0).minChange(change).timeoutMs(Limits.MAX_TIMEOUT_MS);
+    try {
+      client.search(collection, probe.build());
+    } catch (TidemarkException e) {
+      if (e.code().retryable()) {
+        output.note("They are not all in service yet: see 'tidemark explain " + collection + "'.");
+      }
+    }
+  }
+}

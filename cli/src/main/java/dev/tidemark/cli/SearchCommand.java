@@ -1,0 +1,141 @@
+package dev.tidemark.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
+import dev.tidemark.client.Admin;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+@Command(name = "search", description = "Search a collection.")
+final class SearchCommand extends ClientCommand {
+  private static final int FACET_VALUES_SHOWN = 20;
+
+  @Parameters(index = "0", paramLabel = "COLLECTION")
+  String collection;
+
+  @Parameters(index = "1..*", paramLabel = "WORD", description = "Words that must all occur.")
+  List<String> words = new ArrayList<>();
+
+  @Option(
+      names = "--filter",
+      paramLabel = "FILTER",
+      description = "Such as brand=Elm, 'brand=Elm|Oak' or 'price<=90'. All must hold.")
+  List<String> filters = new ArrayList<>();
+
+  @Option(
+      names = "--sort",
+      split = ",",
+      paramLabel = "FIELD[:desc]",
+      description = "Default: by score.")
+  List<String> sorts = new ArrayList<>();
+
+  @Option(names = "--facet", split = ",", paramLabel = "FIELD", description = "Count its values.")
+  List<String> facets = new ArrayList<>();
+
+  @Option(names = "--id", paramLabel = "ID", description = "Look up only these rows.")
+  @Nullable List<String> ids;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Hits a page. Default: 10.")
+  @Nullable Integer limit;
+
+  @Option(names = "--min-change", paramLabel = "N", description = "Wait for this seal.")
+  @Nullable Long minChange;
+
+  @Option(names = "--all", description = "Print every page, all from one version.")
+  boolean all;
+
+  @Option(
+      names = "--request",
+      paramLabel = "JSON",
+      description = "A search as HTTP takes it, to which the other flags add.")
+  String request = "{}";
+
+  @Override
+  void run(TidemarkClient client) {
+    SearchRequest search = search(client.admin());
+    Stream<SearchResponse> pages =
+        all ? client.pages(collection, search) : Stream.of(client.search(collection, search));
+    pages.forEach(page -> output.result(page, () -> text(page)));
+  }
+
+  private SearchRequest search(Admin admin) {
+    SearchRequest base = Json.read(request.getBytes(UTF_8), SearchRequest.class);
+    List<Field> fields = filters.isEmpty() ? List.of() : admin.status(collection).fields();
+    return base.toBuilder()
+        .text(words.isEmpty() ? base.text() : String.join(" ", words))
+        .filter(concat(base.filter(), filters.stream().map(f -> FilterText.parse(f, fields))))
+        .sort(concat(base.sort(), sorts.stream().map(SearchCommand::sort)))
+        .facets(concat(base.facets(), facets.stream()))
+        .ids(ids == null ? base.ids() : ids)
+        .limit(Objects.requireNonNullElse(limit, all ? Limits.MAX_HITS : base.limit()))
+        .minChange(Objects.requireNonNullElse(minChange, base.minChange()))
+        .pin(all || base.pin())
+        .build();
+  }
+
+  private static <T> List<T> concat(List<T> first, Stream<T> more) {
+    return Stream.concat(first.stream(), more).toList();
+  }
+
+  private static Sort sort(String key) {
+    return key.endsWith(":desc")
+        ? Sort.desc(key.replaceFirst(":desc$", ""))
+        : Sort.asc(key.replaceFirst(":asc$", ""));
+  }
+
+  private static String text(SearchResponse answer) {
+    var text = new StringJoiner("\n");
+    text.add(
+        String.format(
+            Locale.ROOT,
+            "%,d found in version %d, through seal %d.\n",
+            answer.total(),
+            answer.version(),
+            answer.through()));
+    if (!answer.hits().isEmpty()) {
+      text.add(hits(answer.hits()).toString());
+    }
+    answer.facets().forEach((field, counts) -> text.add(facet(field, counts)));
+    return text.toString();
+  }
+
+  private static Table hits(List<Hit> hits) {
+    List<JsonNode> rows = hits.stream().map(hit -> hit.row().tree()).toList();
+    List<String> fields =
+        rows.stream().flatMap(r -> r.propertyNames().stream()).distinct().toList();
+    var table = new Table(concat(List.of("id"), fields.stream()).toArray(String[]::new));
+    for (int i = 0; i < rows.size(); i++) {
+      Stream<String> cells =
+          fields.stream()
+              .map(rows.get(i)::path)
+              .map(v -> v.isString() ? v.asString() : v.toString());
+      table.add(concat(List.of(hits.get(i).id()), cells).toArray());
+    }
+    return table;
+  }
+
+  private static String facet(String field, List<FacetCount> counts) {
+    var table = new Table(field, "count");
+    counts.stream().limit(FACET_VALUES_SHOWN).forEach(c -> table.add(c.value(), c.count()));
+    int more = counts.size() - FACET_VALUES_SHOWN;
+    return table + (more > 0 ? "and " + more + " more, which --json shows\n" : "");
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Memory;
+import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.Target;
+import dev.tidemark.model.status.Wait;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** The cluster's reports, for people. */
+final class StatusText {
+  private StatusText() {}
+
+  static String cluster(ClusterStatus cluster) {
+    String members =
+        cluster.coordinators().stream()
+            .map(member -> member.id() + (member.up() ? "" : " (down)"))
+            .collect(Collectors.joining(", "));
+    return "Coordinators: %s. %s leads, in term %d. Workers: %d.\n"
+        .formatted(members, cluster.leader(), cluster.term(), cluster.workers());
+  }
+
+  static String nodes(List<NodeStatus> nodes) {
+    var table =
+        new Table(
+            "NODE",
+            "STATE",
+            "COPIES",
+            "BUDGET",
+            "CURRENT",
+            "NEXT",
+            "STAGED",
+            "SUPERSEDED",
+            "FAILED FREES",
+            "SAFE TO STOP",
+            "URL");
+    for (NodeStatus node : nodes) {
+      Memory memory = node.memory();
+      table.add(
+          node.id(),
+          !node.up() ? "down" : node.draining() ? "draining" : "up",
+          node.copies(),
+          ByteSize.format(node.budgetBytes()),
+          ByteSize.format(memory.currentBytes()),
+          ByteSize.format(memory.nextBytes()),
+          ByteSize.format(memory.stagedBytes()),
+          ByteSize.format(memory.supersededBytes()),
+          memory.failedFrees(),
+          node.safeToStop() ? "yes" : "no",
+          node.url());
+    }
+    return table.toString();
+  }
+
+  /** Those that need attention come first. */
+  static String collections(List<CollectionSummary> collections) {
+    if (collections.isEmpty()) {
+      return "There are no collections. 'tidemark import' makes one from a file.\n";
+    }
+    var table =
+        new Table(
+            "COLLECTION",
+            "STATE",
+            "CURRENT",
+            "NEXT",
+            "THROUGH",
+            "SAVED",
+            "LAG",
+            "SHARDS",
+            "COPIES",
+            "SEGMENTS",
+            "SIZE");
+    collections.stream()
+        .sorted(Comparator.comparing(c -> c.blocked() == null))
+        .forEach(
+            c ->
+                table.add(
+                    c.name(),
+                    word(c.state())
+                        + (c.blocked() == null ? "" : ": " + c.blocked().cause().code()),
+                    c.current().version(),
+                    c.next() == null ? "-" : c.next().version(),
+                    c.current().through(),
+                    c.saved(),
+                    time(c.lagMs()),
+                    c.shards(),
+                    c.copies(),
+                    c.segments(),
+                    ByteSize.format(c.bytes())));
+    return table.toString();
+  }
+
+  static String headline(CollectionStatus status) {
+    Target next = status.next();
+    return "%s is %s. Current is version %d, through seal %d%s. The newest saved seal is %d."
+        .formatted(
+            status.name(),
+            word(status.state()),
+            status.current().version(),
+            status.current().through(),
+            next == null
+                ? ""
+                : "; next is version %d, through seal %d".formatted(next.version(), next.through()),
+            status.saved());
+  }
+
+  static String collection(CollectionStatus status) {
+    var copies = new Table("NODE", "SHARDS", "STATE", "READABLE");
+    status
+        .placement()
+        .forEach(
+            copy -> copies.add(copy.node(), copy.shards(), word(copy.state()), copy.readable()));
+    return """
+        %s
+        Fields:   %s
+        Indexes:  %s, %d outdated
+        Data:     %d shards, %d copies, %d segments, %s a copy
+        Retained: versions %s
+
+        %s"""
+        .formatted(
+            headline(status),
+            Definition.format(status.fields()),
+            Json.MAPPER.writeValueAsString(status.indexes()),
+            status.outdatedIndexes(),
+            status.shards(),
+            status.copies(),
+            status.segments(),
+            ByteSize.format(status.bytes()),
+            status.retained(),
+            copies);
+  }
+
+  static String of(Wait wait) {
+    var facts = new StringJoiner(", ");
+    facts.add(wait.cause().code());
+    Optional.ofNullable(wait.shard()).ifPresent(shard -> facts.add("shard " + shard));
+    Optional.ofNullable(wait.node()).ifPresent(node -> facts.add("node " + node));
+    Optional.ofNullable(wait.object()).ifPresent(object -> facts.add("object " + object));
+    if (wait.bytes() > 0) {
+      facts.add(
+          ByteSize.format(wait.bytes()) + (wait.cause() == Wait.Cause.MEMORY ? " short" : ""));
+    }
+    facts.add("for " + time(wait.waitingMs()));
+    return "%s\n  (%s)\n  What would help: %s".formatted(wait.message(), facts, wait.remedy());
+  }
+
+  private static String time(long ms) {
+    return ms < 10_000 ? ms + " ms" : ms < 600_000 ? ms / 1000 + " s" : ms / 60_000 + " min";
+  }
+
+  private static String word(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+}

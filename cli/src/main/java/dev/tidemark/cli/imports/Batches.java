@@ -1,0 +1,150 @@
+package dev.tidemark.cli.imports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.api.Row;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+
+/**
+ * Saves rows in batches of neighbouring lines, several at a time. A batch waits for any earlier one
+ * that shares an id with it, so the last line for an id wins.
+ */
+final class Batches {
+  private static final int MAX_BYTES = 4 << 20;
+
+  /** Saves JSON Lines as one change, and gives its number. */
+  interface Sink {
+    CompletableFuture<Long> write(byte[] jsonLines);
+  }
+
+  private record Sent(Saved.Lines lines, int rows, CompletableFuture<Long> change) {}
+
+  private record InFlight(Set<String> ids, CompletableFuture<Long> change) {}
+
+  private final Sink sink;
+  private final int maxRows;
+  private final int parallel;
+  private final List<Sent> sent = new ArrayList<>();
+  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private Set<String> ids = new HashSet<>();
+  private int rows;
+  private long firstLine;
+  private long lastLine;
+  private boolean halted;
+  private boolean failed;
+
+  Batches(Sink sink, int maxRows, int parallel) {
+    this.sink = sink;
+    this.maxRows = maxRows;
+    this.parallel = parallel;
+  }
+
+  void add(long line, Row row) {
+    if (rows++ == 0) {
+      firstLine = line;
+    }
+    lastLine = line;
+    ids.add(row.id());
+    byte[] fields = row.delete() ? Json.write(Map.of(Columns.DELETE, true)) : row.json().bytes();
+    body.writeBytes("{\"id\":".getBytes(UTF_8));
+    body.writeBytes(Json.write(row.id()));
+    if (fields.length > "{}".length()) {
+      body.write(',');
+    }
+    body.write(fields, 1, fields.length - 1);
+    body.write('\n');
+    if (rows >= maxRows || body.size() >= MAX_BYTES) {
+      send();
+    }
+  }
+
+  /** Saves every row that was added, unless a batch has failed. */
+  void finish() {
+    if (failed) {
+      return;
+    }
+
+    if (rows > 0) {
+      send();
+    }
+    while (!inFlight.isEmpty()) {
+      awaitOldest();
+    }
+  }
+
+  /** Sends nothing more, and says what is saved so far. Any thread may call it. */
+  synchronized Saved halt() {
+    halted = true;
+    long savedRows = 0;
+    long newest = 0;
+    var saved = new ArrayList<Saved.Lines>();
+    var unsure = new ArrayList<Saved.Lines>();
+    boolean previousSaved = false;
+    for (Sent batch : sent) {
+      boolean isSaved = batch.change().state() == Future.State.SUCCESS;
+      if (isSaved) {
+        savedRows += batch.rows();
+        newest = Math.max(newest, batch.change().resultNow());
+        long first = previousSaved ? saved.removeLast().first() : batch.lines().first();
+        saved.add(new Saved.Lines(first, batch.lines().last()));
+      } else if (!wasRefused(batch.change())) {
+        unsure.add(batch.lines());
+      }
+      previousSaved = isSaved;
+    }
+    return new Saved(savedRows, newest, saved, unsure);
+  }
+
+  private static boolean wasRefused(CompletableFuture<Long> change) {
+    return change.isCompletedExceptionally()
+        && change.exceptionNow() instanceof TidemarkException e
+        && !e.code().retryable()
+        && e.code() != ErrorCode.INTERNAL;
+  }
+
+  private void send() {
+    while (inFlight.size() >= parallel
+        || inFlight.stream().anyMatch(earlier -> !Collections.disjoint(earlier.ids(), ids))) {
+      awaitOldest();
+    }
+    synchronized (this) {
+      if (halted) {
+        throw new ImportException("the import was stopped");
+      }
+      CompletableFuture<Long> change = sink.write(body.toByteArray());
+      sent.add(new Sent(new Saved.Lines(firstLine, lastLine), rows, change));
+      inFlight.add(new InFlight(ids, change));
+    }
+    body.reset();
+    ids = new HashSet<>();
+    rows = 0;
+  }
+
+  private void awaitOldest() {
+    try {
+      inFlight.remove().change().join();
+    } catch (CompletionException e) {
+      failed = true;
+      // The others' fate belongs in the report.
+      inFlight.forEach(other -> other.change().exceptionally(_ -> 0L).join());
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      throw new ImportException("a batch failed: " + cause.getMessage(), cause);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.tidemark.cli.imports;
+
+import dev.tidemark.api.Checks;
+import java.math.BigDecimal;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV value, whose type only its field can tell.
+ *
+ * @param mark the file's decimal mark, if the user has named it
+ * @param semicolons whether the file has semicolons, as spreadsheets write where the mark is a
+ *     comma
+ */
+record Cell(String text, @Nullable DecimalMark mark, boolean semicolons) {
+  boolean isNumber() {
+    return DecimalMark.POINT.read(text) != null || DecimalMark.COMMA.read(text) != null;
+  }
+
+  /** Its number, or null if it is none. A number that could be two is refused, never guessed. */
+  @Nullable BigDecimal number() {
+    if (mark != null) {
+      return mark.read(text);
+    }
+    BigDecimal point = DecimalMark.POINT.read(text);
+    if (point != null && !semicolons && text.indexOf(',') < 0) {
+      return point;
+    }
+    BigDecimal comma = DecimalMark.COMMA.read(text);
+    if (point != null && comma != null && point.compareTo(comma) != 0) {
+      throw Checks.bad(
+          "%s is %s with --decimal point and %s with --decimal comma: say which"
+              .formatted(Checks.quote(text), point.toPlainString(), comma.toPlainString()));
+    }
+    return point != null ? point : comma;
+  }
+
+  @Nullable Boolean truth() {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "1" -> true;
+      case "false", "no", "0" -> false;
+      default -> null;
+    };
+  }
+}

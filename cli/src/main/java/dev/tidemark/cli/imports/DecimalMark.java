@@ -1,0 +1,38 @@
+package dev.tidemark.cli.imports;
+
+import java.math.BigDecimal;
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The two ways to write numbers: 1,234.5 and 1.234,5. Either may group by space or apostrophe. */
+enum DecimalMark {
+  POINT('.', ','),
+  COMMA(',', '.');
+
+  private static final int MAX_CHARS = 100;
+
+  private final char mark;
+  private final Pattern form;
+  private final Pattern grouping;
+
+  DecimalMark(char mark, char group) {
+    this.mark = mark;
+    this.grouping = Pattern.compile("[ '\u2019" + group + "]");
+    this.form =
+        Pattern.compile(
+            "[-+]?(?=[%1$s]?\\d)(\\d*|[1-9]\\d{0,2}(%2$s\\d{3})+)([%1$s]\\d*)?([eE][-+]?\\d{1,3})?"
+                .formatted(mark, grouping));
+  }
+
+  /** The number that {@code text} is when written this way, if it is one. */
+  @Nullable BigDecimal read(String text) {
+    if (text.length() > MAX_CHARS) {
+      return null;
+    }
+    String plain = Normalizer.normalize(text, Normalizer.Form.NFKC).replace('\u2212', '-').strip();
+    return form.matcher(plain).matches()
+        ? new BigDecimal(grouping.matcher(plain).replaceAll("").replace(mark, '.'))
+        : null;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tidemark.cli.imports;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.CollectionSpec;
+import java.io.IOException;
+import java.util.UUID;
+
+/** Saves a source's rows into a collection, and keeps count of what is saved. */
+public final class Import {
+  private final Batches batches;
+
+  public Import(TidemarkClient client, String collection, int batchRows, int parallel) {
+    batches =
+        new Batches(
+            lines -> client.writeAsync(collection, lines, UUID.randomUUID().toString()),
+            batchRows,
+            parallel);
+  }
+
+  /** At a bad row, saves all the rows before it and then throws. */
+  public void run(RowSource source, CollectionSpec spec) throws IOException {
+    try {
+      source.forEach(spec, (row, line) -> batches.add(line, row));
+    } finally {
+      batches.finish();
+    }
+  }
+
+  /** Sends nothing more, and says what is saved. Any thread may call it. */
+  public Saved halt() {
+    return batches.halt();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tidemark.cli.imports;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.api.JsonErrors;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.JacksonIOException;
+
+/** JSON objects: one a line, spread over many lines, or in one array. */
+final class JsonRows implements RowReader {
+  private final JsonParser in;
+
+  JsonRows(Reader text) {
+    in = Json.MAPPER.createParser(text);
+  }
+
+  @Override
+  public @Nullable RawRow next() throws IOException {
+    long line = 0;
+    try {
+      JsonToken token = in.nextToken();
+      while (token == JsonToken.END_ARRAY || isOutermostArray(token)) {
+        token = in.nextToken();
+      }
+      if (token == null) {
+        return null;
+      }
+      line = in.currentTokenLocation().getLineNr();
+      if (token != JsonToken.START_OBJECT) {
+        throw new ImportException(line, "expected a JSON object");
+      }
+      var values = new LinkedHashMap<String, @Nullable Object>();
+      for (String name = in.nextName(); name != null; name = in.nextName()) {
+        boolean string = in.nextToken() == JsonToken.VALUE_STRING;
+        values.put(name, string ? in.getString() : in.readValueAs(Object.class));
+      }
+      return new RawRow(line, values);
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    } catch (JacksonException e) {
+      long at = in.currentLocation().getLineNr();
+      String row = line == 0 || line == at ? "" : ", in the row that starts on line " + line;
+      throw new ImportException(at, JsonErrors.describe(e) + row, e);
+    }
+  }
+
+  private boolean isOutermostArray(@Nullable JsonToken token) {
+    return token == JsonToken.START_ARRAY && in.streamReadContext().getNestingDepth() == 1;
+  }
+}

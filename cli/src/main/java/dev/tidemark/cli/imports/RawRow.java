@@ -1,0 +1,12 @@
+package dev.tidemark.cli.imports;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row as its file has it.
+ *
+ * @param line where it starts
+ * @param values by column: a {@link Cell}, a JSON value, or null where there is none
+ */
+record RawRow(long line, Map<String, @Nullable Object> values) {}

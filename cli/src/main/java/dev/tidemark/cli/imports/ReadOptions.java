@@ -1,0 +1,58 @@
+package dev.tidemark.cli.imports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to read a file of rows. */
+public final class ReadOptions {
+  enum Format {
+    CSV,
+    JSON
+  }
+
+  @Option(
+      names = "--id",
+      paramLabel = "COLUMN",
+      description = "The column that holds each row's id. Default: id.")
+  String id = "id";
+
+  @Option(
+      names = "--rename",
+      paramLabel = "COLUMN=FIELD",
+      description = "Read a column into a field of another name.")
+  Map<String, String> renamed = new LinkedHashMap<>();
+
+  @Option(names = "--ignore", paramLabel = "COLUMN", description = "Leave a column out.")
+  List<String> ignored = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|json",
+      description = "Default: json if the text starts with { or [, else csv.")
+  @Nullable Format format;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "NAME",
+      description = "Such as windows-1252 or UTF-16. Default: UTF-8.")
+  Charset encoding = UTF_8;
+
+  @Option(
+      names = "--decimal",
+      paramLabel = "point|comma",
+      description = "The decimal mark, for files in which 1,234 or 1.234 could mean two things.")
+  @Nullable DecimalMark decimal;
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "A value that means no value, such as n/a. An empty cell always does.")
+  List<String> nulls = new ArrayList<>();
+}

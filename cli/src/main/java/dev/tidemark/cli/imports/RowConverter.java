@@ -1,0 +1,136 @@
+package dev.tidemark.cli.imports;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.TidemarkException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import tools.jackson.core.JacksonException;
+
+/** Gives a file's rows their fields' types, and checks them as the cluster will. */
+final class RowConverter {
+  private final ReadOptions options;
+  private final Columns columns;
+  private final RowParser parser;
+  private final Map<String, Field> fields = new LinkedHashMap<>();
+  private final Set<String> unfilled = new LinkedHashSet<>();
+
+  RowConverter(CollectionSpec spec, ReadOptions options) {
+    this.options = options;
+    this.columns = new Columns(options, spec.fields());
+    this.parser = new RowParser(spec);
+    spec.fields().forEach(field -> fields.put(field.name(), field));
+    unfilled.addAll(fields.keySet());
+  }
+
+  Row convert(RawRow raw) {
+    try {
+      String id = idOf(raw);
+      Row row = parser.row(id, valuesOf(raw));
+      // The rest of the line is {"id":"…",}, where each character of the id may need an escape.
+      if (row.json().bytes().length + 6L * id.length() + 9 > Limits.MAX_ROW_BYTES) {
+        throw Checks.bad("a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
+      }
+      return isDelete(raw) ? Row.deleteOf(id) : row;
+    } catch (TidemarkException e) {
+      throw new ImportException(raw.line(), e.getMessage(), e);
+    }
+  }
+
+  /** The fields that no row so far has had a column for. */
+  Set<String> unfilled() {
+    return unfilled;
+  }
+
+  private String idOf(RawRow raw) {
+    var named = raw.values().keySet().stream().filter(c -> columns.use(c).isId()).toList();
+    if (named.isEmpty()) {
+      throw Checks.bad(Columns.noId(options.id, raw.values().keySet()));
+    }
+    String column = named.contains(options.id) ? options.id : named.getFirst();
+    Object id = raw.values().get(column);
+    return switch (id) {
+      case null -> throw Checks.bad("it has no id: " + Checks.quote(column) + " is empty");
+      case Cell cell -> cell.text();
+      case String _, Integer _, Long _, BigInteger _ -> id.toString();
+      default -> throw Checks.bad("the id must be a string or a whole number");
+    };
+  }
+
+  private static boolean isDelete(RawRow raw) {
+    return switch (raw.values().get(Columns.DELETE)) {
+      case null -> false;
+      case Boolean delete -> delete;
+      case Cell cell when cell.truth() != null -> Objects.equals(cell.truth(), true);
+      default -> throw Checks.bad("\"_delete\" must be true or false");
+    };
+  }
+
+  private Map<String, Object> valuesOf(RawRow raw) {
+    var values = new LinkedHashMap<String, Object>();
+    raw.values()
+        .forEach(
+            (column, value) -> {
+              String name = columns.use(column).field();
+              if (name == null) {
+                return;
+              }
+              Field field = fields.get(name);
+              if (field == null) {
+                throw Checks.bad(
+                    "column %s is none of the fields %s: use --ignore or --rename"
+                        .formatted(Checks.quote(column), fields.keySet()));
+              }
+              unfilled.remove(name);
+              if (value != null && values.put(name, typed(field, value)) != null) {
+                throw Checks.bad(
+                    "two columns fill field \"" + name + "\": use --ignore or --rename");
+              }
+            });
+    return values;
+  }
+
+  /** A value that does not suit its field is left as it is, for the parser to refuse. */
+  private static Object typed(Field field, Object value) {
+    if (!(value instanceof Cell cell)) {
+      return value;
+    }
+    return switch (field.type()) {
+      case TEXT, KEYWORD -> cell.text();
+      case BOOLEAN -> Objects.requireNonNullElse(cell.truth(), cell.text());
+      case DOUBLE -> number(field, cell).doubleValue();
+      case LONG -> {
+        BigDecimal number = number(field, cell);
+        yield number.stripTrailingZeros().scale() <= 0 ? number.toBigInteger() : cell.text();
+      }
+      case VECTOR -> {
+        try {
+          yield Objects.requireNonNullElse(Json.MAPPER.readValue(cell.text(), Object.class), "");
+        } catch (JacksonException notJson) {
+          yield cell.text();
+        }
+      }
+    };
+  }
+
+  private static BigDecimal number(Field field, Cell cell) {
+    BigDecimal number = cell.number();
+    if (number == null) {
+      throw Checks.bad(
+          ("field \"%1$s\" must be a number, not %2$s. Correct it, pass --null %2$s, or create"
+                  + " the collection with --field %1$s:keyword")
+              .formatted(field.name(), Checks.quote(cell.text())));
+    }
+    return number;
+  }
+}

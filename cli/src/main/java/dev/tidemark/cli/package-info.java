@@ -1,0 +1,2 @@
+/** The {@code tidemark} command. It parses flags and prints; the work is done elsewhere. */
+package dev.tidemark.cli;
