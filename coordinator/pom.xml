@@ -35,5 +35,11 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+  <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.3.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -87,7 +87,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private void listen(CoordinatorConfig config) throws IOException {
     GroupServer group = own(new GroupServer(log::answer));
-    roster.watch(members -> peers.announce(members.stream().map(Member::address).toList()));
+    roster.watch(members -> peers.announce(Member.addresses(members)));
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.group;
 
+import java.util.List;
+import java.util.Collection;
 import dev.tidemark.wire.Addresses;
 import java.util.regex.Pattern;
 
@@ -32,7 +34,9 @@ public record Member(String id, String address, long generation) {
     return new Member(text.substring(0, equals), text.substring(equals + 1));
   }
 
-  /** The member that takes this seat at another address. */
+  public static List<String> addresses(Collection<Member> members) { return members.stream().map(Member::address).toList(); }
+
+/** The member that takes this seat at another address. */
   public Member replacedBy(String newAddress) {
     return new Member(id, newAddress, generation + 1);
   }

@@ -9,9 +9,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Network {
   Method<byte[], byte[]> METHOD = new Method<>(10, Codec.BYTES, Codec.BYTES);
 
-  CompletableFuture<byte[]> ask(Member to, byte[] request, long timeoutMs);
+  CompletableFuture<byte[]> ask(String address, byte[] request, long timeoutMs);
 
   static Network over(Wire wire) {
-    return (to, request, timeoutMs) -> wire.call(to.address(), METHOD, request, timeoutMs);
+    return (address, request, timeoutMs) -> wire.call(address, METHOD, request, timeoutMs);
   }
 }

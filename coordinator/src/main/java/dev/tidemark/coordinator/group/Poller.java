@@ -31,15 +31,15 @@ public final class Poller {
     this.own = own;
   }
 
-  /** Asks {@code members} at once, and returns the standing of those that answer, by id. */
+  /** Asks {@code addresses} at once, and returns the standing of those that answer, by id. */
   public static Map<String, Standing> poll(
-      Network network, List<Member> members, List<Member> roster) {
+      Network network, List<String> addresses, List<Member> roster) {
     byte[] request = Format.encode(new GroupRequest.Poll(roster));
     List<CompletableFuture<Optional<Standing>>> answers = new ArrayList<>();
-    for (Member member : members) {
+    for (String address : addresses) {
       answers.add(
           network
-              .ask(member, request, TIMEOUT_MS)
+              .ask(address, request, TIMEOUT_MS)
               .thenApply(reply -> Optional.of(Format.decode(reply, Standing.class)))
               .exceptionally(_ -> Optional.empty()));
     }
@@ -50,7 +50,7 @@ public final class Poller {
 
   /** Runs one round, and blocks until every member has answered or timed out. */
   public void round() throws IOException {
-    Map<String, Standing> answers = poll(network, roster.others(), roster.members());
+    Map<String, Standing> answers = poll(network, Member.addresses(roster.others()), roster.members());
     for (Standing answer : answers.values()) {
       roster.merge(answer.roster());
     }

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  */
 public final class Roster {
   /** The rule for merging, in which the address only breaks a tie between two operators. */
-  public static final Comparator<Member> SUCCESSION =
+  static final Comparator<Member> SUCCESSION =
       Comparator.comparingLong(Member::generation).thenComparing(Member::address);
 
   private record Saved(List<Member> replacements) {}

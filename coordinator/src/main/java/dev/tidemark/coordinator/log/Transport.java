@@ -137,7 +137,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
       RaftRpcRequestProto header, GroupRequest.Kind kind, MessageLite request, long timeoutMs) {
     Member to = roster.seat(header.getReplyId().toStringUtf8());
     byte[] bytes = Format.encode(new GroupRequest.Raft(roster.self(), kind, request.toByteArray()));
-    return network.ask(to, bytes, timeoutMs);
+    return network.ask(to.address(), bytes, timeoutMs);
   }
 
   static byte[] await(CompletableFuture<byte[]> reply) throws IOException {

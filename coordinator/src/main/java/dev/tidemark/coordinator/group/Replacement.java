@@ -1,0 +1,101 @@
+package dev.tidemark.coordinator.group;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+import java.util.function.BinaryOperator;
+
+/** An operator's command that gives a dead member's seat to a new address. */
+public final class Replacement {
+  /**
+   * What was done.
+   *
+   * @param members the group as it now is
+   * @param told the ids of the members that have saved it. The others learn it from these.
+   */
+  public record Outcome(List<Member> members, List<String> told) {}
+
+  private Replacement() {}
+
+  /**
+   * Tells the surviving members that {@code wanted} holds its seat from now on.
+   *
+   * @param addresses of one or more members
+   * @param force go on even if the survivors cannot vouch for every confirmed change
+   * @throws TidemarkException if nothing was changed
+   */
+  public static Outcome replace(
+      Network network, List<String> addresses, Member wanted, boolean force) {
+    Map<String, Member> seats = seats(Poller.poll(network, addresses, List.of()).values());
+    if (seats.isEmpty()) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "no coordinator answers at " + addresses);
+    }
+    Member old = seats.remove(wanted.id());
+    if (old == null) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND,
+          "no member is called %s; a replacement keeps the id of one of %s"
+              .formatted(wanted.id(), seats.keySet()));
+    }
+    List<String> survivors = Member.addresses(seats.values());
+    if (survivors.contains(wanted.address())) {
+      throw conflict("another member is at " + wanted.address());
+    }
+    boolean moves = !old.address().equals(wanted.address());
+    if (moves) {
+      if (Poller.poll(network, List.of(old.address()), List.of()).containsKey(old.id())) {
+        throw conflict(old + " still answers; stop it first");
+      }
+      if (!force) {
+        checkNothingIsLost(old, seats.keySet(), Poller.poll(network, survivors, List.of()));
+      }
+    }
+    seats.put(old.id(), moves ? old.replacedBy(wanted.address()) : old);
+    List<Member> members = List.copyOf(seats.values());
+    Set<String> told = Poller.poll(network, survivors, members).keySet();
+    if (told.isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE, "no other member confirmed the replacement; run it again");
+    }
+    return new Outcome(members, List.copyOf(told));
+  }
+
+  /** A majority that has passed the gate overlaps every majority that ever confirmed a change. */
+  private static void checkNothingIsLost(
+      Member old, Set<String> survivors, Map<String, Standing> answers) {
+    var doubtful = new TreeSet<>(survivors);
+    answers.values().stream()
+        .filter(Standing::caughtUp)
+        .forEach(standing -> doubtful.remove(standing.member().id()));
+    int majority = (survivors.size() + 1) / 2 + 1;
+    if (survivors.size() - doubtful.size() < majority) {
+      throw conflict(
+          ("%s restarted or down, so cannot vouch for what %s held. If a disk there is an old copy"
+                  + " or is empty, changes that were confirmed may be lost for good. Bring %s back"
+                  + " if you can. If you are sure of those disks, or accept the risk, add --force.")
+              .formatted(
+                  String.join(" and ", doubtful) + (doubtful.size() == 1 ? " is" : " are"),
+                  old.id(),
+                  old.id()));
+    }
+  }
+
+  private static Map<String, Member> seats(Collection<Standing> standings) {
+    return standings.stream()
+        .flatMap(standing -> standing.roster().stream())
+        .collect(
+            Collectors.toMap(
+                Member::id, m -> m, BinaryOperator.maxBy(Roster.SUCCESSION), TreeMap::new));
+  }
+
+  private static TidemarkException conflict(String message) {
+    return new TidemarkException(ErrorCode.CONFLICT, message);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tidemark.coordinator.group;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class GateTest {
+  private final Gate gate = new Gate();
+
+  private static Standing at(long term, long entryTerm, long index) {
+    var end = new LogEnd(entryTerm, index);
+    return new Standing(new Member("c", "localhost:1"), term, end, false, false, List.of());
+  }
+
+  @Test
+  void refusesEverythingUntilItHasHeardFromEveryone() {
+    gate.reached(new LogEnd(9, 99));
+    assertThat(gate.mayFollow(9)).isFalse();
+    assertThat(gate.mayVote(10, new LogEnd(9, 99))).isFalse();
+    assertThat(gate.mayPreVote(new LogEnd(9, 99))).isFalse();
+  }
+
+  @Test
+  void actsAsIfItHadTheHighestTermAndLog() {
+    gate.heard(List.of(at(1, 1, 3), at(7, 4, 50), at(5, 5, 20)));
+    assertThat(gate.mayFollow(6)).isFalse();
+    assertThat(gate.mayFollow(7)).isTrue();
+    assertThat(gate.mayVote(7, new LogEnd(5, 20))).isFalse();
+    assertThat(gate.mayVote(8, new LogEnd(4, 50))).isFalse();
+    assertThat(gate.mayVote(8, new LogEnd(5, 20))).isTrue();
+
+    gate.reached(new LogEnd(5, 19));
+    assertThat(gate.isOpen()).isFalse();
+    gate.reached(new LogEnd(5, 20));
+    assertThat(gate.isOpen()).isTrue();
+    assertThat(gate.mayFollow(6)).isFalse();
+    assertThat(gate.mayVote(7, new LogEnd(5, 20))).isFalse();
+  }
+
+  @Test
+  void aLaterRoundLowersTheFloorsEntryButNeverItsTerm() {
+    gate.heard(List.of(at(7, 5, 20)));
+    gate.heard(List.of(at(6, 5, 18)));
+    gate.heard(List.of(at(9, 9, 90)));
+    assertThat(gate.mayVote(8, new LogEnd(5, 18))).isTrue();
+    assertThat(gate.mayFollow(6)).isFalse();
+  }
+}

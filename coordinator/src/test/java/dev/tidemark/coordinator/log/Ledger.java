@@ -1,0 +1,47 @@
+package dev.tidemark.coordinator.log;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.coordinator.disk.DurableFiles;
+import dev.tidemark.coordinator.disk.Format;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** A replica that is just the list of its entries. */
+final class Ledger implements Replica {
+  private final List<String> entries = new ArrayList<>();
+  volatile int restores;
+  volatile boolean diskFull;
+
+  synchronized List<String> entries() {
+    return List.copyOf(entries);
+  }
+
+  @Override
+  public synchronized boolean apply(byte[] entry) {
+    return entries.add(new String(entry, UTF_8));
+  }
+
+  @Override
+  public DurableFiles.Writer capture() {
+    List<String> captured = entries();
+    return out -> {
+      if (diskFull) {
+        out.write(new byte[10]);
+        throw new IOException("No space left on device");
+      }
+      Format.pack(captured, out);
+    };
+  }
+
+  @Override
+  public synchronized void restore(InputStream snapshot) throws IOException {
+    entries.clear();
+    Collections.addAll(entries, Format.unpack(snapshot, String[].class));
+    restores++;
+  }
+}

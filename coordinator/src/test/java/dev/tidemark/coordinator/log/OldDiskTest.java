@@ -1,0 +1,155 @@
+package dev.tidemark.coordinator.log;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members that come back having forgotten what they confirmed. */
+class OldDiskTest {
+  private static final int ROUNDS = Integer.getInteger("rounds", 5);
+
+  @TempDir Path dir;
+
+  @ParameterizedTest(name = "wiped: {0}")
+  @ValueSource(booleans = {false, true})
+  void theCatalogWaitsForTheOnlyMemberThatStillHoldsAChange(boolean wiped) throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String a = group.leader();
+      String b = group.others(a).getFirst();
+      String c = group.others(a).getLast();
+      group.write(3);
+      group.assertNothingLost();
+      group.stop(b);
+      group.saveDisk(b);
+      group.startAll();
+
+      group.faults(c, Set.of("*"), Set.of("*"));
+      group.write(3); // Only A and B hold these.
+      group.stop(a);
+      group.stop(b);
+      if (wiped) {
+        group.wipe(b);
+      } else {
+        group.rollBack(b);
+      }
+      group.start(b);
+      group.faults(c, Set.of(), Set.of());
+
+      group.assertNobodyLeads();
+      assertThat(group.get(b).log.poller().condition()).contains("held", a + "=");
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aLiveLeaderRepairsAWipedFollower() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(5);
+      group.assertNothingLost();
+      String follower = group.others(group.leader()).getFirst();
+      group.stop(follower);
+      group.wipe(follower);
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void oneWholeDiskIsEnough() throws IOException {
+    try (var group = new TestGroup(dir, 3, 5).startAll()) {
+      group.write(30);
+      group.assertNothingLost();
+      group.stopAll();
+      group.wipe("c1");
+      group.wipe("c2");
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aNewGroupWaitsForAllOfItsMembers() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000)) {
+      group.start("c1");
+      group.start("c2");
+      group.assertNobodyLeads();
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Integer.getInteger("seeds", 2));
+  }
+
+  /** Each round stops any members under load, and a minority of the group lose their disks. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void roundsOfCrashesWithWipesAndRollbacks(long seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    int size = seed % 2 == 0 ? 3 : 5;
+    try (var group = new TestGroup(dir, size, 25).startAll()) {
+      group.stopAll();
+      for (String id : group.ids()) {
+        group.saveDisk(id);
+      }
+      group.startAll();
+      var done = new AtomicBoolean();
+      CompletableFuture<Void> load = load(group, done);
+      try {
+        for (int round = 0; round < ROUNDS; round++) {
+          crash(group, random);
+          group.startAll().write(5);
+        }
+      } finally {
+        done.set(true);
+        load.join();
+      }
+      group.assertNothingLost();
+      System.out.printf("seed %d: %d confirmed writes kept%n", seed, group.confirmed.size());
+    }
+  }
+
+  private static void crash(TestGroup group, SplittableRandom random) throws IOException {
+    var victims = new ArrayList<>(group.ids());
+    Collections.shuffle(victims, random);
+    int disksToLose = victims.size() / 2;
+    for (String id : victims.subList(0, 1 + random.nextInt(victims.size()))) {
+      group.stop(id);
+      switch (disksToLose-- > 0 ? random.nextInt(3) : -1) {
+        case 0 -> group.wipe(id);
+        case 1 -> group.rollBack(id);
+        default -> {
+          if (random.nextBoolean()) {
+            group.saveDisk(id);
+          }
+        }
+      }
+      LockSupport.parkNanos(random.nextLong(30_000_000));
+    }
+  }
+
+  private static CompletableFuture<Void> load(TestGroup group, AtomicBoolean done) {
+    String padding = "x".repeat(2_000);
+    return CompletableFuture.runAsync(
+        () -> {
+          while (!done.get()) {
+            group.leading().ifPresent(leader -> group.tryWrite(leader, padding));
+            LockSupport.parkNanos(1_000_000);
+          }
+        },
+        task -> Thread.ofPlatform().start(task));
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tidemark.coordinator.log;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicatedLogTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void survivesARestartOfTheWholeGroup(int size) throws IOException {
+    try (var group = new TestGroup(dir, size, 20).startAll()) {
+      group.write(70);
+      group.stopAll();
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void trimsTheLogAndSendsALaggardTheSnapshot() throws IOException {
+    try (var group = new TestGroup(dir, 3, 4).startAll()) {
+      String leader = group.leader();
+      String laggard = group.others(leader).getFirst();
+      group.stop(laggard);
+      group.write(2, "x".repeat(2 * Parts.MAX_BYTES + 1));
+      TestGroup.until(
+          "the log is trimmed",
+          () -> {
+            group.write(1, "y".repeat(10_000));
+            return group.get(leader).log.firstIndex() > 5;
+          });
+
+      group.startAll().assertNothingLost();
+      assertThat(group.get(laggard).ledger.restores).isPositive();
+      group.stop(laggard);
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffOneWayConfirmsNothingAndIsReplaced() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(3);
+      String old = group.leader();
+      group.faults(old, Set.of(), Set.of("*"));
+      assertThat(group.tryWrite(group.get(old), "")).isFalse();
+      group.write(3);
+      assertThat(group.leader()).isNotEqualTo(old);
+      group.faults(old, Set.of(), Set.of());
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aTornEntryIsFetchedAgain() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(5, "x".repeat(100));
+      group.assertNothingLost();
+      group.stop("c2");
+      for (Path segment : group.files("c2", "log_inprogress")) {
+        flipByte(segment, Files.size(segment) - 10);
+      }
+      group.startAll().assertNothingLost();
+      group.stopAll();
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aDamagedSnapshotIsRefused() throws IOException {
+    try (var group = new TestGroup(dir, 1, 5).startAll()) {
+      writeUntilSnapshot(group);
+      group.stopAll();
+      Path snapshot = group.files("c1", "snapshot.").getFirst();
+      flipByte(snapshot, Files.size(snapshot) - 6);
+      assertThatIOException()
+          .isThrownBy(() -> group.start("c1"))
+          .withMessageContaining("could not read the snapshot");
+    }
+  }
+
+  @Test
+  void aSnapshotThatDoesNotFitStopsTheMemberAndLosesNothing() throws IOException {
+    try (var group = new TestGroup(dir, 1, 5).startAll()) {
+      writeUntilSnapshot(group);
+      TestGroup.Running member = group.get("c1");
+      member.ledger.diskFull = true;
+      TestGroup.until("it fails", () -> group.tryWrite(member, "") && member.failure.isDone());
+      assertThat(member.failure.join()).hasMessage("could not write a snapshot");
+      group.stopAll();
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  private static void writeUntilSnapshot(TestGroup group) {
+    TestGroup.until(
+        "a snapshot",
+        () -> {
+          group.write(1);
+          return group.get("c1").log.snapshotIndex() > 0;
+        });
+  }
+
+  private static void flipByte(Path file, long at) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Math.toIntExact(at)] ^= 1;
+    Files.write(file, bytes);
+  }
+}

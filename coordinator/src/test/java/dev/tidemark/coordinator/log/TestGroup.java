@@ -1,0 +1,257 @@
+package dev.tidemark.coordinator.log;
+
+import dev.tidemark.coordinator.group.GroupServer;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Roster;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.wire.FaultPlan;
+import dev.tidemark.wire.Handlers;
+import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WireOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.util.FileUtils;
+
+/** A group of logs in one JVM, on real sockets and disks, with a record of what was confirmed. */
+final class TestGroup implements AutoCloseable {
+  /** A running member. */
+  final class Running implements ReplicatedLog.Listener {
+    final Ledger ledger = new Ledger();
+    final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    final Member member;
+    final DataDirectory directory;
+    final Wire wire;
+    final ReplicatedLog log;
+    final GroupServer server;
+
+    Running(Member member, Path disk, List<Member> configured) throws IOException {
+      this.member = member;
+      directory = new DataDirectory(disk, member.id(), ids());
+      wire = new Wire(member.id(), 1, WireOptions.DEFAULT);
+      try {
+        var roster = new Roster(directory.roster(), member.id(), configured);
+        log = new ReplicatedLog(directory, roster, network(wire), snapshotEvery, ledger, this);
+      } catch (IOException e) {
+        wire.close();
+        directory.close();
+        throw e;
+      }
+      server = new GroupServer(log::answer);
+      var handlers = new Handlers().serve(Network.METHOD, (_, request) -> server.serve(request));
+      sockets.put(member.address(), wire.listen("127.0.0.1:0", handlers));
+    }
+
+    /** The network goes first, so that the others learn no more than they would of a crash. */
+    void stop() throws IOException {
+      sockets.remove(member.address());
+      wire.close();
+      server.close();
+      log.close();
+      directory.close();
+    }
+
+    @Override
+    public void leadershipChanged() {}
+
+    @Override
+    public void failed(IOException cause) {
+      failure.complete(cause);
+    }
+  }
+
+  final List<String> confirmed = new CopyOnWriteArrayList<>();
+  final Map<String, Member> members = new TreeMap<>();
+  private final Map<String, Running> running = new ConcurrentHashMap<>();
+
+  /** Members' addresses are only names, so that each start can take any free port. */
+  private final Map<String, String> sockets = new ConcurrentHashMap<>();
+
+  private final Path root;
+  private final int snapshotEvery;
+  private int written;
+
+  TestGroup(Path root, int size, int snapshotEvery) {
+    this.root = root;
+    this.snapshotEvery = snapshotEvery;
+    for (int i = 1; i <= size; i++) {
+      members.put("c" + i, new Member("c" + i, "localhost:" + i));
+    }
+  }
+
+  static void until(String what, Callable<Boolean> condition) {
+    await(what)
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(10))
+        .pollInSameThread()
+        .dontCatchUncaughtExceptions()
+        .until(condition);
+  }
+
+  Network network(Wire wire) {
+    return (address, request, timeoutMs) -> {
+      String socket = sockets.get(address);
+      return socket == null
+          ? CompletableFuture.failedFuture(new IOException(address + " is down"))
+          : Network.over(wire).ask(socket, request, timeoutMs);
+    };
+  }
+
+  List<String> ids() {
+    return List.copyOf(members.keySet());
+  }
+
+  List<String> others(String id) {
+    return ids().stream().filter(other -> !other.equals(id)).toList();
+  }
+
+  Running get(String id) {
+    return running.get(id);
+  }
+
+  Path disk(String id) {
+    return root.resolve(id);
+  }
+
+  void start(String id) throws IOException {
+    running.put(id, new Running(members.get(id), disk(id), List.copyOf(members.values())));
+  }
+
+  /** Starts every member that is down, and waits until all have passed the gate. */
+  TestGroup startAll() throws IOException {
+    for (String id : ids()) {
+      if (!running.containsKey(id)) {
+        start(id);
+      }
+    }
+    until("all are ready", () -> running.values().stream().allMatch(m -> m.log.isReady()));
+    return this;
+  }
+
+  void stop(String id) throws IOException {
+    running.remove(id).stop();
+  }
+
+  void stopAll() throws IOException {
+    for (String id : List.copyOf(running.keySet())) {
+      stop(id);
+    }
+  }
+
+  void wipe(String id) throws IOException {
+    FileUtils.deleteFully(disk(id));
+  }
+
+  void saveDisk(String id) throws IOException {
+    copy(disk(id), root.resolve(id + ".saved"));
+  }
+
+  void rollBack(String id) throws IOException {
+    copy(root.resolve(id + ".saved"), disk(id));
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    FileUtils.deleteFully(to);
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+
+  List<Path> files(String id, String prefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(disk(id).resolve("raft"))) {
+      return paths.filter(path -> path.getFileName().toString().startsWith(prefix)).toList();
+    }
+  }
+
+  void faults(String id, Set<String> dropTo, Set<String> dropFrom) {
+    get(id).wire.faults().set(new FaultPlan(dropTo, dropFrom, Map.of(), 0, "", Map.of()));
+  }
+
+  Optional<Running> leading() {
+    return running.values().stream()
+        .filter(member -> member.log.leadingTerm() > 0)
+        .max(Comparator.comparingLong(member -> member.log.leadingTerm()));
+  }
+
+  String leader() {
+    var found = new ArrayList<Running>();
+    until("a leader", () -> leading().map(found::add).isPresent());
+    return found.getFirst().member.id();
+  }
+
+  /** Makes one attempt at a new entry. */
+  synchronized boolean tryWrite(Running leader, String suffix) {
+    String entry = ++written + suffix;
+    boolean accepted =
+        leader
+            .log
+            .append(entry.getBytes(UTF_8))
+            .orTimeout(10, TimeUnit.SECONDS)
+            .exceptionally(_ -> false)
+            .join();
+    return accepted && confirmed.add(entry);
+  }
+
+  void write(int count, String suffix) {
+    int wanted = confirmed.size() + count;
+    until(
+        count + " writes",
+        () -> {
+          while (confirmed.size() < wanted) {
+            if (!leading().map(leader -> tryWrite(leader, suffix)).orElse(false)) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
+  void write(int count) {
+    write(count, "");
+  }
+
+  /** Every running member ends up with one list, which has each confirmed entry, in order. */
+  void assertNothingLost() {
+    write(1);
+    String last = confirmed.getLast();
+    for (Running member : running.values()) {
+      until(member.member + " applies " + last, () -> member.ledger.entries().contains(last));
+      assertThat(member.failure).isNotDone();
+    }
+    List<List<String>> ledgers = running.values().stream().map(m -> m.ledger.entries()).toList();
+    assertThat(ledgers.getFirst()).containsSubsequence(confirmed).doesNotHaveDuplicates();
+    assertThat(ledgers).containsOnly(ledgers.getFirst());
+  }
+
+  /** Watches for longer than any election takes. */
+  void assertNobodyLeads() {
+    await().during(Duration.ofSeconds(2)).until(() -> leading().isEmpty());
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopAll();
+  }
+}
