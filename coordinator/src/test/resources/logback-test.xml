@@ -7,6 +7,8 @@
     </encoder>
   </appender>
   <logger name="org.apache.ratis" level="${ratis.log:-WARN}"/>
+  <!-- Groups in one JVM share their names. -->
+  <logger name="org.apache.ratis.util.JmxRegister" level="OFF"/>
   <root level="INFO">
     <appender-ref ref="file"/>
   </root>

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.Replica;
@@ -17,6 +18,12 @@ final class CatalogReplica implements Replica {
   public synchronized boolean apply(byte[] entry) {
     return switch (Format.decode(entry, LogEntry.class)) {
       case LogEntry.Planned(Batch batch) -> catalog.apply(batch);
+case LogEntry.Restored(CatalogImage backup, long base) -> {
+ CatalogImage live = catalog.image();
+ boolean possible = Restore.obstacle(live, backup, base).isEmpty();
+ if (possible) { catalog = new Catalog(Restore.into(live, backup, base)); }
+ yield possible;
+}
     };
   }
 

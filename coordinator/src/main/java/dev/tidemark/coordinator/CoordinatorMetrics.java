@@ -36,8 +36,8 @@ final class CoordinatorMetrics {
     gauge("raft_term", "Rises with each election.", () -> log.standing().term());
     gauge("log_index", "The index of its last log entry.", () -> log.standing().logEnd().index());
     gauge("log_first_index", "The index of its oldest log entry.", log::firstIndex);
-gauge("snapshot_index", "The index of the last entry in its snapshot.", log::snapshotIndex);
-gauge("queued_events", "Calls and messages that wait for the planner.", inbox::size);
+    gauge("snapshot_index", "The index of the last entry in its snapshot.", log::snapshotIndex);
+    gauge("queued_events", "Calls and messages that wait for the planner.", inbox::size);
     counter("planner_starts_total", "Planners that this process has started.", planner::starts);
     counter("planner_failures_total", "Planners that ended with an error.", planner::failures);
   }

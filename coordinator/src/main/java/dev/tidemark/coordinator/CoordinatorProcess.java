@@ -91,14 +91,19 @@ public final class CoordinatorProcess implements AutoCloseable {
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
-            peers.handlers().serve(Network.METHOD, (_, request) -> group.serve(request)));
+            new BackupService(inbox, replica, this::commit).addTo(peers.handlers()).serve(Network.METHOD, (_, request) -> group.serve(request)));
     if (config.admin() != null) {
       own(new AdminServer(wire, config.admin(), log::isReady, metrics.registry()));
     }
     LOG.info("Coordinator {} is listening on {}", config.id(), address);
   }
 
-  private <T extends AutoCloseable> T own(T part) {
+  /** Encodes and appends on a thread of its own, which also keeps each entry's parts together. */
+private CompletableFuture<Boolean> commit(LogEntry entry) {
+return CompletableFuture.supplyAsync(() -> log.append(Format.encode(entry)), appender).thenCompose(committing -> committing);
+}
+
+private <T extends AutoCloseable> T own(T part) {
     parts.push(part);
     return part;
   }
@@ -212,9 +217,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     public CompletableFuture<Boolean> append(Batch batch) {
       long started = System.nanoTime();
       CompletableFuture<Boolean> accepted =
-          CompletableFuture.supplyAsync(
-                  () -> log.append(Format.encode(new LogEntry.Planned(batch))), appender)
-              .thenCompose(committing -> committing);
+          commit(new LogEntry.Planned(batch));
       var _ =
           accepted.whenComplete(
               (_, failure) -> {

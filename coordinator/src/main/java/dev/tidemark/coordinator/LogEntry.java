@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.core.catalog.CatalogImage;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.core.catalog.Batch;
 
@@ -7,4 +8,7 @@ import dev.tidemark.core.catalog.Batch;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 sealed interface LogEntry {
   record Planned(Batch batch) implements LogEntry {}
+
+/** Fills an empty catalog from a backup. */
+record Restored(CatalogImage backup, long base) implements LogEntry {}
 }

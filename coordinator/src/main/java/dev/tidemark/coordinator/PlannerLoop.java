@@ -101,7 +101,7 @@ final class PlannerLoop implements AutoCloseable {
     }
     for (Inbox.Event event : burst.subList(taken, burst.size())) {
       if (event instanceof Inbox.Called<?> called) {
-        Tenure.refuseAsNotLeader(called.answer());
+        Tenure.refuseAsNotLeader(called);
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.Leader;
@@ -24,7 +26,7 @@ final class Tenure {
 
   private final long raftTerm;
   private final Leader leader;
-  private final Set<CompletableFuture<?>> unanswered = new HashSet<>();
+  private final Set<Inbox.Called<?>> unanswered = Collections.newSetFromMap(new IdentityHashMap<>());
   private @Nullable CompletableFuture<Boolean> inFlight;
 
   Tenure(long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around) {
@@ -87,18 +89,18 @@ final class Tenure {
           new TidemarkException(ErrorCode.OVERLOADED, "too many calls are waiting for the log"));
       return;
     }
-    unanswered.add(answer);
+    unanswered.add(called);
     Responder<R> responder =
         new Responder<>() {
           @Override
           public void reply(R value) {
-            unanswered.remove(answer);
+            unanswered.remove(called);
             answer.complete(value);
           }
 
           @Override
           public void refuse(TidemarkException refusal) {
-            unanswered.remove(answer);
+            unanswered.remove(called);
             answer.completeExceptionally(refusal);
           }
         };
@@ -123,8 +125,8 @@ final class Tenure {
     unanswered.clear();
   }
 
-  static void refuseAsNotLeader(CompletableFuture<?> answer) {
-    answer.completeExceptionally(
+  static void refuseAsNotLeader(Inbox.Called<?> called) {
+    called.answer().completeExceptionally(
         new TidemarkException(ErrorCode.NOT_LEADER, "this coordinator does not lead"));
   }
 }

@@ -14,18 +14,14 @@ public final class DataDirectory implements Closeable {
   private record Owner(String id, List<String> group) {}
 
   private final Path root;
-  private final FileChannel lock;
+  private final Closeable lock;
 
   /** Creates the directory if need be, and locks it. */
   public DataDirectory(Path root, String id, List<String> group) throws IOException {
     this.root = Files.createDirectories(root).toAbsolutePath();
-    this.lock =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      if (!tryLock()) {
-        throw new IOException("another coordinator is using " + root);
-      }
-      claim(new Owner(id, group.stream().sorted().toList()));
+    this.lock = LockFile.take(root.resolve("lock"), "another coordinator is using " + root);
+try {
+claim(new Owner(id, group.stream().sorted().toList()));
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -43,14 +39,6 @@ public final class DataDirectory implements Closeable {
   /** Where a snapshot is written before it is whole. */
   public Path snapshotDraft() {
     return root.resolve("snapshot.draft");
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lock.tryLock() != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
-    }
   }
 
   private void claim(Owner wanted) throws IOException {

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.group;
 
-import java.util.List;
-import java.util.Collection;
 import dev.tidemark.wire.Addresses;
+import java.util.Collection;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -34,9 +34,11 @@ public record Member(String id, String address, long generation) {
     return new Member(text.substring(0, equals), text.substring(equals + 1));
   }
 
-  public static List<String> addresses(Collection<Member> members) { return members.stream().map(Member::address).toList(); }
+  public static List<String> addresses(Collection<Member> members) {
+    return members.stream().map(Member::address).toList();
+  }
 
-/** The member that takes this seat at another address. */
+  /** The member that takes this seat at another address. */
   public Member replacedBy(String newAddress) {
     return new Member(id, newAddress, generation + 1);
   }

@@ -50,7 +50,8 @@ public final class Poller {
 
   /** Runs one round, and blocks until every member has answered or timed out. */
   public void round() throws IOException {
-    Map<String, Standing> answers = poll(network, Member.addresses(roster.others()), roster.members());
+    Map<String, Standing> answers =
+        poll(network, Member.addresses(roster.others()), roster.members());
     for (Standing answer : answers.values()) {
       roster.merge(answer.roster());
     }

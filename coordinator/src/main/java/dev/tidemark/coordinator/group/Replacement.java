@@ -8,9 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /** An operator's command that gives a dead member's seat to a new address. */
 public final class Replacement {

@@ -176,12 +176,17 @@ public final class ReplicatedLog implements Closeable {
   }
 
   /** The index of the oldest entry that has not been trimmed. */
-public long firstIndex() { return division.getRaftLog().getStartIndex(); }
+  public long firstIndex() {
+    return division.getRaftLog().getStartIndex();
+  }
 
-/** The index of the last entry in the snapshot, or -1. */
-public long snapshotIndex() { SnapshotInfo snapshot = machine.getLatestSnapshot(); return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex(); }
+  /** The index of the last entry in the snapshot, or -1. */
+  public long snapshotIndex() {
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+  }
 
-private LogEnd logEnd() {
+  private LogEnd logEnd() {
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {

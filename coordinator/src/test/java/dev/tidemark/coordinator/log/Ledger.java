@@ -1,15 +1,14 @@
 package dev.tidemark.coordinator.log;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /** A replica that is just the list of its entries. */
 final class Ledger implements Replica {

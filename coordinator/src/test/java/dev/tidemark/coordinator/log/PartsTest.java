@@ -1,12 +1,11 @@
 package dev.tidemark.coordinator.log;
 
-import java.util.List;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.SplittableRandom;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
 
 class PartsTest {
   private final Parts parts = new Parts();

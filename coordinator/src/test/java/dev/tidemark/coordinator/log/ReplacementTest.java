@@ -1,18 +1,17 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.coordinator.group.Member;
-import dev.tidemark.coordinator.group.Replacement;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Replacement;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplacementTest {

@@ -1,23 +1,14 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.coordinator.group.GroupServer;
-import dev.tidemark.coordinator.group.Member;
-import dev.tidemark.coordinator.group.Network;
-import dev.tidemark.coordinator.group.Roster;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.coordinator.group.GroupServer;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
@@ -26,11 +17,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
 /** A group of logs in one JVM, on real sockets and disks, with a record of what was confirmed. */

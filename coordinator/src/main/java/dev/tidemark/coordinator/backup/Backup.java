@@ -1,0 +1,137 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+import dev.tidemark.store.LostObjectException;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+
+/**
+ * Copies a running cluster's catalog and objects to a directory, holding nothing up.
+ *
+ * <p>Compaction may delete an object before its turn comes. Its collection is then taken from a
+ * newer image of the catalog, and only what is new is copied. No change spans two collections, so
+ * each may come from another image, and a busy one does not send the others round again.
+ */
+public final class Backup {
+  private static final int MAX_PASSES = 100;
+
+  private final ObjectStore store;
+  private final BackupDirectory directory;
+  private final LongConsumer progress;
+  private final Set<StoredObject> held = ConcurrentHashMap.newKeySet();
+
+  private Backup(ObjectStore store, BackupDirectory directory, LongConsumer progress) {
+    this.store = store;
+    this.directory = directory;
+    this.progress = progress;
+  }
+
+  /**
+   * Writes a backup, or brings the one in {@code to} up to date.
+   *
+   * @param progress is told, from many threads, the size of each object that is copied
+   */
+  public static Manifest take(
+      LiveCatalog catalog, ObjectStore store, Path to, long unixTimeMs, LongConsumer progress)
+      throws IOException {
+    var directory = new BackupDirectory(to);
+    try (var _ = directory.lock()) {
+      CatalogImage first = catalog.image();
+      List<CollectionState> copied = new Backup(store, directory, progress).copy(catalog, first);
+      // The first image's receipts name only changes that every later image has too.
+      var manifest =
+          new Manifest(
+              new CatalogImage(
+                  first.position(),
+                  first.term(),
+                  first.uploadEpoch(),
+                  first.floor(),
+                  first.lastCollectionId(),
+                  first.revision(),
+                  List.of(),
+                  copied,
+                  first.receipts()),
+              unixTimeMs);
+      directory.commit(manifest);
+      return manifest;
+    }
+  }
+
+  private List<CollectionState> copy(LiveCatalog catalog, CatalogImage first) throws IOException {
+    var copied = new ArrayList<CollectionState>();
+    List<CollectionState> left = first.collections().stream().map(Restore::essence).toList();
+    for (int pass = 0; pass < MAX_PASSES; pass++) {
+      Set<StoredObject> gone = Set.copyOf(Transfers.run(missing(left), this::fetch));
+      var again = new HashSet<Long>();
+      for (CollectionState state : left) {
+        if (held.containsAll(Manifest.objectsOf(state))) {
+          copied.add(state);
+        } else {
+          again.add(state.spec().id());
+        }
+      }
+      if (again.isEmpty()) {
+        return copied;
+      }
+      left =
+          catalog.image().collections().stream()
+              .filter(state -> again.contains(state.spec().id()))
+              .map(Restore::essence)
+              .toList();
+      checkNoneIsLost(left, gone);
+    }
+    throw new IOException(
+        "objects are replaced faster than they can be copied; use a faster disk or link");
+  }
+
+  /** The smallest go first, as they are the soonest to be compacted away. */
+  private List<StoredObject> missing(List<CollectionState> collections) {
+    return collections.stream()
+        .flatMap(state -> Manifest.objectsOf(state).stream())
+        .filter(object -> !held.contains(object))
+        .sorted(Comparator.comparingLong(StoredObject::length))
+        .toList();
+  }
+
+  private boolean fetch(StoredObject object) throws IOException {
+    if (!directory.holds(object)) {
+      Path file = directory.path(object);
+      Files.createDirectories(file.getParent());
+      try {
+        store.download(object, file, _ -> {});
+      } catch (LostObjectException _) {
+        return false;
+      }
+      progress.accept(object.length());
+    }
+    held.add(object);
+    return true;
+  }
+
+  /** An object that is gone although a later image still uses it was lost, not deleted. */
+  private static void checkNoneIsLost(List<CollectionState> collections, Set<StoredObject> gone)
+      throws IOException {
+    for (CollectionState state : collections) {
+      for (StoredObject object : Manifest.objectsOf(state)) {
+        if (gone.contains(object)) {
+          throw new IOException(
+              "object %s of collection %s is missing or corrupt. Is this the cluster's store?"
+                  .formatted(object.id(), state.spec().name()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.StoredObject;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+import dev.tidemark.coordinator.disk.DurableFiles;
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.disk.LockFile;
+import dev.tidemark.store.Checksums;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A backup on disk: a manifest, and a file for each object. The manifest is replaced last, so the
+ * directory holds the previous backup, whole, until it holds the new one.
+ */
+record BackupDirectory(Path root) {
+  private static final String MARKER = "tidemark-backup";
+
+  /** Takes the directory for writing. It must be new, empty or a backup, since this deletes. */
+  Closeable lock() throws IOException {
+    Files.createDirectories(root);
+    try (Stream<Path> entries = Files.list(root)) {
+      if (!Files.exists(root.resolve(MARKER)) && entries.findAny().isPresent()) {
+        throw new IOException(root + " is neither empty nor a Tidemark backup");
+      }
+    }
+    return LockFile.take(root.resolve(MARKER), "another backup is being written to " + root);
+  }
+
+  Manifest manifest() throws IOException {
+    if (!Files.exists(manifestFile())) {
+      throw new IOException(root + " holds no finished backup");
+    }
+    try {
+      return Format.unpack(Files.newInputStream(manifestFile()), Manifest.class);
+    } catch (IOException e) {
+      throw new IOException("could not read " + manifestFile() + ": " + e.getMessage(), e);
+    }
+  }
+
+  Path path(StoredObject object) {
+    // Parsing keeps a name from reaching outside the directory.
+    FileName name = FileName.parse(object.file()).orElseThrow();
+    return objectFolder().resolve(name + "." + object.offset());
+  }
+
+  /** Whether it has the object, with the right checksum. */
+  boolean holds(StoredObject object) throws IOException {
+    return Files.exists(path(object)) && Checksums.matches(object, path(object));
+  }
+
+  /** Makes {@code manifest} the backup, and deletes the objects that it does not use. */
+  void commit(Manifest manifest) throws IOException {
+    DurableFiles.syncAll(Files.createDirectories(objectFolder()));
+    DurableFiles.replace(manifestFile(), out -> Format.pack(manifest, out));
+    Set<Path> used = manifest.objects().stream().map(this::path).collect(Collectors.toSet());
+    try (Stream<Path> paths = Files.walk(objectFolder())) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (!used.contains(file)) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private Path manifestFile() {
+    return root.resolve("manifest");
+  }
+
+  private Path objectFolder() {
+    return root.resolve("objects");
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+import dev.tidemark.store.LostObjectException;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.Payload;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.function.LongConsumer;
+
+/** Restores a backup into a running cluster that has no collections: objects, then catalog. */
+public final class Recovery {
+  private final ObjectStore store;
+  private final BackupDirectory directory;
+  private final LongConsumer progress;
+
+  private Recovery(ObjectStore store, BackupDirectory directory, LongConsumer progress) {
+    this.store = store;
+    this.directory = directory;
+    this.progress = progress;
+  }
+
+  /**
+   * Restores the backup in {@code from}. After a failure it can be run again, and goes on from
+   * where it was.
+   *
+   * @param progress is told, from many threads, the size of each object that is now in the store
+   */
+  public static Manifest restore(
+      LiveCatalog catalog,
+      ObjectStore store,
+      Path from,
+      LongSupplier unixTimeMs,
+      LongConsumer progress)
+      throws IOException {
+    var directory = new BackupDirectory(from);
+    Manifest manifest = directory.manifest();
+    if (unixTimeMs.getAsLong() < manifest.takenAtMs()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT, "this machine's clock is behind the time of the backup");
+    }
+    Optional<String> obstacle =
+        Restore.obstacle(catalog.image(), manifest.catalog(), Restore.base(unixTimeMs.getAsLong()));
+    if (obstacle.isPresent()) {
+      throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
+    }
+    Collection<List<StoredObject>> files =
+        manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
+
+    List<List<StoredObject>> damaged = Transfers.run(files, new Recovery(store, directory, progress)::put);
+    if (!damaged.isEmpty()) {
+      throw new IOException(
+          "the backup is damaged: %d of its files, such as %s, are missing or fail their checksums"
+              .formatted(damaged.size(), damaged.getFirst().getFirst().file()));
+    }
+    catalog.restore(manifest.catalog(), Restore.base(unixTimeMs.getAsLong()));
+    return manifest;
+  }
+
+  /** Puts one file's objects in the store, unless they are there. False if the backup lacks one. */
+  private boolean put(List<StoredObject> objects) throws IOException {
+    var lost = new HashMap<StoredObject, LostObjectException.Reason>();
+    for (StoredObject object : objects) {
+      try {
+        store.read(object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
+      } catch (LostObjectException e) {
+        if (!directory.holds(object)) {
+          return false;
+        }
+        lost.put(object, e.reason());
+      }
+    }
+    if (Collections.frequency(lost.values(), LostObjectException.Reason.MISSING) == objects.size()) {
+      putWhole(objects);
+    } else {
+      for (StoredObject object : lost.keySet()) {
+        store.restore(object, directory.path(object));
+      }
+    }
+    objects.forEach(object -> progress.accept(object.length()));
+    return true;
+  }
+
+  /** Rebuilds the file, with zeros where it had objects that are no longer used. */
+  private void putWhole(List<StoredObject> objects) throws IOException {
+    Path whole = Files.createTempFile("tidemark-restore", null);
+    try {
+      try (FileChannel out = FileChannel.open(whole, StandardOpenOption.WRITE)) {
+        for (StoredObject object : objects) {
+          Files.copy(
+              directory.path(object), Channels.newOutputStream(out.position(object.offset())));
+        }
+      }
+      store.put(objects.getFirst().file(), Payload.of(whole));
+    } finally {
+      Files.delete(whole);
+    }
+  }
+}

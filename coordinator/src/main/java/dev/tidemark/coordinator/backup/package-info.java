@@ -1,0 +1,2 @@
+/** Backing up the catalog with its objects while the cluster runs, and restoring them. */
+package dev.tidemark.coordinator.backup;
