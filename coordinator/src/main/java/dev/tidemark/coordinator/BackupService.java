@@ -1,22 +1,21 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
-
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The leader's end of {@link RemoteCatalog}. Each call holds a whole image, so few run at once. */
 final class BackupService {

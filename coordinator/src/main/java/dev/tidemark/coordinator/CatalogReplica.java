@@ -1,12 +1,12 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.Replica;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Restore;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -18,12 +18,14 @@ final class CatalogReplica implements Replica {
   public synchronized boolean apply(byte[] entry) {
     return switch (Format.decode(entry, LogEntry.class)) {
       case LogEntry.Planned(Batch batch) -> catalog.apply(batch);
-case LogEntry.Restored(CatalogImage backup, long base) -> {
- CatalogImage live = catalog.image();
- boolean possible = Restore.obstacle(live, backup, base).isEmpty();
- if (possible) { catalog = new Catalog(Restore.into(live, backup, base)); }
- yield possible;
-}
+      case LogEntry.Restored(CatalogImage backup, long base) -> {
+        CatalogImage live = catalog.image();
+        boolean possible = Restore.obstacle(live, backup, base).isEmpty();
+        if (possible) {
+          catalog = new Catalog(Restore.into(live, backup, base));
+        }
+        yield possible;
+      }
     };
   }
 

@@ -91,7 +91,9 @@ public final class CoordinatorProcess implements AutoCloseable {
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
-            new BackupService(inbox, replica, this::commit).addTo(peers.handlers()).serve(Network.METHOD, (_, request) -> group.serve(request)));
+            new BackupService(inbox, replica, this::commit)
+                .addTo(peers.handlers())
+                .serve(Network.METHOD, (_, request) -> group.serve(request)));
     if (config.admin() != null) {
       own(new AdminServer(wire, config.admin(), log::isReady, metrics.registry()));
     }
@@ -99,11 +101,12 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   /** Encodes and appends on a thread of its own, which also keeps each entry's parts together. */
-private CompletableFuture<Boolean> commit(LogEntry entry) {
-return CompletableFuture.supplyAsync(() -> log.append(Format.encode(entry)), appender).thenCompose(committing -> committing);
-}
+  private CompletableFuture<Boolean> commit(LogEntry entry) {
+    return CompletableFuture.completedFuture(entry)
+        .thenComposeAsync(e -> log.append(Format.encode(e)), appender);
+  }
 
-private <T extends AutoCloseable> T own(T part) {
+  private <T extends AutoCloseable> T own(T part) {
     parts.push(part);
     return part;
   }
@@ -216,8 +219,7 @@ private <T extends AutoCloseable> T own(T part) {
     @Override
     public CompletableFuture<Boolean> append(Batch batch) {
       long started = System.nanoTime();
-      CompletableFuture<Boolean> accepted =
-          commit(new LogEntry.Planned(batch));
+      CompletableFuture<Boolean> accepted = commit(new LogEntry.Planned(batch));
       var _ =
           accepted.whenComplete(
               (_, failure) -> {

@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.Leader;
@@ -11,7 +9,8 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +25,8 @@ final class Tenure {
 
   private final long raftTerm;
   private final Leader leader;
-  private final Set<Inbox.Called<?>> unanswered = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Inbox.Called<?>> unanswered =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private @Nullable CompletableFuture<Boolean> inFlight;
 
   Tenure(long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around) {
@@ -126,7 +126,9 @@ final class Tenure {
   }
 
   static void refuseAsNotLeader(Inbox.Called<?> called) {
-    called.answer().completeExceptionally(
-        new TidemarkException(ErrorCode.NOT_LEADER, "this coordinator does not lead"));
+    called
+        .answer()
+        .completeExceptionally(
+            new TidemarkException(ErrorCode.NOT_LEADER, "this coordinator does not lead"));
   }
 }

@@ -4,17 +4,16 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.StoredObject;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 

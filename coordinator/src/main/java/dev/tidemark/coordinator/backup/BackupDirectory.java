@@ -1,19 +1,18 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.model.FileName;
-import dev.tidemark.model.StoredObject;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-
 import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.disk.LockFile;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Checksums;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A backup on disk: a manifest, and a file for each object. The manifest is replaced last, so the

@@ -4,28 +4,26 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
-/** Restores a backup into a running cluster that has no collections: objects, then catalog. */
+/** Restores a backup into a new, running cluster: objects, then catalog. */
 public final class Recovery {
   private final ObjectStore store;
   private final BackupDirectory directory;
@@ -64,7 +62,8 @@ public final class Recovery {
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
 
-    List<List<StoredObject>> damaged = Transfers.run(files, new Recovery(store, directory, progress)::put);
+    List<List<StoredObject>> damaged =
+        Transfers.run(files, new Recovery(store, directory, progress)::put);
     if (!damaged.isEmpty()) {
       throw new IOException(
           "the backup is damaged: %d of its files, such as %s, are missing or fail their checksums"
@@ -87,7 +86,8 @@ public final class Recovery {
         lost.put(object, e.reason());
       }
     }
-    if (Collections.frequency(lost.values(), LostObjectException.Reason.MISSING) == objects.size()) {
+    if (Collections.frequency(lost.values(), LostObjectException.Reason.MISSING)
+        == objects.size()) {
       putWhole(objects);
     } else {
       for (StoredObject object : lost.keySet()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
@@ -7,18 +8,16 @@ import dev.tidemark.coordinator.group.Standing;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /** Reaches the leading coordinator from an operator's command, across failovers. */

@@ -1,12 +1,11 @@
 package dev.tidemark.coordinator.backup;
 
-import java.util.Collection;
-import java.util.List;
-
 import dev.tidemark.store.LostObjectException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Gatherers;
 

@@ -2,11 +2,8 @@ package dev.tidemark.coordinator.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /** A coordinator's directory, which one process at a time may use, and only ever as one member. */
@@ -20,8 +17,8 @@ public final class DataDirectory implements Closeable {
   public DataDirectory(Path root, String id, List<String> group) throws IOException {
     this.root = Files.createDirectories(root).toAbsolutePath();
     this.lock = LockFile.take(root.resolve("lock"), "another coordinator is using " + root);
-try {
-claim(new Owner(id, group.stream().sorted().toList()));
+    try {
+      claim(new Owner(id, group.stream().sorted().toList()));
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;

@@ -54,16 +54,24 @@ public final class Format {
   }
 
   public static byte[] pack(Object value) {
- var out = new ByteArrayOutputStream();
- try { pack(value, out); } catch (IOException e) { throw new UncheckedIOException(e); }
- return out.toByteArray();
-}
+    var out = new ByteArrayOutputStream();
+    try {
+      pack(value, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
+  }
 
-public static <T> T unpack(byte[] packed, Class<T> type) {
- try { return unpack(new ByteArrayInputStream(packed), type); } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  public static <T> T unpack(byte[] packed, Class<T> type) {
+    try {
+      return unpack(new ByteArrayInputStream(packed), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-/** Reads what {@link #pack} wrote, checks its checksum, and closes {@code in}. */
+  /** Reads what {@link #pack} wrote, checks its checksum, and closes {@code in}. */
   public static <T> T unpack(InputStream in, Class<T> type) throws IOException {
     try (in;
         var gzip = new GZIPInputStream(in, BUFFER_BYTES)) {

@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.disk;
 
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

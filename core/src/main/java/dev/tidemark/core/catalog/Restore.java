@@ -35,8 +35,9 @@ public final class Restore {
 
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
   public static Optional<String> obstacle(CatalogImage live, CatalogImage backup, long base) {
-    if (!live.collections().isEmpty()) {
-      return Optional.of("the cluster has collections, and a restore needs one that has none");
+    // The sweep spares files of collections that have never existed, so it spares a restore's.
+    if (live.lastCollectionId() > 0) {
+      return Optional.of("the cluster has had collections, and a restore needs a new one");
     }
     if (base <= Math.max(highest(live), highest(backup))) {
       return Optional.of("this machine's clock is behind that of an earlier restore");
