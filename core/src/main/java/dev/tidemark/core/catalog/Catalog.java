@@ -145,6 +145,10 @@ public final class Catalog {
     return revision;
   }
 
+  public long lastCollectionId() {
+    return lastCollectionId;
+  }
+
   public long uploadEpoch() {
     return uploadEpoch;
   }

@@ -1,0 +1,134 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * Moves shards from full nodes to empty ones. Every move leaves the fuller of the two less full
+ * than the source was, so moves come to an end.
+ */
+final class Balancer {
+  private static final int MOVES_PER_ROUND = 16;
+  private static final int TARGETS = 24;
+
+  /** A node is relieved once it is halfway from the mean to here. */
+  private static final double FULL = 0.96;
+
+  /** Below this fill a copy is not split, since that costs every search a message. */
+  private static final double SPLIT_ABOVE = 0.5;
+
+  /** A node that is this far below the mean, such as a new one, draws copies from the others. */
+  private static final double EMPTY_SHARE = 0.7;
+
+  private record Move(Plan plan, Homes.Home home, boolean whole) {}
+
+  private final Cell cell;
+  private final Placer placer;
+  private int round;
+
+  Balancer(Cell cell, Placer placer) {
+    this.cell = cell;
+    this.placer = placer;
+  }
+
+  void balance() {
+    List<Node> nodes =
+        cell.nodes.values().stream()
+            .filter(Node::open)
+            .sorted(Comparator.comparingDouble(node -> node.ledger.fill()))
+            .toList();
+    if (nodes.size() < 2) {
+      return;
+    }
+    double mean = nodes.stream().mapToDouble(node -> node.ledger.fill()).average().orElseThrow();
+    boolean spread = nodes.getFirst().ledger.fill() < EMPTY_SHARE * mean;
+    double high = Math.max(SPLIT_ABOVE, (mean + FULL) / 2);
+    var sources =
+        new ArrayList<>(
+            nodes.reversed().stream()
+                .filter(
+                    node ->
+                        isShort(node)
+                            || node.ledger.fill() > high
+                            || (spread && node.ledger.fill() > mean))
+                .toList());
+    if (sources.size() > MOVES_PER_ROUND) {
+      // Nodes that cannot be relieved must not keep the others from their turn.
+      Collections.rotate(
+          sources, -MOVES_PER_ROUND * (round++ % Math.ceilDiv(sources.size(), MOVES_PER_ROUND)));
+    }
+    List<Node> targets = nodes.subList(0, Math.min(TARGETS, nodes.size()));
+    sources.stream().limit(MOVES_PER_ROUND).forEach(source -> relieve(source, targets));
+  }
+
+  /** Whether some step or copy cannot fit on the node. */
+  private static boolean isShort(Node node) {
+    return node.ledger.planned > node.ledger.growthLine(0)
+        || node.ledger.waiters.stream()
+            .anyMatch(
+                plan ->
+                    plan.shortage != null
+                        && plan.shortage.lasting()
+                        && plan.shortage.node().equals(node));
+  }
+
+  private void relieve(Node source, List<Node> targets) {
+    boolean maySplit = isShort(source) || source.ledger.fill() > SPLIT_ABOVE;
+    source.holders.values().stream()
+        .flatMap(holder -> bestMove(holder, targets).stream())
+        .filter(move -> move.whole() || maySplit)
+        .max(
+            Comparator.comparing(
+                    (Move move) -> move.whole() && move.home().bytes() > source.ledger.segmentCap())
+                .thenComparingLong(move -> move.home().bytes()))
+        .ifPresent(move -> placer.transfer(move.plan(), source, move.home()));
+  }
+
+  private Optional<Move> bestMove(Holder holder, List<Node> targets) {
+    Plan plan = holder.plan;
+    Node source = holder.node;
+    ShardSet shards = plan.state.placement().servedBy(source.id());
+    if (holder.planned == 0 || plan.state.placement().moving().stream().anyMatch(holder::owns)) {
+      return Optional.empty();
+    }
+    double share = isShort(source) ? 0.9 : 0.6;
+    ToLongFunction<Node> room =
+        target ->
+            Math.min(
+                Homes.room(target, 0),
+                (long)
+                    (share
+                        * (source.ledger.fill() - target.ledger.fill())
+                        * Math.min(source.ledger.budget, target.ledger.budget)));
+    List<Node> roomy =
+        targets.stream()
+            .filter(
+                target ->
+                    room.applyAsLong(target) > 0 && keepsZonesApart(plan, shards, source, target))
+            .toList();
+    return new Homes(cell, plan, source, true)
+        .find(shards, roomy, room)
+        // Shards that share their segments with those that stay would free nothing.
+        .filter(
+            home ->
+                2 * (holder.planned - Footprint.planned(plan, shards.minus(home.shards())))
+                    > home.bytes())
+        .map(home -> new Move(plan, home, home.shards().equals(shards)));
+  }
+
+  private static boolean keepsZonesApart(Plan plan, ShardSet shards, Node source, Node target) {
+    String zone = target.info.zone();
+    return isShort(source)
+        || zone.equals(source.info.zone())
+        || plan.state.placement().serving().stream()
+            .noneMatch(
+                copy ->
+                    copy.shards().intersects(shards)
+                        && plan.holder(copy).node.info.zone().equals(zone));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Holding.Pin;
+import dev.tidemark.core.protocol.Route;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.Version;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The version barrier: offers current to the entries, and lets a node drop a slice only when no
+ * retained route uses it. Retained are current, next, and for each entry the route it last
+ * acknowledged, the one offered to it since, and those its searches and cursors pin. Nothing
+ * between them is, so a stalled reader holds its own version and no other.
+ *
+ * <p>The barrier only spares searches a refusal. That a search never reads freed data rests on the
+ * node's own reference counts, which is why a silent entry's pins may expire.
+ */
+final class Barrier {
+  /** The id in a pin that stands for any route of an earlier planner. */
+  static final long UNKNOWN_ROUTE = 0;
+
+  private static final int ROUTE_BITS = 40;
+
+  private final Cell cell;
+  private long lastRoute;
+
+  Barrier(Cell cell) {
+    this.cell = cell;
+    this.lastRoute = cell.catalog.term() << ROUTE_BITS;
+  }
+
+  /** After a failover, an entry counts as pinning every version until it reports or expires. */
+  static void assumePinned(Holder entry) {
+    entry.pins =
+        entry.plan.state.versions().stream()
+            .filter(version -> version.number() <= entry.plan.state.current().number())
+            .map(version -> new Pin(UNKNOWN_ROUTE, version.number()))
+            .toList();
+  }
+
+  /**
+   * @param holding null if the entry holds nothing of the collection, or has expired
+   * @param whole whether no offer can still be on its way, as at the start of a session
+   */
+  static void reported(Holder entry, @Nullable Holding holding, boolean whole) {
+    entry.admitting = holding == null ? null : holding.admitting();
+    entry.pins = holding == null ? List.of() : holding.pins();
+    if (whole
+        || (entry.offered != null
+            && entry.admitting != null
+            && entry.admitting.route() >= entry.offered.id())) {
+      entry.offered = null;
+    }
+  }
+
+  static List<Pin> pinsOf(Holder entry) {
+    var pins = new ArrayList<>(entry.pins);
+    if (entry.admitting != null) {
+      pins.add(entry.admitting);
+    }
+    if (entry.offered != null) {
+      pins.add(new Pin(entry.offered.id(), entry.offered.version()));
+    }
+    return pins;
+  }
+
+  /**
+   * Offers current with its in-sync copies. An entry has one offer open at most, however slow it
+   * is.
+   */
+  void offer(Plan plan) {
+    long current = plan.state.current().number();
+    List<Copy> copies = plan.inSync();
+    Route route = plan.route;
+    if (route == null || route.version() != current || !route.copies().equals(copies)) {
+      route = new Route(++lastRoute, current, copies);
+      plan.route = route;
+    }
+    boolean complete = plan.missingFrom(copies).isEmpty();
+    for (Holder entry : plan.holders.values()) {
+      Pin has = entry.admitting;
+      // A node that the planner cannot hear may still serve the entry, so keep a route to it.
+      boolean better =
+          has == null || has.version() < current || (complete && has.route() != route.id());
+      if (better && entry.offered == null && entry.node.live && entry.isEntry()) {
+        entry.offered = route;
+        entry.node.changed.add(entry);
+        plan.routes.put(route.id(), route);
+      }
+    }
+  }
+
+  /**
+   * Has each node hold exactly what is retained or staged, and retires the versions that are not.
+   */
+  void retain(Plan plan) {
+    var pins = new LinkedHashSet<Pin>();
+    plan.holders.values().forEach(entry -> pins.addAll(pinsOf(entry)));
+    plan.routes.values().removeIf(route -> !pins.contains(new Pin(route.id(), route.version())));
+
+    List<Waiting> staged = plan.staged();
+    for (Holder holder : plan.holders.values()) {
+      if (holder.node.live) {
+        holder.hold(retainedSlices(holder, pins), staged);
+      }
+    }
+
+    List<Long> unused =
+        plan.state.superseded().stream()
+            .map(Version::number)
+            .filter(number -> pins.stream().noneMatch(pin -> pin.version() == number))
+            .toList();
+    if (!unused.isEmpty()) {
+      cell.record(plan, new CatalogRecord.Retired(plan.name(), unused));
+      unused.forEach(plan.supersededAt::remove);
+    }
+  }
+
+  private static Map<SliceId, Version> retainedSlices(Holder holder, Set<Pin> pins) {
+    CollectionState state = holder.plan.state;
+    var slices = new LinkedHashMap<SliceId, Version>();
+    for (Copy copy : holder.following) {
+      slices.put(SliceId.of(state.current(), copy.shards()), state.current());
+      slices.put(SliceId.of(state.newest(), copy.shards()), state.newest());
+    }
+    // An older slice is kept, but never loaded again: a node that has lost it refuses instead.
+    for (SliceId slice : holder.possessed()) {
+      if (!slices.containsKey(slice)) {
+        for (Pin pin : pins) {
+          Route route = holder.plan.routes.get(pin.route());
+          if (route == null
+              || route.copies().contains(new Copy(holder.node.id(), slice.shards()))) {
+            state
+                .retained(pin.version())
+                .filter(slice::isOf)
+                .ifPresent(version -> slices.put(slice, version));
+          }
+        }
+      }
+    }
+    return slices;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Answers calls. Every answer, even a refusal, goes through the log, so none comes from a deposed
+ * leader.
+ */
+final class Calls {
+  /** How many messages and answers may wait for the log. */
+  private static final int MAX_HELD = 50_000;
+
+  private final Cell cell;
+  private final Lifecycle lifecycle;
+  private final Chores chores;
+  private final Statuses statuses;
+  private final Submissions submissions;
+
+  Calls(Cell cell, Lifecycle lifecycle, Chores chores, Statuses statuses) {
+    this.cell = cell;
+    this.lifecycle = lifecycle;
+    this.chores = chores;
+    this.statuses = statuses;
+    this.submissions = new Submissions(cell);
+  }
+
+  <R> void handle(Call<R> call, Responder<R> responder) {
+    if (cell.gate.heldCount() >= MAX_HELD) {
+      responder.refuse(
+          new TidemarkException(ErrorCode.OVERLOADED, "the coordinator's log is not keeping up"));
+      return;
+    }
+    Consumer<Object> reply =
+        value -> cell.gate.answer(() -> responder.reply(call.replyType().cast(value)));
+    Consumer<TidemarkException> refuse =
+        refusal -> cell.gate.answer(() -> responder.refuse(refusal));
+    try {
+      if (call instanceof Call.Create create) {
+        Plan plan = lifecycle.create(create.spec(), create.expectedBytes());
+        lifecycle.whenSearchable(plan, () -> reply.accept(statuses.status(plan)), refuse);
+      } else {
+        reply.accept(answer(call));
+      }
+    } catch (TidemarkException refusal) {
+      refuse.accept(refusal);
+    }
+  }
+
+  private Object answer(Call<?> call) {
+    return switch (call) {
+      case Call.Submit submit -> submissions.submit(submit);
+      case Call.Confirm confirm ->
+          new Call.Confirmed(confirm.collections().stream().map(this::currentOrZero).toList());
+      case Call.Create _ -> throw new AssertionError("it is answered later");
+      case Call.SetCopies c ->
+          statuses.status(lifecycle.setCopies(cell.plan(c.collection()), c.copies()));
+      case Call.SetIndex c ->
+          statuses.status(lifecycle.setIndex(cell.plan(c.collection()), c.field(), c.settings()));
+      case Call.CompactAll c -> statuses.status(lifecycle.compactAll(cell.plan(c.collection())));
+      case Call.Drop c -> drop(cell.plan(c.collection()));
+      case Call.Status c -> statuses.status(cell.plan(c.collection()));
+      case Call.Describe c -> chores.rules(cell.plan(c.collection()));
+      case Call.Locate c ->
+          new Call.Located(
+              statuses.entries(cell.plan(c.collection())).stream().map(node -> node.info).toList());
+      case Call.GetVersion c ->
+          cell.plan(c.collection())
+              .state
+              .retained(c.version())
+              .orElseThrow(
+                  () ->
+                      new TidemarkException(
+                          ErrorCode.NOT_FOUND,
+                          "version " + c.version() + " of " + c.collection() + " is not retained"));
+      case Call.ListCollections _ ->
+          new Call.Summaries(cell.plans.values().stream().map(statuses::summary).toList());
+      case Call.ListNodes _ -> statuses.nodes();
+      case Call.Drain c -> drain(cell.node(c.node()), c.draining());
+      case Call.Forget c -> forget(cell.node(c.node()));
+      case Call.Cluster _ -> statuses.cluster();
+      case Call.Unused c -> unused(c.files());
+    };
+  }
+
+  private long currentOrZero(String collection) {
+    Plan plan = cell.plans.get(collection);
+    return plan == null ? 0 : plan.state.current().number();
+  }
+
+  private CollectionStatus drop(Plan plan) {
+    CollectionStatus last = statuses.status(plan);
+    lifecycle.drop(plan);
+    return last;
+  }
+
+  private Call.Nodes drain(Node node, boolean draining) {
+    cell.record(new CatalogRecord.NodeSet(new Registration(node.info, draining, 0)));
+    node.draining = draining;
+    cell.wakeAll(node);
+    return statuses.nodes();
+  }
+
+  private Call.Nodes forget(Node node) {
+    if (node.live || !node.holders.isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "node " + node.id() + " is up or still has copies; drain it and stop it first");
+    }
+    cell.record(new CatalogRecord.NodeForgotten(node.id()));
+    cell.nodes.remove(node.id());
+    return statuses.nodes();
+  }
+
+  /** A file of a collection that this catalog never made is not its to judge. */
+  private Call.FileList unused(List<String> files) {
+    Map<Long, Plan> byId =
+        cell.plans.values().stream()
+            .collect(Collectors.toMap(plan -> plan.state.spec().id(), plan -> plan));
+    var used = new HashMap<Long, Set<String>>();
+    Function<Long, Set<String>> filesOf =
+        id -> Optional.ofNullable(byId.get(id)).map(plan -> plan.state.files()).orElse(Set.of());
+    Predicate<FileName> unused =
+        name ->
+            name.uploadEpoch() < cell.catalog.uploadFloor()
+                && name.collectionId() <= cell.catalog.lastCollectionId()
+                && !used.computeIfAbsent(name.collectionId(), filesOf).contains(name.toString());
+    return new Call.FileList(
+        files.stream().filter(file -> FileName.parse(file).filter(unused).isPresent()).toList());
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tidemark.core.planner;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Gives a hot collection more copies, and takes them away when it has cooled. */
+final class Heat {
+  /** A node whose searches use this share of its cores sheds load, if the others are calmer. */
+  private static final double HOT = 0.35;
+
+  /** A copy goes if those that stay would then use less than this share of their nodes. */
+  private static final double COOL = 0.1;
+
+  private static final long COOL_FOR_MS = 30_000;
+
+  /** Lets the last copy take its load, and the reports show it, before another is added. */
+  private static final long SETTLE_MS = 3_000;
+
+  /** Every copy loads every seal, so there is a limit to what more of them can gain. */
+  private static final int MAX_COPIES = 32;
+
+  private final Cell cell;
+  private final Set<Plan> widened = new LinkedHashSet<>();
+
+  Heat(Cell cell) {
+    this.cell = cell;
+  }
+
+  /** A new planner takes the copies that it finds beyond the spec's to be there for heat. */
+  void adopt(Plan plan) {
+    plan.extraCopies = Math.max(0, placedCopies(plan) - plan.state.spec().copies());
+    if (plan.extraCopies > 0) {
+      widened.add(plan);
+    }
+  }
+
+  void adjust() {
+    List<Node> nodes = cell.nodes.values().stream().filter(Node::open).toList();
+    double mean = nodes.stream().mapToDouble(node -> node.load).average().orElse(0);
+    for (Node node : nodes) {
+      if (node.load > Math.max(HOT, 1.3 * mean)) {
+        node.holders.values().stream()
+            .max(Comparator.comparingDouble(Heat::load))
+            .filter(holder -> load(holder) > COOL)
+            .ifPresent(holder -> widen(holder.plan, nodes.size()));
+      }
+    }
+    widened.removeIf(plan -> plan.dropped || plan.extraCopies == 0);
+    widened.forEach(this::narrowIfCool);
+  }
+
+  private void widen(Plan plan, int nodes) {
+    boolean settled =
+        placedCopies(plan) == plan.wantedCopies()
+            && plan.inSync().containsAll(plan.state.placement().serving());
+    if (!settled) {
+      plan.widenAt = cell.now + SETTLE_MS;
+    } else if (cell.now >= plan.widenAt && plan.wantedCopies() < Math.min(nodes, MAX_COPIES)) {
+      plan.extraCopies =
+          Math.min(
+              plan.extraCopies + Math.max(1, plan.wantedCopies() / 2),
+              Math.min(nodes, MAX_COPIES) - plan.state.spec().copies());
+      plan.widenAt = cell.now + SETTLE_MS;
+      plan.hotAt = cell.now;
+      widened.add(plan);
+      cell.wake(plan);
+    }
+  }
+
+  private void narrowIfCool(Plan plan) {
+    double mean = plan.holders.values().stream().mapToDouble(Heat::load).average().orElse(0);
+    if (mean * plan.wantedCopies() / (plan.wantedCopies() - 1) >= COOL) {
+      plan.hotAt = cell.now;
+    } else if (cell.now - plan.hotAt >= COOL_FOR_MS) {
+      plan.extraCopies--;
+      plan.hotAt += COOL_FOR_MS / 10;
+      cell.wake(plan);
+    }
+  }
+
+  private static double load(Holder holder) {
+    return holder.node.heat.getOrDefault(holder.plan.name(), 0L) / (1e6 * holder.node.info.cores());
+  }
+
+  private static int placedCopies(Plan plan) {
+    return plan.allShards().stream()
+        .map(shard -> Placer.count(plan.state.placement().serving(), shard))
+        .min()
+        .orElse(0);
+  }
+}

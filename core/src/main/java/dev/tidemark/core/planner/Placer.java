@@ -1,0 +1,227 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives every shard its copies, and sees each move through: load the new copy, switch the route,
+ * and only then release the old one.
+ */
+final class Placer {
+  /** A shard with no live copy gets a new one this soon after its nodes fall silent. */
+  private static final long ORPHAN_MS = 3_000;
+
+  /** A spare copy is never worth filling a node so far that its seals are refused. */
+  private static final double SPARE_MARGIN = 0.04;
+
+  /**
+   * A new collection's copy is split so that no node gives it more than this share of its budget.
+   */
+  private static final int FIRST_SHARE = 3;
+
+  private static final int REPAIRS_PER_ROUND = 100;
+
+  private final Cell cell;
+  private final Directory directory;
+  private final SequencedSet<Plan> misplaced = new LinkedHashSet<>();
+
+  Placer(Cell cell, Directory directory) {
+    this.cell = cell;
+    this.directory = directory;
+  }
+
+  void placeNew(Plan plan) {
+    fill(plan, false, node -> Math.min(Homes.room(node, 0), node.ledger.budget / FIRST_SHARE));
+    // Its expected size was only a hint, and an empty copy fits anywhere.
+    fill(plan, false, _ -> Long.MAX_VALUE);
+  }
+
+  void transfer(Plan plan, @Nullable Node from, Homes.Home home) {
+    Placement placement = plan.state.placement();
+    if (from != null) {
+      placement = placement.assign(from.id(), placement.servedBy(from.id()).minus(home.shards()));
+    }
+    String to = home.node().id();
+    cell.holder(plan, home.node());
+    place(plan, placement.assign(to, placement.servedBy(to).union(home.shards())));
+  }
+
+  private void place(Plan plan, Placement placement) {
+    cell.record(plan, new CatalogRecord.Placed(plan.name(), placement));
+    directory.changed(plan.name(), plan.state.placedAt());
+    Reservations.weigh(plan);
+    cell.wake(plan);
+  }
+
+  /** Takes moves a step further, and queues the collection for repair if it needs any. */
+  void advance(Plan plan) {
+    Placement placement = plan.state.placement();
+    for (Copy copy : placement.leaving()) {
+      Holder holder = plan.holder(copy);
+      boolean routedTo =
+          holder.possessed().stream().anyMatch(slice -> slice.shards().equals(copy.shards()));
+      // The last copy's record is what tells a later planner to wait for this entry's pins.
+      boolean pinning = !holder.isEntry() && !Barrier.pinsOf(holder).isEmpty();
+      if (!routedTo && !pinning && (holder.node.live || holder.node.expired)) {
+        place(plan, plan.state.placement().remove(copy));
+      }
+    }
+    for (Copy copy : placement.moving()) {
+      if (isReplaced(plan, copy)) {
+        place(plan, plan.state.placement().leave(copy));
+      }
+    }
+    if (isMisplaced(plan)) {
+      misplaced.add(plan);
+    }
+  }
+
+  private boolean isReplaced(Plan plan, Copy moving) {
+    List<Copy> inSync = plan.inSync();
+    List<Copy> serving = plan.state.placement().serving();
+    List<Copy> ready = serving.stream().filter(inSync::contains).toList();
+    Holder holder = plan.holder(moving);
+    boolean useless = !inSync.contains(moving) && (holder.node.live || isLost(holder.node));
+    List<Copy> awaited =
+        useless
+            ? List.of()
+            : serving.stream().filter(copy -> !isLost(plan.holder(copy).node)).toList();
+    return moving.shards().stream()
+        .allMatch(
+            shard ->
+                count(ready, shard)
+                    >= Math.clamp(count(awaited, shard), 1, plan.state.spec().copies()));
+  }
+
+  private static boolean isMisplaced(Plan plan) {
+    int placed = 0;
+    for (Copy copy : plan.state.placement().serving()) {
+      Holder holder = plan.holder(copy);
+      if (!holder.node.open() || holder.stalledAt >= 0) {
+        return true;
+      }
+      placed += copy.shards().size();
+    }
+    return placed != plan.wantedCopies() * plan.state.spec().shards();
+  }
+
+  void repair() {
+    for (int left = Math.min(misplaced.size(), REPAIRS_PER_ROUND); left > 0; left--) {
+      Plan plan = misplaced.removeFirst();
+      if (!plan.dropped) {
+        trim(plan);
+        plan.state.placement().serving().forEach(copy -> evacuateIfNeeded(plan, copy));
+        fill(
+            plan,
+            true,
+            node -> Homes.room(node, plan.extraCopies > 0 ? SPARE_MARGIN / 2 : SPARE_MARGIN));
+        if (isMisplaced(plan)) {
+          misplaced.add(plan);
+        }
+      }
+    }
+  }
+
+  private void evacuateIfNeeded(Plan plan, Copy copy) {
+    Holder holder = plan.holder(copy);
+    Node node = holder.node;
+    List<Copy> live =
+        plan.state.placement().following().stream()
+            .filter(other -> plan.holder(other).node.live)
+            .toList();
+    // A node that has not yet spoken to this planner may only be starting, with the whole cluster.
+    boolean orphaned =
+        plan.missingFrom(live).intersects(copy.shards())
+            && (isLost(node) || (node.heard && node.downFor(ORPHAN_MS, cell.now)));
+    boolean sick =
+        holder.stalledAt >= 0
+            && cell.now - holder.stalledAt >= cell.settings.replaceAfterMs()
+            && !holder.canServe(plan.state.newest(), copy)
+            && plan.state.placement().moving().isEmpty();
+    if (!orphaned && !sick && !node.draining && !isLost(node)) {
+      return;
+    }
+    double margin = orphaned || node.draining ? 0 : SPARE_MARGIN;
+    var homes = new Homes(cell, plan, node, true);
+    ShardSet left = plan.state.placement().servedBy(node.id());
+    while (!left.isEmpty()) {
+      Homes.Home home =
+          homes
+              .find(left, cell.nodes.values(), candidate -> Homes.room(candidate, margin))
+              .orElse(null);
+      if (home == null) {
+        return;
+      }
+      transfer(plan, node, home);
+      left = left.minus(home.shards());
+    }
+  }
+
+  private void fill(Plan plan, boolean paced, ToLongFunction<Node> room) {
+    var homes = new Homes(cell, plan, null, paced);
+    for (int copies = 1; copies <= plan.wantedCopies(); ) {
+      int wanted = copies;
+      ShardSet lacking = shardsWhere(plan, count -> count < wanted);
+      Optional<Homes.Home> home =
+          lacking.isEmpty() ? Optional.empty() : homes.find(lacking, cell.nodes.values(), room);
+      if (home.isPresent()) {
+        transfer(plan, null, home.get());
+      } else if (lacking.isEmpty()) {
+        copies++;
+      } else {
+        return;
+      }
+    }
+  }
+
+  /** The surplus only starts to move here. It goes once the copies that stay are in sync. */
+  private void trim(Plan plan) {
+    ShardSet surplus = shardsWhere(plan, count -> count > plan.wantedCopies());
+    List<Copy> inSync = plan.inSync();
+    Comparator<Copy> keepFirst =
+        Comparator.comparing((Copy copy) -> !inSync.contains(copy))
+            .thenComparing(copy -> plan.holder(copy).node.draining)
+            .thenComparing(copy -> surplus.containsAll(copy.shards()))
+            .thenComparingInt(copy -> -copy.shards().size())
+            .thenComparingDouble(copy -> plan.holder(copy).node.ledger.fill());
+    plan.state.placement().serving().stream()
+        .filter(copy -> copy.shards().intersects(surplus))
+        .max(keepFirst)
+        .ifPresent(
+            copy ->
+                place(
+                    plan,
+                    plan.state.placement().assign(copy.node(), copy.shards().minus(surplus))));
+  }
+
+  private boolean isLost(Node node) {
+    return node.downFor(cell.settings.replaceAfterMs(), cell.now);
+  }
+
+  /** The shards whose number of serving copies passes {@code test}. */
+  private static ShardSet shardsWhere(Plan plan, IntPredicate test) {
+    List<Copy> serving = plan.state.placement().serving();
+    return plan.allShards().stream()
+        .filter(shard -> test.test(count(serving, shard)))
+        .mapToObj(ShardSet::of)
+        .reduce(ShardSet.EMPTY, ShardSet::union);
+  }
+
+  static int count(List<Copy> copies, int shard) {
+    int count = 0;
+    for (Copy copy : copies) {
+      count += copy.shards().contains(shard) ? 1 : 0;
+    }
+    return count;
+  }
+}

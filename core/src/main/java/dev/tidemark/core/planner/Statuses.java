@@ -1,0 +1,180 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionStatus.CopyState;
+import dev.tidemark.model.status.CollectionStatus.CopyStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.State;
+import dev.tidemark.model.status.Target;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Describes collections, nodes and the cluster. */
+final class Statuses {
+  private final Cell cell;
+  private final Chores chores;
+  private final Jobs jobs;
+
+  Statuses(Cell cell, Chores chores, Jobs jobs) {
+    this.cell = cell;
+    this.chores = chores;
+    this.jobs = jobs;
+  }
+
+  CollectionStatus status(Plan plan) {
+    Waits waits = waits(plan);
+    CollectionSummary line = summary(plan, waits);
+    CollectionState state = plan.state;
+    CollectionSpec spec = state.spec();
+    long outdated =
+        state.current().pieces().stream()
+            .flatMap(piece -> piece.content().indexes().stream())
+            .filter(index -> Chores.isOutdated(spec, index))
+            .count();
+    return new CollectionStatus(
+        spec.name(),
+        spec.id(),
+        spec.shards(),
+        spec.copies(),
+        spec.fields(),
+        spec.indexes(),
+        line.current(),
+        line.next(),
+        line.saved(),
+        line.state(),
+        line.blocked(),
+        line.lagMs(),
+        line.segments(),
+        line.bytes(),
+        waits.all(),
+        state.versions().stream().map(Version::number).toList(),
+        (int) outdated,
+        state.placement().all().stream().map(copy -> status(plan, copy)).toList(),
+        entries(plan).stream().filter(node -> node.live).map(node -> node.info.url()).toList());
+  }
+
+  List<Node> entries(Plan plan) {
+    return plan.state.placement().entries().stream().map(cell::node).toList();
+  }
+
+  CollectionSummary summary(Plan plan) {
+    CollectionSummary summary = plan.settled != null ? plan.settled : summary(plan, waits(plan));
+    plan.settled = summary.state() == State.SETTLED ? summary : null;
+    return summary;
+  }
+
+  private Waits waits(Plan plan) {
+    return new Waits(
+        plan, cell.now, chores.wanted(plan).findAny().isPresent(), jobs.workerCount() > 0);
+  }
+
+  private CollectionSummary summary(Plan plan, Waits waits) {
+    CollectionState state = plan.state;
+    long lag =
+        state.waiting().stream()
+            .filter(change -> change instanceof Waiting.Seal)
+            .findFirst()
+            .map(seal -> cell.now - plan.ticket(seal).savedAt)
+            .orElse(0L);
+    return new CollectionSummary(
+        plan.name(),
+        state.spec().shards(),
+        state.spec().copies(),
+        Target.of(state.current()),
+        state.next() == null ? null : Target.of(state.newest()),
+        state.counters().seal(),
+        waits.state(),
+        waits.blocked(),
+        lag,
+        state.current().pieces().size(),
+        Footprint.charge(state.current(), plan.allShards()));
+  }
+
+  private static CopyStatus status(Plan plan, Copy copy) {
+    Holder holder = plan.holder(copy);
+    Placement placement = plan.state.placement();
+    long readable =
+        Stream.of(plan.state.newest(), plan.state.current())
+            .filter(version -> holder.canServe(version, copy))
+            .findFirst()
+            .map(Version::number)
+            .orElse(0L);
+    CopyState state;
+    if (!holder.node.live) {
+      state = CopyState.DOWN;
+    } else if (placement.leaving().contains(copy)) {
+      state = CopyState.LEAVING;
+    } else if (placement.moving().contains(copy)) {
+      state = CopyState.MOVING;
+    } else {
+      state =
+          holder.canServe(plan.state.current(), copy) ? CopyState.IN_SYNC : CopyState.CATCHING_UP;
+    }
+    return new CopyStatus(copy.node(), copy.shards(), state, readable);
+  }
+
+  Call.Nodes nodes() {
+    return new Call.Nodes(
+        cell.nodes.values().stream()
+            .map(Statuses::status)
+            .sorted(
+                Comparator.comparingInt((NodeStatus node) -> node.id().length())
+                    .thenComparing(NodeStatus::id))
+            .toList());
+  }
+
+  private static NodeStatus status(Node node) {
+    NodeInfo info = node.info;
+    int copies = (int) node.holders.values().stream().filter(Holder::isPlaced).count();
+    boolean safe = node.holders.values().stream().allMatch(Statuses::isDispensable);
+    return new NodeStatus(
+        info.id(),
+        info.url(),
+        info.machine(),
+        info.zone(),
+        node.live,
+        node.draining,
+        safe,
+        info.budgetBytes(),
+        node.ledger.reserve(),
+        node.memory,
+        copies,
+        node.load);
+  }
+
+  private static boolean isDispensable(Holder holder) {
+    Plan plan = holder.plan;
+    ShardSet onlyHere =
+        plan.missingFrom(plan.inSync().stream().filter(copy -> !holder.owns(copy)).toList());
+    return plan.state.placement().all().stream()
+        .noneMatch(copy -> holder.owns(copy) && copy.shards().intersects(onlyHere));
+  }
+
+  ClusterStatus cluster() {
+    List<State> states = cell.plans.values().stream().map(plan -> summary(plan).state()).toList();
+    int up = (int) cell.nodes.values().stream().filter(node -> node.live).count();
+    return new ClusterStatus(
+        "",
+        cell.catalog.term(),
+        List.of(),
+        up,
+        cell.nodes.size() - up,
+        jobs.workerCount(),
+        states.size(),
+        Collections.frequency(states, State.ROLLING),
+        Collections.frequency(states, State.BLOCKED));
+  }
+}

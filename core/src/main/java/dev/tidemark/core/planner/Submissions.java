@@ -1,0 +1,169 @@
+package dev.tidemark.core.planner;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.ChangeRules;
+import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Saves changes exactly once, and pushes writers back before a backlog grows without bound. */
+final class Submissions {
+  /** How many of a collection's seals may wait to be served. Deletes get as many again. */
+  private static final int MAX_WAITING_SEALS = 2_000;
+
+  private static final int MAX_WAITING = 3 * MAX_WAITING_SEALS;
+
+  /** Moves cannot pack the nodes perfectly, so only this share of their room is counted on. */
+  private static final double PACKING = 0.97;
+
+  private final Cell cell;
+
+  Submissions(Cell cell) {
+    this.cell = cell;
+  }
+
+  Call.Saved submit(Call.Submit call) {
+    Plan plan = cell.plan(call.collection());
+    if (plan.state.spec().id() != call.collectionId()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "collection "
+              + plan.name()
+              + " was dropped and created again since these objects were built");
+    }
+    List<Long> keys = keys(call);
+    for (int at = 0; at < keys.size(); at++) {
+      Receipts.Receipt receipt = cell.catalog.receipts().find(keys.get(at)).orElse(null);
+      if (receipt != null && at == 0 && receipt.digest() == call.digest()) {
+        return new Call.Saved(receipt.change(), true);
+      } else if (receipt != null) {
+        String reused =
+            at == 0 && call.key() != null
+                ? "this Idempotency-Key was used with another body"
+                : "one of these files was submitted already";
+        throw new TidemarkException(ErrorCode.CONFLICT, reused + ", as change " + receipt.change());
+      }
+    }
+    ChangeRules.check(cell.catalog, plan.state, call.change());
+    if (call.change() instanceof Change.Seal seal) {
+      admit(plan, seal.segments());
+    } else if (call.external() && plan.state.waiting().size() >= MAX_WAITING) {
+      throw backlog(plan);
+    }
+    cell.record(plan, new CatalogRecord.Saved(plan.name(), call.change(), keys, call.digest()));
+    if (call.change() instanceof Change.Fold) {
+      plan.unreserve(plan.state.sealsBehindNext().getFirst());
+    }
+    cell.wake(plan);
+    return new Call.Saved(plan.state.counters().change(), false);
+  }
+
+  /**
+   * A pipeline's files each get a receipt, so that none can be committed again after it has been
+   * compacted away and deleted. By the time the receipt goes, its upload epoch is over.
+   */
+  private static List<Long> keys(Call.Submit call) {
+    Stream<String> files =
+        call.change().objects().stream().map(object -> "file " + object.file()).distinct();
+    Stream<String> names =
+        Stream.concat(Stream.ofNullable(call.key()).map(key -> "key " + key), files);
+    return (call.external() ? names : names.limit(1))
+        .map(name -> Receipts.key(call.collectionId(), name))
+        .toList();
+  }
+
+  /**
+   * A seal is taken if its nodes have room for it, or if moving shards can be expected to make
+   * some.
+   */
+  private void admit(Plan plan, List<Content> segments) {
+    boolean onlyDeletes =
+        segments.stream().allMatch(content -> content.deleteCount() == content.rowCount());
+    List<Waiting.Seal> waiting = plan.state.sealsBehindNext();
+    if (waiting.size() >= MAX_WAITING_SEALS * (onlyDeletes ? 2 : 1)) {
+      throw backlog(plan);
+    }
+    if (onlyDeletes && plan.shortage != null) {
+      // They may be what lets a waiting seal fit.
+      return;
+    }
+    for (Copy copy : plan.state.placement().serving()) {
+      Holder holder = plan.holder(copy);
+      Ledger ledger = holder.node.ledger;
+      long bytes = charge(segments, copy.shards());
+      long largest = Footprint.largestSegment(segments, copy.shards());
+      long unreserved =
+          waiting.stream()
+              .filter(seal -> !plan.ticket(seal).reserved)
+              .mapToLong(seal -> seal.chargeFor(copy.shards()))
+              .sum();
+      long missing =
+          ledger.settled
+              + unreserved
+              + bytes
+              - (onlyDeletes ? ledger.turnLine(largest) : ledger.growthLine(largest));
+      if (bytes > 0 && missing > 0 && holder.node.live && !clusterHasRoom(plan, segments)) {
+        throw new TidemarkException(
+            ErrorCode.NO_ROOM,
+            "node "
+                + copy.node()
+                + " lacks "
+                + missing
+                + " bytes for these rows, and no other node has room; add a node, delete rows, or write smaller batches");
+      }
+    }
+  }
+
+  private boolean clusterHasRoom(Plan plan, List<Content> segments) {
+    List<Ledger> ledgers =
+        cell.nodes.values().stream().filter(Node::open).map(node -> node.ledger).toList();
+    int copies = plan.state.spec().copies();
+    long largest = Footprint.largestSegment(segments, plan.allShards());
+    long room =
+        ledgers.stream()
+            .mapToLong(ledger -> (long) (PACKING * ledger.growthLine(largest)) - ledger.planned)
+            .sum();
+    long expected =
+        plan.expectedBytes == 0
+            ? 0
+            : Math.max(
+                0, plan.expectedBytes - Footprint.charge(plan.state.newest(), plan.allShards()));
+    boolean everyShardFits =
+        plan.allShards().stream()
+            .allMatch(
+                shard -> {
+                  long bytes =
+                      Footprint.planned(plan, ShardSet.of(shard))
+                          + charge(segments, ShardSet.of(shard));
+                  return ledgers.stream()
+                          .filter(ledger -> bytes <= ledger.growthLine(largest))
+                          .limit(copies)
+                          .count()
+                      == copies;
+                });
+    return ledgers.size() > copies
+        && copies * (charge(segments, plan.allShards()) - expected) <= room
+        && everyShardFits;
+  }
+
+  private static long charge(List<Content> segments, ShardSet shards) {
+    return segments.stream()
+        .filter(content -> content.shards().intersects(shards))
+        .mapToLong(Content::charge)
+        .sum();
+  }
+
+  private static TidemarkException backlog(Plan plan) {
+    return new TidemarkException(
+        ErrorCode.BACKLOG,
+        "too many changes of " + plan.name() + " are waiting to be served; its status says why");
+  }
+}
