@@ -5,6 +5,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.util.UUID;
 
 /** Saves a batch of rows: parse, build, upload, submit. */
 final class Sealer {
+  private static final int MAX_TRIES = 3;
+
   private final CatalogClient catalog;
   private final ChangeBuilder builder;
 
@@ -22,21 +25,26 @@ final class Sealer {
   }
 
   Call.Saved seal(WorkerProtocol.Seal request) throws IOException {
-    // With a key, the second try below cannot save the batch twice.
+    // With a key, a further try below cannot save the batch twice.
     String key = Objects.requireNonNullElseGet(request.key(), () -> UUID.randomUUID().toString());
     BuildRules rules = catalog.rules(request.collection());
-    try {
-      return seal(rules, key, request.body());
-    } catch (TidemarkException refusal) {
-      if (refusal.code().retryable()) {
-        throw refusal;
+    for (int tries = 1; ; tries++) {
+      try {
+        return seal(rules, key, request.body());
+      } catch (TidemarkException refusal) {
+        if (refusal.code().retryable()) {
+          throw refusal;
+        }
+        // The rules may have had a dropped collection, old index settings or a closed upload epoch.
+        BuildRules used = rules;
+        rules = catalog.freshRules(request.collection());
+        if (rules.spec().equals(used.spec()) && rules.uploadEpoch() == used.uploadEpoch()) {
+          throw refusal;
+        }
+        if (tries == MAX_TRIES) {
+          throw new TidemarkException(ErrorCode.UNAVAILABLE, "the collection keeps changing");
+        }
       }
-      // The rules may be those of a dropped collection, or of a closed upload epoch.
-      BuildRules fresh = catalog.freshRules(request.collection());
-      if (fresh.spec().equals(rules.spec()) && fresh.uploadEpoch() == rules.uploadEpoch()) {
-        throw refusal;
-      }
-      return seal(fresh, key, request.body());
     }
   }
 

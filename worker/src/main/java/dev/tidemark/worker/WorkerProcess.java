@@ -6,6 +6,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -48,6 +49,7 @@ public final class WorkerProcess implements AutoCloseable {
   private WorkerProcess(WorkerConfig config, Deque<AutoCloseable> parts) throws IOException {
     this.parts = parts;
     long heap = Runtime.getRuntime().maxMemory();
+    own(new DirectoryLock(config.dir()));
     Wire wire = own(new Wire(config.id(), 1, config.wire()));
     ObjectStore store = own(ObjectStore.open(config.store()));
     store.setConditions(StoreConditions.parse(config.storeConditions()));

@@ -1,0 +1,52 @@
+package dev.tidemark.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExternalChangeTest extends WorkerFixture {
+  private Change.Seal built() throws IOException {
+    try (var pipeline = new SegmentPipeline(storeLocation(), () -> coordinator.rules)) {
+      return (Change.Seal) pipeline.seal(rows(0, 50)).change();
+    }
+  }
+
+  @Test
+  void aRepeatIsAnsweredEvenAfterItsObjectsHaveGone() throws Exception {
+    Change change = built();
+    assertThat(submit(change)).isEqualTo(new Call.Saved(1, false));
+    assertThat(coordinator.saved.getFirst().external()).isTrue();
+    store.delete(storedFiles());
+    assertThat(submit(change)).isEqualTo(new Call.Saved(1, true));
+  }
+
+  @Test
+  void aChangeThatMisdescribesItsRowsIsRefusedAndItsFilesAreLeft() throws Exception {
+    Change.Seal right = built();
+    Content content = right.segments().getFirst();
+    var wrong = new Content(content.shards(), 49, 0, content.rows(), content.indexes());
+    assertRefused(() -> submit(new Change.Seal(List.of(wrong))), ErrorCode.BAD_REQUEST, "");
+    assertThat(coordinator.saved).isEmpty();
+    assertThat(submit(right).change()).isEqualTo(1);
+  }
+
+  @Test
+  void aMissingObjectIsNamed() throws Exception {
+    Change change = built();
+    store.delete(storedFiles());
+    assertRefused(() -> submit(change), ErrorCode.BAD_REQUEST, "is not in the store");
+  }
+
+  @Test
+  void anotherCollectionsFilesAreNotRead() throws Exception {
+    Change change = built();
+    coordinator.rules = FakeCoordinator.rules(2, 1);
+    assertRefused(() -> submit(change), ErrorCode.BAD_REQUEST, "are named 2/1-");
+  }
+}

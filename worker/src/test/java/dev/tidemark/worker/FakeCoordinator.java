@@ -1,0 +1,134 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WireOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** A catalog of one collection, whose next answers a test can override. */
+final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
+  static final String NAME = "shop";
+
+  final List<Call.Submit> saved = new CopyOnWriteArrayList<>();
+  final BlockingQueue<FromPeer.JobEnded> ended = new LinkedBlockingQueue<>();
+  final BlockingQueue<FromPeer.WorkerBeat> beats = new LinkedBlockingQueue<>();
+
+  /** Each stands in for one Submit. */
+  final BlockingQueue<Function<Call.Submit, CompletableFuture<Object>>> overrides =
+      new LinkedBlockingQueue<>();
+
+  final Wire wire = new Wire("c1", 1, WireOptions.DEFAULT);
+  final PeerServer server = new PeerServer(this);
+  final String address = wire.listen("127.0.0.1:0", server.handlers());
+  volatile BuildRules rules = rules(1, 1);
+  private final Map<Long, Segment> segments = new TreeMap<>();
+
+  static BuildRules rules(long collectionId, long epoch) {
+    List<Field> fields =
+        List.of(Field.of("title", FieldType.TEXT), Field.of("price", FieldType.LONG));
+    return new BuildRules(
+        CreateRequest.of(4, 1, fields).toSpec(NAME).withId(collectionId),
+        epoch,
+        8 << 20,
+        256 << 10);
+  }
+
+  synchronized List<Piece> pieces() {
+    return segments.values().stream().map(Piece::whole).toList();
+  }
+
+  synchronized Call.Saved save(Call.Submit submit) {
+    for (Call.Submit earlier : saved) {
+      if (submit.key() != null && submit.key().equals(earlier.key())) {
+        if (earlier.digest() != submit.digest()) {
+          throw new TidemarkException(ErrorCode.CONFLICT, "the key was used for another body");
+        }
+        return new Call.Saved(saved.indexOf(earlier) + 1, true);
+      }
+    }
+    if (submit.collectionId() != rules.spec().id()) {
+      throw new TidemarkException(ErrorCode.NOT_FOUND, "no such collection");
+    }
+    if (submit.change() instanceof Change.Seal seal) {
+      if (seal.segments().isEmpty()) {
+        throw new TidemarkException(ErrorCode.BAD_REQUEST, "an empty seal");
+      }
+      for (Content content : seal.segments()) {
+        long id = segments.size() + 1L;
+        segments.put(id, new Segment(id, saved.size() + 1L, Segment.Origin.SEAL, content));
+      }
+    }
+    saved.add(submit);
+    return new Call.Saved(saved.size(), false);
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(Call<R> call) {
+    if (call instanceof Call.Submit submit && !overrides.isEmpty()) {
+      return overrides.remove().apply(submit).thenApply(call.replyType()::cast);
+    }
+    Object reply =
+        switch (call) {
+          case Call.Describe _ -> rules;
+          case Call.Submit submit -> save(submit);
+          case Call.Unused unused ->
+              new Call.FileList(
+                  unused.files().stream().filter(file -> !files().contains(file)).toList());
+          default -> throw new TidemarkException(ErrorCode.METHOD_NOT_ALLOWED, call.toString());
+        };
+    return CompletableFuture.completedFuture(call.replyType().cast(reply));
+  }
+
+  /** The files of every saved change. */
+  Set<String> files() {
+    return saved.stream()
+        .flatMap(submit -> submit.change().objects().stream())
+        .map(StoredObject::file)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public void connected(String peer) {
+    server.send(peer, new ToPeer.Leading(1));
+  }
+
+  @Override
+  public void disconnected(String peer) {}
+
+  @Override
+  public void received(String peer, FromPeer message) {
+    if (message instanceof FromPeer.JobEnded end) {
+      ended.add(end);
+    } else if (message instanceof FromPeer.WorkerBeat beat) {
+      beats.add(beat);
+    }
+  }
+
+  @Override
+  public void close() {
+    wire.close();
+  }
+}

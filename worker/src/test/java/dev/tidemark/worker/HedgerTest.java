@@ -1,0 +1,55 @@
+package dev.tidemark.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HedgerTest {
+  private final Threads threads = new Threads();
+  private final Hedger hedger = new Hedger(threads);
+  private final AtomicInteger attempts = new AtomicInteger();
+
+  @AfterEach
+  void stop() {
+    threads.close();
+  }
+
+  @Test
+  void aHungAttemptIsOvertakenAndInterrupted() throws Exception {
+    var interrupted = new CountDownLatch(1);
+    String result =
+        hedger.run(
+            1,
+            () -> {
+              if (attempts.incrementAndGet() == 1) {
+                try {
+                  new CountDownLatch(1).await();
+                } finally {
+                  interrupted.countDown();
+                }
+              }
+              return "done";
+            });
+    assertThat(result).isEqualTo("done");
+    assertThat(interrupted.await(30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void failuresAreRetriedABoundedNumberOfTimes() {
+    assertThatThrownBy(
+            () ->
+                hedger.runPatiently(
+                    () -> {
+                      attempts.incrementAndGet();
+                      throw new IOException("down");
+                    }))
+        .hasMessage("down");
+    assertThat(attempts).hasValue(Hedger.MAX_ATTEMPTS);
+  }
+}

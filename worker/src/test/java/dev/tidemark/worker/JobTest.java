@@ -1,0 +1,138 @@
+package dev.tidemark.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.Payload;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+
+class JobTest extends WorkerFixture {
+  private long lastId;
+
+  private void give(Job job) {
+    coordinator.server.send("w1", new ToPeer.Work(1, ++lastId, job));
+  }
+
+  private Change run(Job job) throws InterruptedException {
+    give(job);
+    assertThat(next(coordinator.ended)).isEqualTo(new FromPeer.JobEnded(1, lastId, null, null));
+    return coordinator.saved.getLast().change();
+  }
+
+  private Job.Compact compactAll(boolean quick) {
+    return new Job.Compact(coordinator.rules, coordinator.pieces(), List.of(), false, quick);
+  }
+
+  @Test
+  void aCompactionKeepsTheNewestRowOfEachId() throws Exception {
+    seal(null, rows(0, 10));
+    seal(null, rows(5, 15));
+    seal(null, "{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8));
+    var compact = (Change.Compact) run(compactAll(true));
+    assertThat(compact.inputs()).hasSize(3);
+    assertThat(compact.outputs()).extracting(Content::rowCount).containsExactly(14);
+    assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void aLargeOutputHasAFileForEachObject() throws Exception {
+    coordinator.rules = new BuildRules(coordinator.rules.spec(), 1, 64 << 20, 64 << 20);
+    seal(null, rows(0, 30_000));
+    restart("");
+    Change compact = run(compactAll(false));
+    assertThat(compact.objects()).extracting(StoredObject::file).hasSize(2).doesNotHaveDuplicates();
+    assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void aFoldKeepsDeletes() throws Exception {
+    seal(null, rows(0, 10));
+    seal(null, "{\"id\": \"r0\", \"_delete\": true}".getBytes(UTF_8));
+    List<Segment> waiting = coordinator.pieces().stream().map(Piece::segment).toList();
+    var fold = (Change.Fold) run(new Job.Fold(coordinator.rules, waiting, true));
+    assertThat(fold.outputs()).extracting(Content::deleteCount).containsExactly(1);
+  }
+
+  @Test
+  void aRebuildUsesTheJobsSettingsAndThePresentEpoch() throws Exception {
+    seal(null, rows(0, 10));
+    restart("");
+    var english = new IndexSettings.Text("english");
+    var rules =
+        new BuildRules(coordinator.rules.spec().withIndex("title", english), 1, 8 << 20, 1 << 20);
+    coordinator.rules = FakeCoordinator.rules(1, 30);
+    var swap =
+        (Change.Swap)
+            run(new Job.Rebuild(rules, coordinator.pieces().getFirst().segment(), "title", false));
+    assertThat(swap.index().settings()).isEqualTo(english);
+    assertThat(swap.index().object().file()).startsWith("1/30-");
+  }
+
+  @Test
+  void freshSealsAreGatheredWithoutTheStoreAndALostInputIsReported() throws Exception {
+    seal(null, rows(0, 10));
+    store.delete(coordinator.files());
+    run(compactAll(true));
+
+    restart("");
+    give(compactAll(true));
+    assertThat(next(coordinator.ended).lost())
+        .isEqualTo(coordinator.pieces().getFirst().content().rows());
+  }
+
+  @Test
+  void aStuckLongJobHoldsUpNeitherQuickJobsNorSeals() throws Exception {
+    seal(null, rows(0, 10));
+    var submitted = new LinkedBlockingQueue<Call.Submit>();
+    var answer = new CompletableFuture<Object>();
+    coordinator.overrides.add(
+        submit -> {
+          submitted.add(submit);
+          return answer;
+        });
+    give(compactAll(false));
+    next(submitted);
+
+    seal(null, rows(0, 10));
+    run(compactAll(true));
+    answer.complete(new Call.Saved(9, false));
+    assertThat(next(coordinator.ended).id()).isEqualTo(1);
+  }
+
+  @Test
+  void aJobThatIsGivenAgainRunsOnce() throws Exception {
+    seal(null, rows(0, 10));
+    run(compactAll(true));
+    coordinator.server.send("w1", new ToPeer.Work(1, lastId, compactAll(true)));
+    run(new Job.Delete(List.of()));
+    assertThat(coordinator.saved).hasSize(2);
+  }
+
+  @Test
+  void theSweepDeletesOnlyOldUnusedFiles() throws Exception {
+    seal(null, rows(0, 10));
+    store.put("1/1-abandoned", Payload.of(new byte[1]));
+    store.put("1/2-young", Payload.of(new byte[1]));
+    run(new Job.Sweep(2));
+    assertThat(storedFiles())
+        .containsAll(coordinator.files())
+        .contains("1/2-young")
+        .doesNotContain("1/1-abandoned");
+    run(new Job.Delete(List.of("1/2-young")));
+    assertStoreHoldsWhatIsSaved();
+  }
+}

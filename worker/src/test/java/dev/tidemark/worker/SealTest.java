@@ -1,0 +1,101 @@
+package dev.tidemark.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class SealTest extends WorkerFixture {
+  @Test
+  void aSmallBatchIsOneSegmentInOneFile() throws Exception {
+    assertThat(seal("k", rows(0, 200))).isEqualTo(new Call.Saved(1, false));
+    assertThat(coordinator.pieces())
+        .singleElement()
+        .satisfies(
+            piece -> {
+              assertThat(piece.content().rowCount()).isEqualTo(200);
+              assertThat(piece.shards()).isEqualTo(ShardSet.all(4));
+            });
+    assertThat(coordinator.files()).hasSize(1);
+    assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void aLargeBatchIsSplitByShardIntoSeveralFiles() throws Exception {
+    seal(null, rows(0, 30_000));
+    assertThat(coordinator.pieces()).allMatch(piece -> piece.shards().size() == 1);
+    assertThat(coordinator.pieces().stream().mapToInt(piece -> piece.content().rowCount()).sum())
+        .isEqualTo(30_000);
+    assertThat(coordinator.files()).hasSizeGreaterThan(1);
+    assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void badInputSavesNothing() throws Exception {
+    assertRefused(() -> seal("k", new byte[0]), ErrorCode.BAD_REQUEST, "no rows");
+    assertRefused(
+        () -> seal("k", "{\"id\": \"a\"}\n{\"id\": \"b\", \"price\": \"x\"}".getBytes(UTF_8)),
+        ErrorCode.BAD_REQUEST,
+        "line 2");
+    assertThat(storedFiles()).isEmpty();
+  }
+
+  @Test
+  void aRepeatIsTheSameChangeAndItsOwnUploadIsDeleted() throws Exception {
+    seal("k", rows(0, 3));
+    assertThat(seal("k", rows(0, 3))).isEqualTo(new Call.Saved(1, true));
+    assertRefused(() -> seal("k", rows(0, 4)), ErrorCode.CONFLICT, "another body");
+    assertStoreHoldsWhatIsSaved();
+  }
+
+  @Test
+  void anUploadWhoseAcknowledgementWasLostIsKept() throws Exception {
+    coordinator.overrides.add(
+        submit -> {
+          coordinator.save(submit);
+          throw new TidemarkException(ErrorCode.NOT_LEADER, "deposed");
+        });
+    assertThat(seal("k", rows(0, 3))).isEqualTo(new Call.Saved(1, true));
+    seal("k", rows(0, 3)); // Its upload goes after any that the first might wrongly delete.
+    assertStoreHoldsWhatIsSaved();
+  }
+
+  @Test
+  void aRefusalAfterAnAttemptInDoubtDeletesNothing() throws Exception {
+    var delayed = new AtomicReference<Call.Submit>();
+    coordinator.overrides.add(
+        submit -> {
+          delayed.set(submit);
+          throw new TidemarkException(ErrorCode.NOT_LEADER, "deposed");
+        });
+    coordinator.overrides.add(
+        _ -> CompletableFuture.failedFuture(new TidemarkException(ErrorCode.BACKLOG, "full")));
+    assertRefused(() -> seal("k", rows(0, 3)), ErrorCode.BACKLOG, "full");
+    coordinator.save(delayed.get());
+    seal("k", rows(0, 3));
+    assertStoreHoldsWhatIsSaved();
+  }
+
+  @Test
+  void aRecreatedCollectionIsWrittenUnderItsNewId() throws Exception {
+    seal("a", rows(0, 3));
+    coordinator.rules = FakeCoordinator.rules(2, 5);
+    seal("b", rows(0, 3));
+    assertThat(coordinator.saved.getLast().change().objects())
+        .allMatch(object -> object.file().startsWith("2/5-"));
+    assertStoreHoldsWhatIsSaved();
+  }
+
+  @Test
+  void aBrokenStoreGivesARetryableRefusal() throws Exception {
+    restart("error=1");
+    assertRefused(() -> seal("k", rows(0, 3)), ErrorCode.UNAVAILABLE, "object store");
+    assertThat(coordinator.saved).isEmpty();
+  }
+}
