@@ -166,7 +166,8 @@ public final class CoordinatorProcess implements AutoCloseable {
         status.workers(),
         status.collections(),
         status.rolling(),
-        status.blocked());
+        status.blocked(),
+        status.freshness());
   }
 
   private final class LogNews implements ReplicatedLog.Listener {

@@ -27,6 +27,11 @@ public record CollectionSpec(
     return ShardSet.all(shards);
   }
 
+  /** Whether {@code index} was built with the wanted settings. */
+  public boolean wants(Index index) {
+    return index.settings().equals(indexes.get(index.field()));
+  }
+
   public CollectionSpec withId(long newId) {
     return new CollectionSpec(name, newId, shards, copies, fields, indexes);
   }

@@ -79,6 +79,17 @@ public final class ChangeRules {
       if (!indexed.equals(List.copyOf(spec.indexes().keySet()))) {
         throw bad("a segment needs exactly one index for each of " + spec.indexes().keySet());
       }
+      content.indexes().forEach(index -> checkSettings(spec, index));
+    }
+  }
+
+  /** Once a rebuild has finished, no index with the old settings comes back. */
+  private static void checkSettings(CollectionSpec spec, Index index) {
+    if (!spec.wants(index)) {
+      throw conflict(
+          "the index settings of "
+              + index.field()
+              + " have changed; fetch the build rules and build again");
     }
   }
 
@@ -115,9 +126,7 @@ public final class ChangeRules {
     if (!state.spec().indexes().containsKey(field)) {
       throw bad("the swap names a field that has no index");
     }
-    if (!swap.index().settings().equals(state.spec().indexes().get(field))) {
-      throw conflict("the index was built with settings that " + field + " does not have now");
-    }
+    checkSettings(state.spec(), swap.index());
     if (state.current().piece(swap.segment()).isEmpty()) {
       throw conflict("segment " + swap.segment() + " is not in current");
     }

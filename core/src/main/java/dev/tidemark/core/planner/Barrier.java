@@ -30,14 +30,15 @@ final class Barrier {
   /** The id in a pin that stands for any route of an earlier planner. */
   static final long UNKNOWN_ROUTE = 0;
 
-  private static final int ROUTE_BITS = 40;
+  /** A route's id is its serial number under the low bits of the term. */
+  private static final int ROUTE_BITS = 41;
 
   private final Cell cell;
   private long lastRoute;
 
   Barrier(Cell cell) {
     this.cell = cell;
-    this.lastRoute = cell.catalog.term() << ROUTE_BITS;
+    this.lastRoute = cell.catalog.term() << ROUTE_BITS >>> 1;
   }
 
   /** After a failover, an entry counts as pinning every version until it reports or expires. */
@@ -59,7 +60,7 @@ final class Barrier {
     if (whole
         || (entry.offered != null
             && entry.admitting != null
-            && entry.admitting.route() >= entry.offered.id())) {
+            && entry.admitting.route() == entry.offered.id())) {
       entry.offered = null;
     }
   }

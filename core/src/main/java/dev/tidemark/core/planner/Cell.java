@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Freshness;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -25,6 +26,8 @@ final class Cell {
 
   /** Milliseconds for which this planner has run, leaving out its own pauses. */
   long now;
+
+  Freshness freshness = Freshness.NONE;
 
   private final SequencedSet<Plan> agenda = new LinkedHashSet<>();
   private final SequencedSet<Plan> nextTick = new LinkedHashSet<>();

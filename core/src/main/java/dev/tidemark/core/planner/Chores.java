@@ -3,7 +3,6 @@ package dev.tidemark.core.planner;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -65,16 +64,12 @@ final class Chores {
                     || (job instanceof Job.Compact compact && compact.gather())));
   }
 
-  static boolean isOutdated(CollectionSpec spec, Index index) {
-    return !index.settings().equals(spec.indexes().get(index.field()));
-  }
-
   private Stream<Job> rebuilds(Plan plan, BuildRules rules, Compactions compactions) {
     var jobs = new ArrayList<Job>();
     for (Piece piece : plan.state.current().pieces()) {
       for (Index index : piece.content().indexes()) {
         boolean wanted =
-            isOutdated(rules.spec(), index) || Losses.isGone(plan, index.object(), cell.now);
+            !rules.spec().wants(index) || Losses.isGone(plan, index.object(), cell.now);
         if (wanted
             && !compactions.willRewrite(piece)
             && !isSwapping(plan, piece.id(), index.field())) {

@@ -92,7 +92,7 @@ final class Lifecycle {
     CollectionSpec spec = plan.state.spec().withIndex(field, settings);
     redefine(plan, spec);
     for (Waiting change : plan.state.behindNext()) {
-      if (change instanceof Waiting.Swap swap && Chores.isOutdated(spec, swap.index())) {
+      if (change instanceof Waiting.Swap swap && !spec.wants(swap.index())) {
         cell.record(plan, new CatalogRecord.Discarded(plan.name(), swap.number()));
       }
     }

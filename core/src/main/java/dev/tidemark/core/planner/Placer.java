@@ -121,10 +121,9 @@ final class Placer {
       if (!plan.dropped) {
         trim(plan);
         plan.state.placement().serving().forEach(copy -> evacuateIfNeeded(plan, copy));
-        fill(
-            plan,
-            true,
-            node -> Homes.room(node, plan.extraCopies > 0 ? SPARE_MARGIN / 2 : SPARE_MARGIN));
+        boolean homeless = !plan.missingFrom(plan.state.placement().serving()).isEmpty();
+        double margin = homeless ? 0 : plan.extraCopies > 0 ? SPARE_MARGIN / 2 : SPARE_MARGIN;
+        fill(plan, !homeless, node -> Homes.room(node, margin));
         if (isMisplaced(plan)) {
           misplaced.add(plan);
         }

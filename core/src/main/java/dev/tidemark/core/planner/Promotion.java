@@ -96,6 +96,11 @@ final class Promotion {
       plan.nextCoveredAt = cell.now;
     }
     if (!awaits(plan, plan.nextCoveredAt + Timing.LAG_MS, ready)) {
+      for (Waiting change : plan.state.waiting()) {
+        if (change instanceof Waiting.Seal && change.number() <= step.version().through()) {
+          cell.freshness = cell.freshness.plus(cell.now - plan.ticket(change).savedAt);
+        }
+      }
       plan.supersededAt.put(plan.state.current().number(), cell.now);
       cell.record(plan, new CatalogRecord.Promoted(plan.name()));
       plan.promotedAt = cell.now;

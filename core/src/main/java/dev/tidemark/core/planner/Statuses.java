@@ -6,7 +6,10 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.status.ClusterStatus;
@@ -39,11 +42,7 @@ final class Statuses {
     CollectionSummary line = summary(plan, waits);
     CollectionState state = plan.state;
     CollectionSpec spec = state.spec();
-    long outdated =
-        state.current().pieces().stream()
-            .flatMap(piece -> piece.content().indexes().stream())
-            .filter(index -> Chores.isOutdated(spec, index))
-            .count();
+    long outdated = indexes(state).filter(index -> !spec.wants(index)).count();
     return new CollectionStatus(
         spec.name(),
         spec.id(),
@@ -64,6 +63,21 @@ final class Statuses {
         (int) outdated,
         state.placement().all().stream().map(copy -> status(plan, copy)).toList(),
         entries(plan).stream().filter(node -> node.live).map(node -> node.info.url()).toList());
+  }
+
+  /** Those of current, and those that waiting changes would bring into it. */
+  private static Stream<Index> indexes(CollectionState state) {
+    Stream<Segment> segments =
+        Stream.concat(
+            state.current().pieces().stream().map(Piece::segment),
+            state.waiting().stream().flatMap(change -> change.added().stream()));
+    Stream<Index> swapped =
+        state.waiting().stream()
+            .flatMap(
+                change ->
+                    change instanceof Waiting.Swap swap ? Stream.of(swap.index()) : Stream.empty());
+    return Stream.concat(
+        segments.flatMap(segment -> segment.content().indexes().stream()), swapped);
   }
 
   List<Node> entries(Plan plan) {
@@ -175,6 +189,7 @@ final class Statuses {
         jobs.workerCount(),
         states.size(),
         Collections.frequency(states, State.ROLLING),
-        Collections.frequency(states, State.BLOCKED));
+        Collections.frequency(states, State.BLOCKED),
+        cell.freshness);
   }
 }

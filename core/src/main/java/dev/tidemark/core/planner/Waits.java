@@ -59,6 +59,19 @@ final class Waits {
   }
 
   private void copies() {
+    ShardSet homeless = plan.missingFrom(plan.state.placement().following());
+    if (!homeless.isEmpty()) {
+      blocking.add(
+          new Wait(
+              Cause.NO_COPY,
+              "no node has room for shards " + homeless,
+              "add a node",
+              homeless.first(),
+              null,
+              null,
+              Footprint.planned(plan, homeless),
+              0));
+    }
     ShardSet orphans = plan.missingFrom(plan.copiesWhere((_, _) -> true));
     for (Copy copy : plan.state.placement().following()) {
       Holder holder = plan.holder(copy);

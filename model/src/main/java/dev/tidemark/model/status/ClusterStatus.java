@@ -17,7 +17,8 @@ public record ClusterStatus(
     int workers,
     int collections,
     int rolling,
-    int blocked) {
+    int blocked,
+    Freshness freshness) {
   /** A member of the coordinator group. */
   public record Member(String id, String address, boolean up) {}
 }

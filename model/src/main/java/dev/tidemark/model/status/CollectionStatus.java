@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waits everything that promotion or freeing waits for, the most serious first
  * @param retained the versions that some entry may still read, with current and next
- * @param outdatedIndexes how many indexes of current lack the wanted settings
+ * @param outdatedIndexes how many indexes of current and of waiting changes lack the wanted
+ *     settings
  * @param entries the URLs of the live nodes that admit its searches
  */
 public record CollectionStatus(

@@ -24,6 +24,7 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Freshness;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.State;
@@ -156,7 +157,8 @@ class SampleBackend implements Backend {
                   1,
                   2,
                   1,
-                  1);
+                  1,
+                  Freshness.NONE.plus(7));
           default -> throw new AssertionError("no endpoint asks " + call);
         };
     return CompletableFuture.completedFuture(call.replyType().cast(reply));
