@@ -1,0 +1,416 @@
+package dev.tidemark.core.entry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Route;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The entry n1, of a collection whose shard 0 is on n1 and n2 and whose shard 1 is on n3 and n4.
+ */
+class EntryTest implements Entry.Io {
+  private static final CollectionSpec SPEC =
+      new CollectionSpec("shop", 1, 2, 2, List.of(), Map.of());
+  private static final List<Copy> COPIES =
+      List.of(copy("n1", "0"), copy("n2", "0"), copy("n3", "1"), copy("n4", "1"));
+
+  private final List<Consumer<Call.Confirmed>> confirmations = new ArrayList<>();
+  private final Entry entry = new Entry("n1", 0, this, 0);
+  private final Gate gate = entry.addGate("shop", () -> {});
+  private int backlog;
+  private long nowMs;
+  private long lastRoute;
+
+  @Override
+  public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
+    confirmations.add(reply);
+  }
+
+  @Override
+  public int backlog() {
+    return backlog;
+  }
+
+  private static final class Client implements Query<String> {
+    final ArrayDeque<Ask<String>> asks = new ArrayDeque<>();
+    ShardSet shards = ShardSet.all(2);
+    String outcome = "waiting";
+    long cursor;
+
+    @Override
+    public ShardSet prepare(CollectionSpec spec) {
+      return shards;
+    }
+
+    @Override
+    public void send(Ask<String> ask) {
+      asks.add(ask);
+    }
+
+    @Override
+    public void answer(Answer<String> answer) {
+      cursor = answer.cursor();
+      end(
+          "v"
+              + answer.version()
+              + " "
+              + answer.parts().stream().map(Part::found).sorted().toList());
+    }
+
+    @Override
+    public void refuse(TidemarkException why) {
+      end(why.code().code());
+    }
+
+    @Override
+    public void forward() {
+      end("forwarded");
+    }
+
+    private void end(String how) {
+      assertThat(outcome).isEqualTo("waiting");
+      outcome = how;
+    }
+
+    List<String> asked() {
+      return asks.stream().map(Ask::node).toList();
+    }
+
+    String finish() {
+      while (!asks.isEmpty()) {
+        reply(asks.remove());
+      }
+      return outcome;
+    }
+  }
+
+  private static Copy copy(String node, String shards) {
+    return new Copy(node, ShardSet.parse(shards));
+  }
+
+  private static Version version(long number) {
+    var rows = new StoredObject("1/1-v" + number, 0, 1, 0);
+    var content = new Content(ShardSet.all(2), 1, 0, rows, List.of());
+    var piece = Piece.whole(new Segment(number, number, Segment.Origin.SEAL, content));
+    return new Version(number, 10 * number, List.of(number, number), List.of(piece));
+  }
+
+  private static Part<String> part(SliceId views, long versionRead) {
+    long digest = new Digests(2, version(versionRead).pieces()).of(views.shards());
+    return new Part<>("any", views, digest, views.shards().toString());
+  }
+
+  private static void reply(Ask<String> ask) {
+    ask.answered(ask.views().stream().map(views -> part(views, views.stamp())).toList(), 0);
+  }
+
+  private static void refuse(Ask<String> ask, ErrorCode code) {
+    ask.failed(new TidemarkException(code, "no"));
+  }
+
+  private void offer(long version, List<Copy> copies) {
+    gate.offer(SPEC, new Route(++lastRoute, version, copies), version(version), nowMs);
+  }
+
+  private Client search(Read read) {
+    var client = new Client();
+    entry.search("shop", read, 5_000, client, nowMs);
+    return client;
+  }
+
+  private Client search(Long minVersion) {
+    return search(new Read.Current(minVersion, 0, false));
+  }
+
+  private Client plainSearch() {
+    return search((Long) null);
+  }
+
+  private void confirmed(int batch, long version) {
+    confirmations.get(batch).accept(new Call.Confirmed(List.of(version)));
+  }
+
+  private void pass(long ms) {
+    for (long end = nowMs + ms; nowMs < end; entry.advance(nowMs)) {
+      nowMs += Entry.TICK_MS;
+    }
+  }
+
+  @BeforeEach
+  void admit() {
+    offer(1, COPIES);
+  }
+
+  @Test
+  void asksItsOwnCopyLastAndOneOtherNodeForTheRest() {
+    Client client = search(1L);
+    assertThat(client.asked()).hasSize(2).endsWith("n1").doesNotContain("n2");
+    assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+    assertThat(confirmations).isEmpty();
+    assertThat(entry.runningSearches()).isZero();
+  }
+
+  @Test
+  void sendsOneMessageToANodeWithTwoCopies() {
+    offer(1, List.of(copy("n2", "0"), copy("n2", "1")));
+    Client client = search(1L);
+    assertThat(client.asked()).containsExactly("n2");
+    assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+  }
+
+  @Test
+  void asksOnlyForTheShardsThatItNeeds() {
+    var lookUp = new Client();
+    lookUp.shards = ShardSet.of(0);
+    entry.search("shop", new Read.Current(1L, 0, false), 5_000, lookUp, nowMs);
+    assertThat(lookUp.finish()).isEqualTo("v1 [0]");
+  }
+
+  @Test
+  void prefersTheLessBusyCopy() {
+    backlog = 100;
+    entry.peers().get("n3").heard(50, nowMs);
+    assertThat(search(1L).asked()).containsExactlyInAnyOrder("n2", "n4");
+  }
+
+  @Test
+  void equalCopiesShareTheSearches() {
+    int toN3 = 0;
+    for (int i = 0; i < 1_000; i++) {
+      Client client = search(1L);
+      toN3 += client.asked().contains("n3") ? 1 : 0;
+      client.finish();
+    }
+    assertThat(toN3).isBetween(400, 600);
+  }
+
+  @Test
+  void aRunningSearchPinsItsRoute() {
+    Client client = search(1L);
+    offer(2, COPIES);
+    offer(3, COPIES);
+    assertThat(gate.admitting()).isEqualTo(new Holding.Pin(3, 3));
+    assertThat(gate.pins()).containsExactly(new Holding.Pin(1, 1));
+    assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+    assertThat(gate.pins()).isEmpty();
+  }
+
+  @Test
+  void aRefusalGoesToTheOtherCopyAndThenToTheClient() {
+    Client client = search(1L);
+    refuse(client.asks.removeLast(), ErrorCode.VIEW_NOT_HELD);
+    assertThat(client.asked()).endsWith("n2");
+    refuse(client.asks.removeLast(), ErrorCode.VIEW_NOT_HELD);
+    assertThat(client.finish()).isEqualTo("view_not_held");
+  }
+
+  @Test
+  void aSearchThatLosesEveryCopyStartsAgainAtALaterRoute() {
+    Client client = search(1L);
+    Ask<String> late = client.asks.removeFirst();
+    offer(2, COPIES);
+    refuse(client.asks.remove(), ErrorCode.VIEW_NOT_HELD);
+    refuse(client.asks.remove(), ErrorCode.VIEW_NOT_HELD);
+    reply(late);
+    assertThat(gate.pins()).isEmpty();
+    assertThat(client.finish()).isEqualTo("v2 [0, 1]");
+  }
+
+  @Test
+  void aReplyWithOtherContentIsNeverUsed() {
+    Client client = search(1L);
+    Ask<String> own = client.asks.removeLast();
+    own.answered(List.of(part(own.views().getFirst(), 2)), 0);
+    client.asks.removeLast().answered(List.of(), 0);
+    assertThat(client.finish()).isEqualTo("view_not_held");
+  }
+
+  @Test
+  void aShardWithNoCopyIsARefusalAndNotAPartialAnswer() {
+    offer(1, List.of(copy("n1", "0")));
+    assertThat(search(1L).finish()).isEqualTo("unavailable");
+  }
+
+  @Test
+  void aSilentNodeIsHedgedThenAvoidedThenProbed() {
+    Client client = search(1L);
+    Ask<String> silent = client.asks.removeFirst();
+    client.finish();
+    pass(FanOut.HEDGE_SILENT_MS);
+    assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+
+    assertThat(asksOf20Searches(silent.node())).isEmpty();
+    pass(Peers.PROBE_MS);
+    List<Ask<String>> probes = asksOf20Searches(silent.node());
+    assertThat(probes).hasSize(1);
+    reply(probes.getFirst());
+    assertThat(asksOf20Searches(silent.node())).isNotEmpty();
+  }
+
+  /** What {@code node} is asked, and leaves unanswered, while all others answer. */
+  private List<Ask<String>> asksOf20Searches(String node) {
+    var unanswered = new ArrayList<Ask<String>>();
+    for (int i = 0; i < 20; i++) {
+      for (Ask<String> ask : search(1L).asks) {
+        if (ask.node().equals(node)) {
+          unanswered.add(ask);
+        } else {
+          reply(ask);
+        }
+      }
+    }
+    return unanswered;
+  }
+
+  @Test
+  void aLateReplyThatOverlapsAHedgeCountsNoShardTwice() {
+    entry.peers().get("n3").heard(5, nowMs);
+    entry.peers().get("n4").heard(5, nowMs);
+    offer(1, List.of(copy("n2", "0-1"), copy("n3", "0"), copy("n4", "1")));
+    Client client = search(1L);
+    Ask<String> wide = client.asks.remove();
+    pass(FanOut.HEDGE_SILENT_MS);
+    reply(client.asks.remove());
+    reply(wide);
+    assertThat(client.outcome).isEqualTo("waiting");
+
+    refuse(client.asks.remove(), ErrorCode.UNAVAILABLE);
+    assertThat(client.asked()).containsExactly("n2");
+    assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+  }
+
+  @Test
+  void aSearchThatNobodyAnswersTimesOutAndUnpins() {
+    Client client = search(1L);
+    offer(2, COPIES);
+    pass(5_000);
+    assertThat(client.outcome).isEqualTo("timeout");
+    assertThat(gate.pins()).isEmpty();
+  }
+
+  @Test
+  void anEntryThatIsBehindWaitsThenRefuses() {
+    Client soon = search(2L);
+    Client never = search(3L);
+    Client ownWrite = search(new Read.Current(1L, 30, false));
+    offer(2, COPIES);
+    assertThat(soon.finish()).isEqualTo("v2 [0, 1]");
+    pass(Search.BEHIND_MS);
+    assertThat(never.outcome).isEqualTo("behind");
+    offer(3, COPIES);
+    assertThat(ownWrite.finish()).isEqualTo("v3 [0, 1]");
+  }
+
+  @Test
+  void aNodeThatStopsBeingAnEntryForwards() {
+    Client waiting = search(2L);
+    gate.stop(nowMs);
+    assertThat(waiting.outcome).isEqualTo("forwarded");
+    assertThat(search(1L).outcome).isEqualTo("forwarded");
+  }
+
+  @Test
+  void aSearchWithoutAVersionIsConfirmedByABatchSentAfterItArrived() {
+    Client first = plainSearch();
+    Client second = plainSearch();
+    Client third = plainSearch();
+    assertThat(List.of(first.finish(), second.finish(), third.finish())).containsOnly("waiting");
+
+    confirmed(0, 1);
+    assertThat(first.outcome).isEqualTo("v1 [0, 1]");
+    assertThat(second.outcome).isEqualTo("waiting");
+
+    confirmed(1, 2);
+    offer(2, COPIES);
+    assertThat(List.of(second.finish(), third.finish())).containsOnly("v2 [0, 1]");
+    assertThat(confirmations).hasSize(2);
+  }
+
+  @Test
+  void aLostConfirmationIsSentAgainUntilTheDeadline() {
+    Client client = plainSearch();
+    client.finish();
+    pass(5_000);
+    assertThat(confirmations).hasSize((int) (5_000 / Confirmations.RESEND_MS));
+    assertThat(client.outcome).isEqualTo("unavailable");
+  }
+
+  @Test
+  void aDroppedCollectionIsNotFound() {
+    Client client = plainSearch();
+    confirmed(0, 0);
+    assertThat(client.finish()).isEqualTo("not_found");
+  }
+
+  @Test
+  void unconfirmedSearchesLeaveRoomForThoseWithAVersion() {
+    for (int i = 0; i < Entry.MAX_SEARCHES; i++) {
+      plainSearch().finish();
+    }
+    assertThat(plainSearch().outcome).isEqualTo("overloaded");
+    assertThat(search(1L).finish()).isEqualTo("v1 [0, 1]");
+  }
+
+  private Read.NextPage openCursor() {
+    Client first = search(new Read.Current(1L, 0, true));
+    first.finish();
+    return new Read.NextPage(first.cursor, 1);
+  }
+
+  @Test
+  void aPinnedCursorFollowsItsVersionsCopiesAndOutlastsItForAWhile() {
+    Read.NextPage page = openCursor();
+    offer(1, List.of(copy("n5", "0-1")));
+    assertThat(gate.pins()).isEmpty();
+    pass(10_000);
+    offer(2, COPIES);
+    pass(Timing.CURSOR_MS - Entry.TICK_MS);
+    Client next = search(page);
+    assertThat(next.asked()).containsExactly("n5");
+    assertThat(next.finish()).isEqualTo("v1 [0-1]");
+
+    pass(Entry.TICK_MS);
+    assertThat(search(page).outcome).isEqualTo("cursor_expired");
+    assertThat(gate.pins()).isEmpty();
+  }
+
+  @Test
+  void cursorsEndWhenFinishedIdleOrDropped() {
+    entry.finishCursor(openCursor().cursor());
+    openCursor();
+    pass(Cursors.FINISHED_MS);
+    assertThat(entry.openCursors()).isOne();
+    pass(Cursors.IDLE_MS);
+    assertThat(entry.openCursors()).isZero();
+    openCursor();
+    gate.shut(nowMs);
+    assertThat(gate.pins()).isEmpty();
+  }
+
+  @Test
+  void cursorsAreBounded() {
+    IntStream.range(0, Cursors.MAX_OPEN).forEach(_ -> openCursor());
+    assertThat(search(new Read.Current(1L, 0, true)).finish()).isEqualTo("overloaded");
+  }
+}

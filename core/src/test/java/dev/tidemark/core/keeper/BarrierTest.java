@@ -1,0 +1,169 @@
+package dev.tidemark.core.keeper;
+
+import static dev.tidemark.core.keeper.Script.UNIT;
+import static dev.tidemark.core.keeper.Script.slice;
+import static dev.tidemark.core.keeper.Script.spec;
+import static dev.tidemark.core.keeper.Script.staged;
+import static dev.tidemark.core.keeper.Script.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.Memory;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What is held, and when it goes. */
+class BarrierTest {
+  private final Script node = new Script(100 * UNIT);
+
+  @Test
+  void aPromotionLoadsOnlyWhatIsNewAndFreesOnlyWhatIsOld() {
+    node.serve(version(1, "a", "b"));
+    node.assign(version(1, "a", "b"), version(2, "b", "c"));
+    assertThat(node.decided()).isEqualTo("load c");
+    assertThat(node.report().memory()).isEqualTo(new Memory(3 * UNIT, 2 * UNIT, UNIT, 0, 0, 0, 0));
+
+    node.loaded("c");
+    assertThatThrownBy(() -> node.search(2)).hasMessageContaining("does not hold");
+    node.opened();
+    assertThat(node.holding().ready()).containsExactly(slice(1), slice(2));
+
+    node.assign(version(2, "b", "c"), null);
+    assertThat(node.decided()).isEqualTo("open 2, close 1, free a");
+    assertThat(node.holding().supersededBytes()).isEqualTo(UNIT);
+    node.freed("a");
+    assertThat(node.report().memory()).isEqualTo(new Memory(2 * UNIT, 2 * UNIT, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void aStalledSearchHoldsItsOwnVersionAndNothingSince() {
+    node.serve(version(1, "a"));
+    Slice<String> stalled = node.search(1);
+    node.serve(version(2, "b"));
+    node.assign(version(3), null);
+    assertThat(node.decided()).isEqualTo("close 2, free b, open 3");
+    assertThatThrownBy(() -> node.search(1)).isInstanceOf(TidemarkException.class);
+
+    stalled.release();
+    node.settle();
+    assertThat(node.decided()).isEqualTo("close 1, free a");
+  }
+
+  @Test
+  void aReplacedNextKeepsWhatWasLoadedAndNeverOpens() {
+    node.serve(version(1));
+    node.assign(version(1), version(2, "a", "b", "c"));
+    node.loaded("a", "b");
+    node.decided();
+
+    node.assign(version(1), version(3, "a", "d"));
+    assertThat(node.decided()).isEqualTo("free b, cancel c, load d");
+    node.loaded("c", "d");
+    assertThat(node.decided()).isEqualTo("free c, open 3");
+  }
+
+  @Test
+  void aSliceDroppedWhileItOpensKeepsItsObjectsUntilTheEngineIsDone() {
+    node.serve(version(1));
+    node.assign(version(1), version(2, "a"));
+    node.loaded("a");
+    node.assign(version(1), null);
+    assertThat(node.decided()).isEqualTo("load a, open 2");
+
+    node.opened();
+    assertThat(node.decided()).isEqualTo("close 2, free a");
+    assertThat(node.holding().ready()).containsExactly(slice(1));
+  }
+
+  @Test
+  void anOlderSliceIsKeptIfOpenAndOtherwisePassedOver() {
+    node.serve(version(2, "a"));
+    node.assign(version(3), null, List.of(slice(1), slice(2), slice(3)));
+    assertThat(node.holding().ready()).containsExactly(slice(2));
+    assertThat(node.holding().loading()).containsExactly(slice(3));
+    assertThat(node.holding().supersededBytes()).isEqualTo(UNIT);
+  }
+
+  @Test
+  void aSliceServesAnyOfItsShardsWhoseViewsAreTheOnesAskedFor() {
+    node.serve(new Version(5, 5, List.of(3L, 5L), List.of()));
+    assertThat(node.keeper.acquire("shop", List.of(new SliceId(ShardSet.of(0), 3)))).hasSize(1);
+    for (SliceId other : List.of(new SliceId(ShardSet.of(0), 5), new SliceId(ShardSet.of(9), 5))) {
+      assertThatThrownBy(() -> node.keeper.acquire("shop", List.of(other)))
+          .hasMessageContaining("does not hold");
+    }
+  }
+
+  @Test
+  void aRefusedSearchHoldsNothing() {
+    node.serve(version(1, "a"));
+    assertThatThrownBy(() -> node.keeper.acquire("shop", List.of(slice(1), slice(2))))
+        .isInstanceOf(TidemarkException.class);
+    node.command(List.of(), "shop");
+    assertThat(node.decided()).isEqualTo("close 1, free a");
+  }
+
+  @Test
+  void stagedObjectsEnterAVersionWithoutLoadingAgain() {
+    node.serve(version(1, "a"));
+    node.assign(version(1, "a"), null, staged(9, "b"));
+    node.loaded("b");
+    assertThat(node.holding().stagedReady()).containsExactly(9L);
+    assertThat(node.report().memory().stagedBytes()).isEqualTo(UNIT);
+
+    node.assign(version(1, "a"), version(2, "b"));
+    assertThat(node.decided()).isEqualTo("load b, open 2");
+  }
+
+  @Test
+  void aCollectionIsEmptiedOnlyOnceItsLastObjectIsFreed() {
+    node.serve(version(1, "a"));
+    node.command(List.of(), "shop");
+    assertThat(node.report().emptied()).isEmpty();
+    assertThat(node.holding().admitting()).isNull();
+    node.freed("a");
+    assertThat(node.report().emptied()).containsExactly("shop");
+  }
+
+  @Test
+  void aRecreatedNameSharesNothingWithTheOldCollection() {
+    node.serve(version(1, "a"));
+    node.spec = spec("shop", 2);
+    node.assign(version(8), null, List.of(slice(1), slice(8)));
+    assertThat(node.decided()).isEqualTo("close 1, free a, open 8");
+  }
+
+  @Test
+  void aSliceThatFailsToOpenIsReportedAndTriedAgain() {
+    node.assign(version(1, "a"), null);
+    node.loaded("a");
+    node.openFailed();
+    assertThat(node.holding().troubles()).hasSize(1);
+    node.pass(Shelf.REOPEN_MS);
+    node.opened();
+    assertThat(node.holding().troubles()).isEmpty();
+    assertThat(node.holding().ready()).containsExactly(slice(1));
+  }
+
+  @Test
+  void wasteIsReportedInStepsAndAgainInANewSession() {
+    long segment = "a".hashCode();
+    var reported = new ArrayList<Integer>();
+    node.serve(version(1, "a"));
+    for (int hidden = 1; hidden <= 5; hidden++) {
+      node.assign(version(1 + hidden, "a"), null);
+      node.opened(new Holding.Waste(segment, hidden));
+      node.holding().waste().forEach(waste -> reported.add(waste.hiddenRows()));
+    }
+    assertThat(reported).containsExactly(2, 4);
+    node.openSession(new Session(2, 1));
+    assertThat(node.holding().waste()).containsExactly(new Holding.Waste(segment, 5));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.tidemark.core.keeper;
+
+import static dev.tidemark.core.keeper.Script.UNIT;
+import static dev.tidemark.core.keeper.Script.object;
+import static dev.tidemark.core.keeper.Script.spec;
+import static dev.tidemark.core.keeper.Script.staged;
+import static dev.tidemark.core.keeper.Script.version;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.Memory;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The budget, the lanes, and loads and frees that go wrong. */
+class LedgerTest {
+  private final Script node = new Script(Long.MAX_VALUE);
+
+  private static String[] names(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> prefix + i).toArray(String[]::new);
+  }
+
+  @Test
+  void aLoadWaitsUntilAFreeHasReallyMadeRoom() {
+    var tight = new Script(UNIT);
+    tight.serve(version(1, "a"));
+    tight.assign(version(2, "b"), null);
+    assertThat(tight.decided()).isEqualTo("close 1, free a");
+
+    tight.freeFailed("a");
+    assertThat(tight.report().memory()).isEqualTo(new Memory(UNIT, 0, 0, 0, UNIT, 1, UNIT));
+    tight.pass(2 * Timing.STALL_MS);
+    assertThat(tight.decided()).isEqualTo("free a");
+    assertThat(tight.holding().troubles()).isEmpty();
+    assertThat(tight.holding().failedFrees()).isOne();
+
+    tight.freed("a");
+    assertThat(tight.decided()).isEqualTo("load b");
+    assertThat(tight.report().memory()).isEqualTo(new Memory(UNIT, UNIT, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void anObjectThatDoesNotFitHoldsUpNoOther() {
+    var tight = new Script(UNIT);
+    tight.assign(version(1, "A", "b"), null);
+    assertThat(tight.decided()).isEqualTo("load b");
+  }
+
+  @Test
+  void anObjectWantedAgainWhileItIsFreedIsLoadedAfterwards() {
+    node.serve(version(1, "a"));
+    node.serve(version(2));
+    node.assign(version(2), version(3, "a"));
+    node.freeFailed("a");
+    node.pass(Timing.TICK_MS);
+    node.freed("a");
+    node.loaded("a");
+    assertThat(node.decided()).isEqualTo("free a, load a, open 3");
+    assertThat(node.report().memory()).isEqualTo(new Memory(UNIT, 0, UNIT, 0, 0, 0, 0));
+  }
+
+  @Test
+  void anObjectWantedAgainWhileItIsCancelledIsLoadedAgain() {
+    node.serve(version(1));
+    node.assign(version(1), version(2, "a"));
+    node.assign(version(1), null);
+    node.assign(version(1), version(3, "a"));
+    node.loadFailed("a", false);
+    assertThat(node.decided()).isEqualTo("load a, cancel a, load a");
+  }
+
+  @Test
+  void aSealAndStagedLoadsStartWhileLargeLoadsFillTheirLane() {
+    Version large = version(1, names("A", 50));
+    node.assign(large, null);
+    assertThat(node.loads).hasSizeLessThan(50);
+    node.decided();
+    node.assign(large, version(2, "seal"), staged(9, "B", "small"));
+    assertThat(node.decided()).isEqualTo("load seal, load small, load B");
+  }
+
+  @Test
+  void aStagedSealChangesLaneWhenNextNeedsIt() {
+    node.serve(version(1));
+    Assignment.Staged rebuild = staged(8, names("index", 100));
+    node.assign(version(1), null, rebuild, staged(9, "seal"));
+    assertThat(node.decided()).doesNotContain("seal");
+    node.assign(version(1), version(2, "seal"), rebuild);
+    assertThat(node.decided()).isEqualTo("load seal");
+  }
+
+  @Test
+  void collectionsTakeTurns() {
+    node.assign(version(1, names("a", 100)), null);
+    node.spec = spec("other", 2);
+    node.assign(version(2, "seal"), null);
+    node.loaded("a0", "a1");
+    assertThat(node.loads).containsKey("seal");
+  }
+
+  @Test
+  void aSlowLoadIsLeftAloneAndAHungOneIsRetriedAndReported() {
+    node.assign(version(1, "A"), null);
+    for (int second = 1; second <= 90; second++) {
+      node.loads.get("A").progress(second);
+      node.pass(1_000);
+    }
+    assertThat(node.decided()).isEqualTo("load A");
+    assertThat(node.holding().troubles()).isEmpty();
+
+    node.pass(Ledger.PATIENCE_MS);
+    node.loadFailed("A", false);
+    assertThat(node.decided()).isEqualTo("cancel A, load A");
+    node.pass(Timing.STALL_MS - Ledger.PATIENCE_MS);
+    assertThat(node.holding().troubles())
+        .containsExactly(new Holding.Trouble(object("A"), false, "no bytes are arriving"));
+
+    node.loads.get("A").progress(1);
+    node.pass(Timing.TICK_MS);
+    assertThat(node.holding().troubles()).isEmpty();
+  }
+
+  @Test
+  void aLoadThatKeepsBreakingOffAtTheSamePlaceIsReported() {
+    node.assign(version(1, "A"), null);
+    for (int tick = 0; tick < 70; tick++) {
+      if (node.loads.containsKey("A")) {
+        node.loads.get("A").progress(1_000);
+        node.loadFailed("A", false);
+      }
+      node.pass(Timing.TICK_MS);
+    }
+    assertThat(node.holding().troubles())
+        .containsExactly(new Holding.Trouble(object("A"), false, "no luck"));
+  }
+
+  @Test
+  void aLostObjectIsReportedAtOnceAndRetriedUntilItIsBack() {
+    node.assign(version(1, "a"), null);
+    node.loadFailed("a", true);
+    assertThat(node.holding().troubles())
+        .containsExactly(new Holding.Trouble(object("a"), true, "no luck"));
+    node.loadFailed("a", true);
+    assertThat(node.report().memory().residentBytes()).isZero();
+
+    node.pass(Timing.TICK_MS);
+    node.loaded("a");
+    assertThat(node.holding().troubles()).isEmpty();
+    assertThat(node.decided()).isEqualTo("load a, load a, load a, open 1");
+  }
+}

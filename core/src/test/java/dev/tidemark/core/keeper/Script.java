@@ -1,0 +1,254 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Route;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A view keeper with a scripted planner, store and engine. Objects and slices go by short names.
+ */
+final class Script implements ViewKeeper.Io<String> {
+  static final long INCARNATION = 7;
+  static final long UNIT = object("any").charge();
+  static final ShardSet BOTH = ShardSet.all(2);
+
+  final Entry entry = new Entry("n1", INCARNATION, new NoCoordinator(), 0);
+  final ViewKeeper<String> keeper;
+  final Map<String, Load> loads = new LinkedHashMap<>();
+  final List<FromPeer> sent = new ArrayList<>();
+  private final List<String> decisions = new ArrayList<>();
+  private final ArrayDeque<Slice<String>> opening = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
+  CollectionSpec spec = spec("shop", 1);
+  Session session = Session.NONE;
+  long sequence;
+  private long nowMs;
+  private long lastRoute;
+
+  private static final class NoCoordinator implements Entry.Io {
+    @Override
+    public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {}
+
+    @Override
+    public int backlog() {
+      return 0;
+    }
+  }
+
+  Script(long budgetBytes) {
+    var self = new NodeInfo("n1", "", "", "m1", "z1", budgetBytes, 1);
+    keeper = new ViewKeeper<>(self, INCARNATION, entry, this, 0);
+    openSession(new Session(1, 1));
+  }
+
+  static CollectionSpec spec(String name, long id) {
+    return new CollectionSpec(name, id, 2, 1, List.of(), Map.of());
+  }
+
+  /** A name in capitals is a large object. */
+  static StoredObject object(String name) {
+    return new StoredObject(name, 0, Character.isUpperCase(name.charAt(0)) ? 64 << 20 : 100, 0);
+  }
+
+  /** A version that changed both shards, with one 64-row segment for each name. */
+  static Version version(long number, String... objects) {
+    var pieces = new ArrayList<Piece>();
+    for (String name : objects) {
+      var content = new Content(BOTH, 64, 0, object(name), List.of());
+      pieces.add(Piece.whole(new Segment(name.hashCode(), 1, Segment.Origin.SEAL, content)));
+    }
+    pieces.sort(Comparator.comparingLong(Piece::id));
+    return new Version(number, number, List.of(number, number), pieces);
+  }
+
+  static SliceId slice(long stamp) {
+    return new SliceId(BOTH, stamp);
+  }
+
+  static Assignment.Staged staged(long change, String... objects) {
+    return new Assignment.Staged(change, Stream.of(objects).map(Script::object).toList());
+  }
+
+  void openSession(Session opened) {
+    session = opened;
+    sequence = 0;
+    receive(new ToPeer.Open(opened, INCARNATION));
+  }
+
+  void receive(ToPeer message) {
+    keeper.receive("c1", message);
+    settle();
+  }
+
+  void command(List<Assignment> assignments, String... released) {
+    receive(
+        new ToPeer.Command(session, sequence++, assignments, List.of(released), List.of(), null));
+  }
+
+  /** Assigns the slices of current and next, and offers a route at current. */
+  void assign(Version current, Version next, Assignment.Staged... staged) {
+    var slices = new ArrayList<>(List.of(slice(current.number())));
+    if (next != null) {
+      slices.add(slice(next.number()));
+    }
+    assign(current, next, slices, staged);
+  }
+
+  void assign(Version current, Version next, List<SliceId> slices, Assignment.Staged... staged) {
+    command(
+        List.of(
+            new Assignment(
+                spec.name(),
+                spec,
+                VersionDelta.between(null, current),
+                next == null ? null : VersionDelta.between(null, next),
+                slices,
+                List.of(staged),
+                new Route(++lastRoute, current.number(), List.of(new Copy("n1", BOTH))),
+                true)));
+  }
+
+  /** Brings a version into service, and forgets the decisions that it took. */
+  void serve(Version current) {
+    assign(current, null);
+    loaded(loads.keySet().toArray(String[]::new));
+    opened();
+    decisions.clear();
+  }
+
+  void loaded(String... objects) {
+    Stream.of(objects).forEach(name -> keeper.loaded(loads.remove(name)));
+    settle();
+  }
+
+  void loadFailed(String object, boolean lost) {
+    keeper.loadFailed(loads.remove(object), lost, "no luck");
+    settle();
+  }
+
+  void opened(Holding.Waste... waste) {
+    keeper.opened(opening.remove(), "open", List.of(waste));
+    settle();
+  }
+
+  void openFailed() {
+    keeper.openFailed(opening.remove(), null, "no luck");
+    settle();
+  }
+
+  void freed(String... objects) {
+    Stream.of(objects).forEach(name -> keeper.freed(object(name)));
+    settle();
+  }
+
+  void freeFailed(String object) {
+    keeper.freeFailed(object(object));
+    settle();
+  }
+
+  Slice<String> search(long stamp) {
+    return keeper.acquire(spec.name(), List.of(slice(stamp))).getFirst();
+  }
+
+  void pass(long ms) {
+    for (long end = nowMs + ms; nowMs < end; settle()) {
+      nowMs += Timing.TICK_MS;
+    }
+  }
+
+  void settle() {
+    while (!posted.isEmpty()) {
+      posted.remove().run();
+    }
+    keeper.advance(nowMs);
+  }
+
+  /** What the keeper has decided since this was last asked. */
+  String decided() {
+    String all = String.join(", ", decisions);
+    decisions.clear();
+    return all;
+  }
+
+  <T> List<T> sent(Class<T> type) {
+    return sent.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  FromPeer.Report report() {
+    return sent(FromPeer.Report.class).getLast();
+  }
+
+  Holding holding() {
+    return sent(FromPeer.Report.class).stream()
+        .flatMap(report -> report.holdings().stream())
+        .toList()
+        .getLast();
+  }
+
+  @Override
+  public void send(String coordinator, FromPeer message) {
+    sent.add(message);
+  }
+
+  @Override
+  public void load(Load load) {
+    loads.put(load.object().file(), load);
+    decisions.add("load " + load.object().file());
+  }
+
+  @Override
+  public void cancel(Load load) {
+    decisions.add("cancel " + load.object().file());
+  }
+
+  @Override
+  public void free(StoredObject object) {
+    decisions.add("free " + object.file());
+  }
+
+  @Override
+  public void open(Slice<String> slice) {
+    opening.add(slice);
+    decisions.add("open " + slice.id().stamp());
+  }
+
+  @Override
+  public void close(Slice<String> slice) {
+    decisions.add("close " + slice.id().stamp());
+  }
+
+  @Override
+  public void restore(StoredObject object) {
+    decisions.add("restore " + object.file());
+  }
+
+  @Override
+  public void post(Runnable event) {
+    posted.add(event);
+  }
+}
