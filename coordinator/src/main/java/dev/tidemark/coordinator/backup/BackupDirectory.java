@@ -2,10 +2,10 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.coordinator.disk.LockFile;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Checksums;
+import dev.tidemark.wire.DirectoryLock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +29,9 @@ record BackupDirectory(Path root) {
         throw new IOException(root + " is neither empty nor a Tidemark backup");
       }
     }
-    return LockFile.take(root.resolve(MARKER), "another backup is being written to " + root);
+    Files.writeString(
+        root.resolve(MARKER), "Written by 'tidemark backup'. Read by 'tidemark restore'.\n");
+    return new DirectoryLock(root);
   }
 
   Manifest manifest() throws IOException {

@@ -39,7 +39,7 @@ public final class Recovery {
    * Restores the backup in {@code from}. After a failure it can be run again, and goes on from
    * where it was.
    *
-   * @param progress is told, from many threads, the size of each object that is now in the store
+   * @param progress is told, from many threads, the size of each object that is copied
    */
   public static Manifest restore(
       LiveCatalog catalog,
@@ -94,7 +94,7 @@ public final class Recovery {
         store.restore(object, directory.path(object));
       }
     }
-    objects.forEach(object -> progress.accept(object.length()));
+    lost.keySet().forEach(object -> progress.accept(object.length()));
     return true;
   }
 

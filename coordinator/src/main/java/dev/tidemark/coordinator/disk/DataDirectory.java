@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.disk;
 
+import dev.tidemark.wire.DirectoryLock;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +16,8 @@ public final class DataDirectory implements Closeable {
 
   /** Creates the directory if need be, and locks it. */
   public DataDirectory(Path root, String id, List<String> group) throws IOException {
-    this.root = Files.createDirectories(root).toAbsolutePath();
-    this.lock = LockFile.take(root.resolve("lock"), "another coordinator is using " + root);
+    this.root = root.toAbsolutePath();
+    this.lock = new DirectoryLock(root);
     try {
       claim(new Owner(id, group.stream().sorted().toList()));
     } catch (IOException | RuntimeException e) {

@@ -1,0 +1,113 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.LiveCatalog;
+import dev.tidemark.coordinator.backup.Manifest;
+import dev.tidemark.coordinator.backup.Recovery;
+import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The two directions in which data moves between a cluster and a backup. */
+abstract class BackupCommands implements Callable<Integer> {
+  private static final long NOTE_EVERY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  @Command(name = "backup", description = "Copy the catalog and its objects to a directory.")
+  static final class Take extends BackupCommands {
+    @Override
+    Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
+        throws IOException {
+      return Backup.take(catalog, objects, directory, System.currentTimeMillis(), progress);
+    }
+
+    @Override
+    String done() {
+      return "Backed up";
+    }
+  }
+
+  @Command(name = "restore", description = "Fill a new cluster from a backup.")
+  static final class Restore extends BackupCommands {
+    @Override
+    Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
+        throws IOException {
+      return Recovery.restore(catalog, objects, directory, System::currentTimeMillis, progress);
+    }
+
+    @Override
+    String done() {
+      return "Restored";
+    }
+  }
+
+  record Summary(String takenAt, int collections, int objects, long bytes, long copiedBytes) {}
+
+  @Mixin GroupOptions group;
+  @Mixin Output output;
+
+  @Parameters(paramLabel = "DIR", description = "The backup's directory.")
+  Path directory;
+
+  @Option(
+      names = "--store",
+      required = true,
+      paramLabel = "LOCATION",
+      description = "The cluster's store, as its nodes are given it.")
+  String store;
+
+  private long copiedBytes;
+  private long notedAt = System.nanoTime();
+
+  abstract Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
+      throws IOException;
+
+  abstract String done();
+
+  @Override
+  public final Integer call() throws IOException {
+    try (Wire wire = group.connect();
+        ObjectStore objects = ObjectStore.open(store)) {
+      report(transfer(new RemoteCatalog(wire, group.coordinators), objects, this::copied));
+    }
+    return 0;
+  }
+
+  private synchronized void copied(long bytes) {
+    copiedBytes += bytes;
+    if (System.nanoTime() - notedAt > NOTE_EVERY_NANOS) {
+      notedAt = System.nanoTime();
+      output.note("Copied " + ByteSize.format(copiedBytes) + " so far.");
+    }
+  }
+
+  private synchronized void report(Manifest manifest) {
+    var summary =
+        new Summary(
+            Instant.ofEpochMilli(manifest.takenAtMs()).toString(),
+            manifest.catalog().collections().size(),
+            manifest.objects().size(),
+            manifest.bytes(),
+            copiedBytes);
+    output.result(
+        summary,
+        () ->
+            "%s %d collection%s as of %s: %s, of which %s had to be copied."
+                .formatted(
+                    done(),
+                    summary.collections(),
+                    summary.collections() == 1 ? "" : "s",
+                    summary.takenAt(),
+                    ByteSize.format(summary.bytes()),
+                    ByteSize.format(summary.copiedBytes())));
+  }
+}
