@@ -1,0 +1,194 @@
+package dev.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.ShardView;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Version;
+import dev.tidemark.node.load.EventLog;
+import dev.tidemark.wire.FaultPlan;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NodeProcessTest {
+  private static final Copy WHOLE = new Copy("n1", ShardSet.all(2));
+  private static final List<Copy> SPLIT =
+      List.of(new Copy("n1", ShardSet.of(0)), new Copy("n2", ShardSet.of(1)));
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  @TempDir Path dir;
+  private Rig rig;
+
+  @BeforeEach
+  void open() throws IOException {
+    rig = new Rig(dir);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    http.close();
+    rig.close();
+  }
+
+  private HttpResponse<byte[]> post(String node, String collection, SearchRequest.Builder search)
+      throws Exception {
+    var uri = URI.create(rig.nodes.get(node).url() + "/v1/collections/" + collection + "/search");
+    return http.send(
+        HttpRequest.newBuilder(uri)
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(search.build())))
+            .build(),
+        HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private SearchResponse search(String node, SearchRequest.Builder search) throws Exception {
+    HttpResponse<byte[]> response = post(node, "shop", search);
+    assertThat(response.body()).asString().doesNotContain("\"error\"");
+    return Json.REPLIES.readValue(response.body(), SearchResponse.class);
+  }
+
+  private long total(String node) throws Exception {
+    return search(node, SearchRequest.builder().text("oak")).total();
+  }
+
+  private List<Path> cached(String node) throws IOException {
+    try (Stream<Path> files = Files.list(dir.resolve(node).resolve("cache"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  @Test
+  void everyNodeGivesTheSameAnswerWhateverItHolds() throws Exception {
+    rig.start("n1", "n2", "n3");
+    rig.seal(0, 50);
+    rig.serve(SPLIT);
+    var request =
+        SearchRequest.builder().text("oak").filter(List.of(Filter.lt("price", 30))).explain(true);
+    SearchResponse answer = search("n1", request);
+    assertThat(answer.total()).isEqualTo(30);
+    assertThat(answer.explain()).extracting(ShardView::node).containsExactly("n1", "n2");
+    assertThat(search("n2", request)).isEqualTo(answer);
+    assertThat(search("n3", request)).isEqualTo(answer);
+    assertThat(post("n3", "other", request).statusCode()).isEqualTo(404);
+    assertThat(post("n3", "shop", request.facets(List.of("none"))).statusCode()).isEqualTo(400);
+  }
+
+  @Test
+  void aStoppedNodeCostsNoAnswerWhileAnotherCopyLivesAndNeverGivesAPartialOne() throws Exception {
+    rig.start("n1", "n2", "n3");
+    rig.seal(0, 50);
+    rig.serve(List.of(SPLIT.get(0), SPLIT.get(1), new Copy("n3", ShardSet.of(1))));
+    rig.stop("n2");
+    for (int i = 0; i < 10; i++) {
+      assertThat(total("n1")).isEqualTo(50);
+    }
+    rig.stop("n3");
+    assertThat(post("n1", "shop", SearchRequest.builder()).statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void aPinnedCursorReadsItsOwnVersionThroughAnyNode() throws Exception {
+    rig.start("n1", "n2");
+    Version first = rig.seal(0, 15);
+    rig.serve(SPLIT);
+    SearchResponse page = search("n1", SearchRequest.builder().pin(true));
+    rig.seal(15, 40);
+    rig.serve(SPLIT, first);
+    rig.awaitHolding("n1", held -> held.pins().size() == 1);
+
+    SearchResponse last = search("n2", SearchRequest.builder().cursor(page.cursor()));
+    assertThat(last.version()).isEqualTo(first.number());
+    assertThat(last.hits()).hasSize(5);
+    rig.awaitHolding("n1", held -> held.pins().isEmpty());
+    assertThat(post("n2", "shop", SearchRequest.builder().cursor(page.cursor())).statusCode())
+        .isEqualTo(410);
+    assertThat(post("n2", "shop", SearchRequest.builder().cursor("a.b")).statusCode())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void aRestartReusesTheCacheAndFetchesAgainWhatIsDamaged() throws Exception {
+    rig.start("n1");
+    rig.seal(0, 10);
+    rig.seal(10, 20);
+    rig.serve(List.of(WHOLE));
+    rig.stop("n1");
+    rig.store.delete(List.of("1/1-v2"));
+    Path damaged = cached("n1").getLast();
+    byte[] bytes = Files.readAllBytes(damaged);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(damaged, bytes);
+
+    rig.start("n1");
+    rig.serve(List.of(WHOLE));
+    assertThat(total("n1")).isEqualTo(20);
+  }
+
+  @Test
+  void aLostObjectIsReportedAndPutBackFromAnotherNode() throws Exception {
+    rig.start("n1", "n2");
+    Version version = rig.seal(0, 10);
+    rig.serve(List.of(WHOLE));
+    rig.store.delete(List.of("1/1-v2"));
+    var moved = new Copy("n2", WHOLE.shards());
+    rig.assign(List.of(WHOLE, moved));
+    rig.awaitHolding("n2", held -> held.troubles().stream().anyMatch(Holding.Trouble::lost));
+
+    rig.restore("n1", version.pieces().getFirst().content().objects());
+    rig.awaitHolding("n2", held -> !held.ready().isEmpty());
+    rig.stop("n1");
+    assertThat(total("n2")).isEqualTo(10);
+  }
+
+  @Test
+  void aFailedFreeStaysInTheLedgerUntilItSucceeds() throws Exception {
+    new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("free_failure", 1.0))
+        .writeTo(dir.resolve("n1.faults"));
+    rig.start("n1");
+    long oldBytes = rig.seal(0, 10).pieces().getFirst().content().charge();
+    rig.serve(List.of(WHOLE));
+    rig.forgetSegments();
+    rig.seal(10, 15);
+    rig.serve(List.of(WHOLE));
+    rig.awaitHolding("n1", held -> held.failedFrees() == 2);
+    assertThat(rig.memory("n1").failedFreeBytes()).isEqualTo(oldBytes);
+    assertThat(total("n1")).isEqualTo(5);
+
+    Files.delete(dir.resolve("n1.faults"));
+    rig.awaitHolding("n1", held -> held.supersededBytes() == 0);
+    assertThat(cached("n1")).hasSize(2);
+    assertThat(Files.readAllLines(dir.resolve("n1.events")))
+        .map(line -> Json.MAPPER.readValue(line, EventLog.Event.class).kind())
+        .containsSubsequence(EventLog.Kind.CLOSE, EventLog.Kind.FREE_FAILED, EventLog.Kind.FREED);
+  }
+
+  @Test
+  void twoNodesCannotShareADirectory() throws Exception {
+    rig.start("n1");
+    assertThatThrownBy(() -> NodeProcess.start(rig.config("n1")))
+        .hasMessageContaining("another process is using");
+  }
+}
