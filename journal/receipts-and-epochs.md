@@ -1,0 +1,26 @@
+# Upload epochs carry both the sweep and idempotency
+
+## The problem
+
+Three things need a bounded memory of the past. A retry with the same key must be the same change. The sweep must not delete an upload that is about to be committed. A pipeline must not commit a file again after it was compacted away and deleted. None may depend on a clock for safety.
+
+## Options
+
+| option | flaw |
+| --- | --- |
+| Delete unreferenced files older than an hour | A writer that pauses for an hour commits a deleted file. |
+| Register each upload in the catalog first | One more commit on every seal's path. |
+| Delete only in the sweep | The store holds a quarter of an hour of garbage. |
+| Put an *upload epoch* in each file's name, and let the catalog take only the last ten | Chosen. |
+
+## Why
+
+The catalog closes an epoch before the sweep may touch its files, so a slow clock only delays the sweep. Files that the catalog itself releases are deleted within seconds.
+
+Receipts are kept by epoch and go with it. A pipeline's files each get a receipt, and by the time that goes the file's epoch is closed, so there is no moment at which it could be committed twice.
+
+At 4,000 seals a second, ten minutes are 2.4 million receipts. As objects in a hash map that is some 240 MB by estimate, copied for every snapshot. A closed epoch is instead one sorted array at 24 bytes a receipt, shared by the snapshots and both catalogs. Keys are hashed to 64 bits. A collision meets another digest and is refused as a conflict, so it loses nothing.
+
+## Left out
+
+Concurrent small writes do not share a segment. If one of them turned out to be a repeat, the shared segment would have to be built again without it, and waiting to fill a segment costs freshness. Promotion batches them instead, and a gather merges them moments later.
