@@ -1,0 +1,120 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.TidemarkException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The writers and the operator. */
+final class Client extends Peer {
+  static final String TEXT = "title";
+
+  /** One batch, and what has become of it. */
+  static final class Write {
+    long change;
+    @Nullable TidemarkException refusal;
+
+    boolean ended() {
+      return change != 0 || refusal != null;
+    }
+  }
+
+  private record Described(BuildRules rules, long atMs) {}
+
+  private final Map<String, Described> described = new HashMap<>();
+  private int unfinished;
+
+  Client(Simulation sim) {
+    super(sim, "client");
+  }
+
+  static CollectionSpec spec(String name, int shards, int copies) {
+    return new CollectionSpec(
+        name,
+        0,
+        shards,
+        copies,
+        List.of(Field.of(TEXT, FieldType.TEXT)),
+        Map.of(TEXT, new IndexSettings.Text("standard")));
+  }
+
+  @Override
+  void advance() {}
+
+  /** Whether every call has been answered. */
+  boolean idle() {
+    return unfinished == 0;
+  }
+
+  @Override
+  <R> void call(Call<R> call, Consumer<R> reply, Consumer<TidemarkException> refusal) {
+    unfinished++;
+    super.call(call, reply.andThen(_ -> unfinished--), refusal.andThen(_ -> unfinished--));
+  }
+
+  /** Makes a call, whatever comes of it. */
+  void order(Call<?> call) {
+    sim.trace(name, () -> "orders " + call);
+    call(call, _ -> {}, _ -> {});
+  }
+
+  /** Model rows for {@code ids}, each standing for real rows that take {@code bytes} together. */
+  List<Row> rows(IntStream ids, long bytes, boolean delete) {
+    long write = sim.nextId();
+    int count = (int) Math.max(1, bytes / Row.BYTES);
+    return ids.mapToObj(id -> new Row(id, count, delete, write, 0)).toList();
+  }
+
+  /** Seals a batch and submits it, again and again until it is saved or refused. */
+  Write write(String collection, List<Row> rows) {
+    var write = new Write();
+    sim.history.offered(rows);
+    Described known = described.get(collection);
+    if (known != null && nowMs() - known.atMs < 10_000) {
+      submit(write, known.rules, rows);
+    } else {
+      call(
+          new Call.Describe(collection),
+          rules -> {
+            described.put(collection, new Described(rules, nowMs()));
+            submit(write, rules, rows);
+          },
+          why -> write.refusal = why);
+    }
+    return write;
+  }
+
+  private void submit(Write write, BuildRules rules, List<Row> rows) {
+    CollectionSpec spec = rules.spec();
+    long id = rows.getFirst().write();
+    Change seal = sim.engine.seal(rules, rows);
+    sim.store.upload(seal);
+    unfinished++;
+    after(
+        sim.store.firstByteMs(),
+        () -> {
+          unfinished--;
+          call(
+              new Call.Submit(spec.name(), spec.id(), "write-" + id, id, seal, false),
+              saved -> {
+                sim.history.acknowledged(id, saved.change());
+                write.change = saved.change();
+              },
+              why -> {
+                described.remove(spec.name());
+                sim.tally.refusedWrites++;
+                write.refusal = why;
+              });
+        });
+  }
+}

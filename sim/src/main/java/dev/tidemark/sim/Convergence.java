@@ -1,0 +1,149 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.entry.Read;
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks promise 5. Each method that gives a reason says what is still awaited, or null for
+ * nothing.
+ */
+final class Convergence {
+  static final long SERVE_MS = 120_000;
+  static final long FREE_MS = 60_000;
+
+  private final Simulation sim;
+
+  Convergence(Simulation sim) {
+    this.sim = sim;
+  }
+
+  /** Requires every seal in service within two minutes, and all else done within one more. */
+  void require() {
+    sim.await(SERVE_MS, this::unserved);
+    sim.await(FREE_MS, this::unsettled);
+    var searches = new ArrayList<SimSearch>();
+    for (CollectionState state : sim.log.catalog.collections()) {
+      var newest = new Read.Current(null, state.counters().seal(), false);
+      for (String entry : state.placement().entries()) {
+        searches.add(new SimSearch(sim, sim.node(entry), state.spec().name(), newest).start());
+      }
+    }
+    sim.await(
+        1_000,
+        () ->
+            searches.stream()
+                .filter(search -> search.answer == null)
+                .map(s -> s.entry + " to answer for " + s.collection + ": " + s.refusal)
+                .findFirst()
+                .orElse(null));
+  }
+
+  @Nullable String unserved() {
+    if (!sim.client.idle()) {
+      return "an answer to every call";
+    }
+    for (CollectionState state : sim.log.catalog.collections()) {
+      String name = state.spec().name();
+      if (state.current().through() < state.counters().seal()) {
+        return name + " to serve seal " + state.counters().seal();
+      }
+      for (String entry : state.placement().entries()) {
+        Holding holding = sim.barrier.holding(entry, name);
+        Holding.Pin pin = holding == null ? null : holding.admitting();
+        Version at = pin == null ? null : sim.history.published(state.spec(), pin.version());
+        if (sim.node(entry).up() && (at == null || at.through() < state.counters().seal())) {
+          return entry + " to admit searches of " + name + " with its newest seal";
+        }
+      }
+    }
+    return null;
+  }
+
+  @Nullable String unsettled() {
+    var wanted = new HashMap<String, Set<StoredObject>>();
+    for (CollectionState state : sim.log.catalog.collections()) {
+      String reason = unsettled(state);
+      if (reason != null) {
+        return state.spec().name() + " " + reason;
+      }
+      for (Copy copy : state.placement().serving()) {
+        Set<StoredObject> objects = wanted.computeIfAbsent(copy.node(), _ -> new HashSet<>());
+        state.current().piecesOf(copy.shards()).forEach(p -> objects.addAll(p.content().objects()));
+      }
+    }
+    for (SimNode node : sim.nodes) {
+      Set<StoredObject> objects = wanted.getOrDefault(node.name, Set.of());
+      if (!node.up()) {
+        if (wanted.containsKey(node.name)) {
+          return "the copies of " + node + ", which is down, to be replaced";
+        }
+      } else if (!node.memory().loaded().containsAll(objects)) {
+        return node + " to load its copies";
+      } else if (!node.memory().charged().equals(objects)) {
+        return node + " to free superseded data";
+      }
+    }
+    return unserved();
+  }
+
+  private @Nullable String unsettled(CollectionState state) {
+    Placement placement = state.placement();
+    if (state.next() != null || !state.waiting().isEmpty()) {
+      return "to take in its waiting changes";
+    }
+    if (!state.superseded().isEmpty()) {
+      return "to retire its superseded versions";
+    }
+    if (placement.all().size() > placement.serving().size()) {
+      return "to finish its moves";
+    }
+    for (Piece piece : state.current().pieces()) {
+      if (piece.segment().change() <= state.counters().rewrite()) {
+        return "to rewrite segment " + piece.id();
+      }
+      for (Index index : piece.content().indexes()) {
+        if (!index.settings().equals(state.spec().indexes().get(index.field()))) {
+          return "to rebuild the index of segment " + piece.id();
+        }
+      }
+    }
+    int[] copies = new int[state.spec().shards()];
+    for (Copy copy : placement.serving()) {
+      if (draining(copy.node())) {
+        return "to leave " + copy.node();
+      }
+      copy.shards().stream().forEach(shard -> copies[shard]++);
+      if (sim.node(copy.node()).up() && !knowsEntries(sim.node(copy.node()), state)) {
+        return "to be in the directory of " + copy.node();
+      }
+    }
+    long usable = sim.nodes.stream().filter(node -> node.up() && !draining(node.name)).count();
+    long due = Math.min(state.spec().copies(), usable);
+    return Arrays.stream(copies).anyMatch(count -> count < due) ? "to have all its copies" : null;
+  }
+
+  private static boolean knowsEntries(SimNode node, CollectionState state) {
+    return node.keeper()
+        .directory()
+        .entries(state.spec().name())
+        .equals(state.placement().entries());
+  }
+
+  private boolean draining(String node) {
+    return sim.log.catalog.node(node).map(Registration::draining).orElse(false);
+  }
+}

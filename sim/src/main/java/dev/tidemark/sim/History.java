@@ -1,0 +1,231 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.entry.Answer;
+import dev.tidemark.core.entry.Part;
+import dev.tidemark.core.entry.Read;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import dev.tidemark.sim.Violation.Kind;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks promises 1, 3 and 4. It follows the log one record at a time, and works out from the
+ * writers' own rows what each shard must show after each seal.
+ */
+final class History {
+  /** What one collection must hold. */
+  private static final class Truth {
+    final Map<Integer, Row> latest = new HashMap<>();
+
+    /** Each shard's digest as of each seal. */
+    final TreeMap<Long, long[]> digests = new TreeMap<>();
+
+    /** Every version that has been current. */
+    final Map<Long, Version> published = new HashMap<>();
+
+    /** When each seal that is not yet in service was offered. */
+    final TreeMap<Long, Long> offeredAtMs = new TreeMap<>();
+  }
+
+  private record Offer(List<Row> rows, long atMs) {}
+
+  private final Simulation sim;
+  private final Catalog shadow = new Catalog();
+  private final Map<Long, Truth> truths = new HashMap<>();
+  private final Map<Long, String> names = new HashMap<>();
+
+  /** By write: those not yet in the log, and the change number of those that are. */
+  private final Map<Long, Offer> offers = new HashMap<>();
+
+  private final Map<Long, Long> saved = new HashMap<>();
+
+  /** By name, across drops: the highest version given out, and the highest that a client saw. */
+  private final Map<String, Long> issued = new HashMap<>();
+
+  private final Map<String, Long> seen = new HashMap<>();
+  private final Set<String> dropped = new HashSet<>();
+
+  History(Simulation sim) {
+    this.sim = sim;
+  }
+
+  void offered(List<Row> rows) {
+    offers.put(rows.getFirst().write(), new Offer(rows, sim.clock.nowMs()));
+  }
+
+  void acknowledged(long write, long change) {
+    if (!Objects.equals(saved.get(write), change)) {
+      throw new Violation(
+          Kind.LOST_DATA,
+          "a write acknowledged as " + change + " is logged as " + saved.get(write));
+    }
+  }
+
+  void committed(CatalogRecord record) {
+    sim.trace("log", record::toString);
+    shadow.replay(record);
+    switch (record) {
+      case CatalogRecord.TermStarted _ -> sim.tally.terms++;
+      case CatalogRecord.Created created -> create(state(created.spec().name()));
+      case CatalogRecord.Dropped drop -> dropped.add(drop.collection());
+      case CatalogRecord.Saved save -> save(state(save.collection()), save.change());
+      case CatalogRecord.NextChosen next -> checkNewest(state(next.collection()));
+      case CatalogRecord.NextAbandoned _ -> sim.tally.abandonedNexts++;
+      case CatalogRecord.Promoted promoted -> promote(state(promoted.collection()));
+      default -> {}
+    }
+  }
+
+  private void create(CollectionState state) {
+    var truth = new Truth();
+    truth.digests.put(0L, new long[state.spec().shards()]);
+    truth.published.put(state.current().number(), state.current());
+    truths.put(state.spec().id(), truth);
+    names.put(state.spec().id(), state.spec().name());
+    checkNewest(state);
+  }
+
+  private void save(CollectionState state, Change change) {
+    for (StoredObject object : change.objects()) {
+      if (!sim.store.hasFile(object.file())) {
+        throw new Violation(Kind.LOST_DATA, object.file() + " was saved after it was deleted");
+      }
+    }
+    switch (change) {
+      case Change.Seal seal -> seal(state, sim.engine.rows(seal.segments().getFirst()).getFirst());
+      case Change.Compact _ -> sim.tally.compactions++;
+      case Change.Swap _ -> sim.tally.swaps++;
+      case Change.Fold _ -> sim.tally.folds++;
+    }
+  }
+
+  private void seal(CollectionState state, Row anyRow) {
+    Offer offer = offers.remove(anyRow.write());
+    if (offer == null) {
+      throw new Violation(Kind.WRONG_ANSWER, "write " + anyRow.write() + " was saved twice");
+    }
+    long number = state.counters().change();
+    Truth truth = truth(state.spec());
+    long[] digests = truth.digests.lastEntry().getValue().clone();
+    for (Row row : offer.rows) {
+      Row before = truth.latest.put(row.id(), row);
+      digests[row.shard(digests.length)] += row.digest() - (before == null ? 0 : before.digest());
+    }
+    truth.digests.put(number, digests);
+    truth.offeredAtMs.put(number, offer.atMs);
+    saved.put(anyRow.write(), number);
+    sim.tally.seals++;
+  }
+
+  private void checkNewest(CollectionState state) {
+    Version version = state.newest();
+    String name = state.spec().name();
+    if (version.number() <= issued.getOrDefault(name, 0L)
+        || version.through() < state.current().through()) {
+      throw new Violation(Kind.WENT_BACKWARDS, name + " went to version " + version.number());
+    }
+    issued.put(name, version.number());
+    long[] shown = sim.engine.open(state.spec().shards(), version.pieces()).digests();
+    if (!Arrays.equals(shown, truth(state.spec()).digests.get(version.through()))) {
+      throw new Violation(Kind.LOST_DATA, name + " lacks the rows of its seals in " + version);
+    }
+  }
+
+  private void promote(CollectionState state) {
+    sim.barrier.promoted(state);
+    Truth truth = truth(state.spec());
+    truth.published.put(state.current().number(), state.current());
+    Map<Long, Long> served = truth.offeredAtMs.headMap(state.current().through(), true);
+    served.values().forEach(atMs -> sim.tally.freshnessMs.add(sim.clock.nowMs() - atMs));
+    served.clear();
+    sim.tally.promotions++;
+  }
+
+  void answered(SimSearch search, Answer<SimSearch.Found> answer) {
+    String what = "an answer of " + search.collection + " at version " + answer.version();
+    Truth truth = truth(answer.spec());
+    Version version = truth.published.get(answer.version());
+    if (version == null || version.through() != answer.through()) {
+      throw new Violation(Kind.WRONG_ANSWER, what + " names a version that was never current");
+    }
+    long[] digests = Objects.requireNonNull(truth.digests.get(version.through()));
+    ShardSet missing = answer.spec().allShards();
+    for (Part<SimSearch.Found> part : answer.parts()) {
+      ShardSet shards = part.views().shards();
+      var read = new Version(0, 0, List.of(), part.found().pieces());
+      if (!missing.containsAll(shards)
+          || part.found().digest() != SimEngine.sum(digests, shards)
+          || !read.piecesOf(shards).equals(version.piecesOf(shards))) {
+        throw new Violation(Kind.WRONG_ANSWER, what + " has " + part);
+      }
+      missing = missing.minus(shards);
+    }
+    if (!missing.isEmpty()) {
+      throw new Violation(Kind.WRONG_ANSWER, what + " lacks shards " + missing);
+    }
+    boolean asAsked =
+        switch (search.read) {
+          case Read.Current current -> answer.through() >= current.minChange();
+          case Read.NextPage page -> answer.version() == page.version();
+        };
+    if (!asAsked || answer.version() < search.floor) {
+      throw new Violation(
+          Kind.WENT_BACKWARDS, what + " follows one at " + search.floor + ", for " + search.read);
+    }
+    seen.merge(search.collection, answer.version(), Math::max);
+  }
+
+  void deleting(List<String> files) {
+    var used = new HashMap<Long, Set<String>>();
+    for (String file : files) {
+      long id = FileName.parse(file).orElseThrow().collectionId();
+      if (used.computeIfAbsent(id, this::filesOf).contains(file)) {
+        throw new Violation(Kind.LOST_DATA, file + " was deleted while the catalog uses it");
+      }
+    }
+  }
+
+  private Set<String> filesOf(long collectionId) {
+    return shadow
+        .collection(Objects.requireNonNull(names.get(collectionId)))
+        .filter(state -> state.spec().id() == collectionId)
+        .map(CollectionState::files)
+        .orElse(Set.of());
+  }
+
+  long newestSeen(String collection) {
+    return seen.getOrDefault(collection, 0L);
+  }
+
+  boolean mayBeAbsent(String collection) {
+    return dropped.contains(collection);
+  }
+
+  private CollectionState state(String name) {
+    return shadow.collection(name).orElseThrow();
+  }
+
+  private Truth truth(CollectionSpec spec) {
+    return Objects.requireNonNull(truths.get(spec.id()));
+  }
+
+  /** The version of that number, if it has been current. */
+  @Nullable Version published(CollectionSpec spec, long version) {
+    return truth(spec).published.get(version);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.planner.PlannerSettings;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.IndexSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One seed: a small cluster of a random shape under random writes, searches, operations and faults.
+ * Each seed uses only some kinds of each, which reaches odd corners sooner than using all at once.
+ */
+final class RandomRun {
+  private static final long MB = 1 << 20;
+
+  private enum Operation {
+    REWRITE,
+    REINDEX,
+    SET_COPIES,
+    DROP,
+    ADD_NODE,
+    DRAIN
+  }
+
+  /** Ids below {@code bulkIds} stand for {@code bulkBytes} each, and the rest for one row. */
+  private record Shape(String name, int shards, int copies, int bulkIds, long bulkBytes) {}
+
+  final Simulation sim;
+  private final Dice dice;
+  private final Faults faults;
+  private final List<Shape> shapes = new ArrayList<>();
+  private final long budgetBytes;
+  private final int nodeCount;
+
+  /** The share of all budgets that the compacted data can reach. */
+  private final double fill;
+
+  private boolean healed;
+
+  RandomRun(long seed) {
+    dice = new Dice(seed);
+    budgetBytes = dice.pick(List.of(64 * MB, 1_024 * MB, 8_192 * MB));
+    nodeCount = dice.between(2, 5);
+    fill = dice.pick(List.of(0.05, 0.3, 0.5, 0.7));
+    sim =
+        new Simulation(
+            dice,
+            new PlannerSettings(
+                dice.pick(List.of(3_000L, 10_000L, 30_000L)),
+                dice.pick(List.of(20_000L, 60_000L)),
+                dice.pick(List.of(2, 4, 8)),
+                dice.pick(List.of(0L, 4 * MB)),
+                512 * MB));
+    faults = new Faults(sim);
+  }
+
+  void run() {
+    setUp();
+    var traffic = new Traffic(sim);
+    traffic.stalls = dice.pick(List.of(0.0, 0.05, 0.2));
+    traffic.cursors = dice.pick(List.of(0.0, 0.0, 0.05));
+    traffic.micros = dice.chance(0.1) ? 1_000_000 : 100;
+    traffic.start(dice.between(50, 300), () -> dice.pick(shapes).name);
+    repeat(dice.spread(100, 1_000), this::write);
+    List<Operation> operations = some(Operation.values());
+    repeat(dice.spread(1_500, 10_000), () -> operate(dice.pick(operations)));
+    List<Faults.Kind> kinds = some(Faults.Kind.values());
+    repeat(dice.spread(400, 5_000), () -> faults.inject(dice.pick(kinds)));
+
+    sim.clock.run(dice.spread(4_000, 40_000));
+
+    healed = true;
+    traffic.stop();
+    faults.heal();
+    // Calls still on their way are faults too: a late drain would take capacity away again.
+    sim.clock.run(1_000);
+    sim.await(Convergence.SERVE_MS, () -> sim.client.idle() ? null : "an answer to every call");
+    sim.nodes.forEach(node -> sim.client.order(new Call.Drain(node.name, false)));
+    sim.convergence.require();
+  }
+
+  private void setUp() {
+    sim.store.slow = dice.chance(0.5);
+    for (int i = 0; i < nodeCount; i++) {
+      sim.addNode(budgetBytes);
+    }
+    for (int i = dice.between(1, 2); i > 0; i--) {
+      sim.addWorker();
+    }
+    sim.clock.run(300);
+    int collections = dice.between(1, 3);
+    for (int i = 0; i < collections; i++) {
+      int copies = dice.between(1, Math.min(nodeCount, 3));
+      long bytes = (long) (fill * budgetBytes * nodeCount / collections / copies);
+      // No shard takes more than an eighth of a node, so that a packing with room to spare exists.
+      int shards = (int) Math.max(dice.between(1, 6), Math.ceilDiv(bytes, budgetBytes / 8));
+      int bulkIds = shards * (int) Math.max(2, Math.ceilDiv(bytes / shards, budgetBytes / 40));
+      shapes.add(new Shape("c" + (char) ('a' + i), shards, copies, bulkIds, bytes / bulkIds));
+      Shape shape = shapes.getLast();
+      sim.call(creation(shape));
+      if (dice.chance(0.7)) {
+        IntStream all = IntStream.range(0, bulkIds);
+        sim.client.write(shape.name, sim.client.rows(all, shape.bulkBytes, false));
+      }
+    }
+    sim.trace(
+        "run",
+        () -> nodeCount + " nodes of " + budgetBytes + " bytes, " + shapes + ", " + sim.settings);
+  }
+
+  private Call.Create creation(Shape shape) {
+    return new Call.Create(
+        Client.spec(shape.name, shape.shards, shape.copies),
+        dice.chance(0.5) ? shape.bulkIds * shape.bulkBytes : 0);
+  }
+
+  private void write() {
+    Shape shape = dice.pick(shapes);
+    boolean bulk = dice.chance(0.15);
+    int first = bulk ? 0 : shape.bulkIds;
+    int last = first + (bulk ? shape.bulkIds : 3 * shape.shards) - 1;
+    long count = dice.spread(1, bulk ? 4 : last - first + 1);
+    IntStream ids = IntStream.generate(() -> dice.between(first, last)).limit(count).distinct();
+    sim.client.write(
+        shape.name, sim.client.rows(ids, bulk ? shape.bulkBytes : Row.BYTES, dice.chance(0.2)));
+  }
+
+  private void operate(Operation operation) {
+    Shape shape = dice.pick(shapes);
+    Client client = sim.client;
+    switch (operation) {
+      case REWRITE -> client.order(new Call.CompactAll(shape.name));
+      case REINDEX -> {
+        var settings = new IndexSettings.Text(dice.pick(List.of("standard", "english")));
+        client.order(new Call.SetIndex(shape.name, Client.TEXT, settings));
+      }
+      case SET_COPIES ->
+          client.order(new Call.SetCopies(shape.name, dice.between(1, shape.copies)));
+      case DROP ->
+          client.call(new Call.Drop(shape.name), _ -> client.order(creation(shape)), _ -> {});
+      case ADD_NODE -> {
+        if (sim.nodes.size() < nodeCount + 2) {
+          sim.addNode(budgetBytes);
+        }
+      }
+      case DRAIN -> client.order(new Call.Drain(dice.pick(sim.nodes).name, dice.chance(0.7)));
+    }
+  }
+
+  private void repeat(long meanGapMs, Runnable action) {
+    sim.clock.repeat(
+        () -> dice.between(0, (int) (2 * meanGapMs)),
+        () -> {
+          if (!healed) {
+            action.run();
+          }
+          return !healed;
+        });
+  }
+
+  private <T> List<T> some(T[] all) {
+    double share = dice.pick(List.of(0.15, 0.5, 1.0));
+    List<T> chosen = Arrays.stream(all).filter(_ -> dice.chance(share)).toList();
+    return chosen.isEmpty() ? List.of(dice.pick(List.of(all))) : chosen;
+  }
+}

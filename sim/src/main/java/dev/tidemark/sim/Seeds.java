@@ -1,0 +1,71 @@
+package dev.tidemark.sim;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs random seeds of the simulator. */
+public final class Seeds {
+  private Seeds() {}
+
+  /**
+   * How one seed went.
+   *
+   * @param fingerprint a hash of the whole run, which a replay must reproduce
+   * @param failure a {@link Violation}, or whatever the product threw
+   */
+  public record Outcome(
+      long seed,
+      long simulatedMs,
+      long events,
+      long fingerprint,
+      String summary,
+      @Nullable Throwable failure) {}
+
+  /**
+   * Runs one seed. {@code tracer}, if there is one, is given a line for everything that happens.
+   */
+  public static Outcome run(long seed, @Nullable Consumer<String> tracer) {
+    var run = new RandomRun(seed);
+    Simulation sim = run.sim;
+    sim.tracer = tracer;
+    Throwable failure = null;
+    try {
+      run.run();
+    } catch (RuntimeException | AssertionError e) {
+      failure = e;
+    }
+    Clock clock = sim.clock;
+    return new Outcome(
+        seed, clock.nowMs(), clock.events(), clock.fingerprint(), sim.tally.toString(), failure);
+  }
+
+  /**
+   * Runs {@code count} seeds from {@code first}, and gives their outcomes one at a time, in any
+   * order.
+   */
+  public static void run(long first, long count, int threads, Consumer<Outcome> each) {
+    var next = new AtomicLong(first);
+    try (var pool = Executors.newFixedThreadPool(threads)) {
+      var runs = new ArrayList<CompletableFuture<Void>>();
+      for (int i = 0; i < threads; i++) {
+        Runnable work =
+            () -> {
+              for (long seed = next.getAndIncrement();
+                  seed - first < count;
+                  seed = next.getAndIncrement()) {
+                Outcome outcome = run(seed, null);
+                synchronized (next) {
+                  each.accept(outcome);
+                }
+              }
+            };
+        runs.add(CompletableFuture.runAsync(work, pool));
+      }
+      runs.forEach(CompletableFuture::join);
+    }
+  }
+}

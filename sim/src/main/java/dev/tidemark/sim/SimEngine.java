@@ -1,0 +1,217 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** The model engine: builds segments of {@link Row}s, and works out which of them a view shows. */
+final class SimEngine {
+  /**
+   * An open slice.
+   *
+   * @param digests for each shard, the sum over its live rows
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+  record View(long[] digests, List<Holding.Waste> waste) {
+    long digest(ShardSet shards) {
+      return sum(digests, shards);
+    }
+  }
+
+  private record Located(Row row, Piece piece) {}
+
+  /** The contents of every rows object ever built. */
+  private final Map<StoredObject, List<Row>> contents = new HashMap<>();
+
+  /** The rows object that each index was built for. */
+  private final Map<StoredObject, StoredObject> indexed = new HashMap<>();
+
+  private long files;
+
+  static long sum(long[] byShard, ShardSet shards) {
+    long sum = 0;
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      sum += byShard[shard];
+    }
+    return sum;
+  }
+
+  List<Row> rows(Content content) {
+    return Objects.requireNonNull(contents.get(content.rows()));
+  }
+
+  View open(int shards, List<Piece> pieces) {
+    var hidden = new TreeMap<Long, Integer>();
+    long[] digests = new long[shards];
+    for (Located live : latest(shards, pieces, hidden).values()) {
+      digests[live.row.shard(shards)] += live.row.digest();
+    }
+    var waste = new ArrayList<Holding.Waste>();
+    hidden.forEach((segment, rows) -> waste.add(new Holding.Waste(segment, rows)));
+    return new View(digests, waste);
+  }
+
+  /** Each id's latest write. {@code hidden} is given the count of the others in each segment. */
+  private Map<Integer, Located> latest(int shards, List<Piece> pieces, Map<Long, Integer> hidden) {
+    var latest = new HashMap<Integer, Located>();
+    for (Piece piece : pieces) {
+      checkIndexes(piece);
+      for (Row stored : rows(piece.content())) {
+        if (!piece.shards().contains(stored.shard(shards))) {
+          continue;
+        }
+        Row row = stored.seal() == 0 ? stored.sealedAs(piece.segment().change()) : stored;
+        var found = new Located(row, piece);
+        Located other = latest.putIfAbsent(row.id(), found);
+        if (other != null && other.row.seal() == row.seal()) {
+          throw new Violation(Violation.Kind.WRONG_ANSWER, row + " is twice in " + pieces);
+        } else if (other != null) {
+          Located loser = other.row.seal() < row.seal() ? other : found;
+          latest.put(row.id(), loser == other ? found : other);
+          hidden.merge(loser.piece.id(), loser.row.count(), Integer::sum);
+        }
+      }
+    }
+    return latest;
+  }
+
+  private void checkIndexes(Piece piece) {
+    for (Index index : piece.content().indexes()) {
+      if (!piece.content().rows().equals(indexed.get(index.object()))) {
+        throw new Violation(Violation.Kind.WRONG_ANSWER, piece + " has another segment's index");
+      }
+    }
+  }
+
+  Change.Seal seal(BuildRules rules, List<Row> rows) {
+    return new Change.Seal(new Upload(rules).batch(rows));
+  }
+
+  Change.Fold fold(BuildRules rules, List<Segment> inputs) {
+    List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
+    List<Row> kept =
+        latest(rules.spec().shards(), pieces, new HashMap<>()).values().stream()
+            .map(Located::row)
+            .toList();
+    return new Change.Fold(
+        inputs.stream().map(Segment::id).toList(), new Upload(rules).batch(kept));
+  }
+
+  Change.Compact compact(BuildRules rules, Job.Compact job) {
+    int shards = rules.spec().shards();
+    List<Piece> context = Objects.requireNonNullElse(job.context(), List.of());
+    Map<Integer, Located> elsewhere = latest(shards, context, new HashMap<>());
+    var kept = new ArrayList<Row>();
+    for (Located input : latest(shards, job.inputs(), new HashMap<>()).values()) {
+      Located other = elsewhere.get(input.row.id());
+      boolean needless = input.row.delete() && job.context() != null;
+      if (other == null ? !needless : other.row.seal() < input.row.seal()) {
+        kept.add(input.row);
+      }
+    }
+    ShardSet covered =
+        job.inputs().stream().map(Piece::shards).reduce(ShardSet.EMPTY, ShardSet::union);
+    var upload = new Upload(rules);
+    return new Change.Compact(
+        job.inputs().stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
+        covered.size() > 1 && !kept.isEmpty() ? List.of(upload.segment(kept)) : upload.split(kept),
+        job.gather());
+  }
+
+  Change.Swap rebuild(BuildRules rules, Segment segment, String field) {
+    return new Change.Swap(segment.id(), new Upload(rules).index(segment.content().rows(), field));
+  }
+
+  /** The objects of one file. Rows take three fifths of a segment, and its indexes the rest. */
+  private final class Upload {
+    private final BuildRules rules;
+    private final CollectionSpec spec;
+    private final String file;
+    private long size;
+
+    Upload(BuildRules rules) {
+      this.rules = rules;
+      spec = rules.spec();
+      file = new FileName(spec.id(), rules.uploadEpoch(), "f" + ++files).toString();
+    }
+
+    List<Content> batch(List<Row> rows) {
+      return bytes(rows) + overhead() <= rules.maxSpanningBytes()
+          ? List.of(segment(rows))
+          : split(rows);
+    }
+
+    /** Segments of one shard each, under the size limit. */
+    List<Content> split(List<Row> rows) {
+      var byShard = new TreeMap<Integer, List<Row>>();
+      rows.forEach(
+          r -> byShard.computeIfAbsent(r.shard(spec.shards()), _ -> new ArrayList<>()).add(r));
+      var segments = new ArrayList<Content>();
+      for (List<Row> shard : byShard.values()) {
+        int from = 0;
+        long charge = overhead();
+        for (int at = 0; at < shard.size(); at++) {
+          if (at > from && charge + shard.get(at).bytes() > rules.maxSegmentBytes()) {
+            segments.add(segment(shard.subList(from, at)));
+            from = at;
+            charge = overhead();
+          }
+          charge += shard.get(at).bytes();
+        }
+        segments.add(segment(shard.subList(from, shard.size())));
+      }
+      return segments;
+    }
+
+    Content segment(List<Row> rows) {
+      ShardSet shards = ShardSet.EMPTY;
+      int count = 0;
+      int deletes = 0;
+      for (Row row : rows) {
+        shards = shards.union(ShardSet.of(row.shard(spec.shards())));
+        count += row.count();
+        deletes += row.delete() ? row.count() : 0;
+      }
+      StoredObject object = object(bytes(rows) * 3 / 5);
+      contents.put(object, List.copyOf(rows));
+      List<Index> indexes =
+          spec.indexes().keySet().stream().map(field -> index(object, field)).toList();
+      return new Content(shards, count, deletes, object, indexes);
+    }
+
+    Index index(StoredObject rows, String field) {
+      StoredObject object = object(rows.length() * 2 / 3 / spec.indexes().size());
+      indexed.put(object, rows);
+      return new Index(field, Objects.requireNonNull(spec.indexes().get(field)), object);
+    }
+
+    private StoredObject object(long length) {
+      var object = new StoredObject(file, size, Math.max(1, length), 0);
+      size += object.length();
+      return object;
+    }
+
+    private long overhead() {
+      return (1 + spec.indexes().size()) * new StoredObject(file, 0, 1, 0).charge();
+    }
+
+    private static long bytes(List<Row> rows) {
+      return rows.stream().mapToLong(Row::bytes).sum();
+    }
+  }
+}

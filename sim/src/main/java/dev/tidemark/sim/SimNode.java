@@ -1,0 +1,214 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.keeper.Load;
+import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.keeper.ViewKeeper;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.sim.SimEngine.View;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The shell around the production view keeper and entry. */
+final class SimNode extends Peer {
+  static final long LINK_BYTES_PER_SECOND = 1_000_000_000;
+
+  final NodeInfo info;
+
+  long linkBytesPerSecond = LINK_BYTES_PER_SECOND;
+
+  /** Objects whose loads hang until they are cancelled. */
+  Predicate<StoredObject> hangsOn = _ -> false;
+
+  /** The shares of frees and of opens that fail. */
+  double failingFrees;
+
+  double failingOpens;
+
+  /** The objects in its cache, which outlives the process. */
+  final Set<StoredObject> disk = new HashSet<>();
+
+  private @Nullable Life life;
+
+  SimNode(Simulation sim, NodeInfo info) {
+    super(sim, info.id());
+    this.info = info;
+  }
+
+  @Override
+  void boot() {
+    super.boot();
+    sim.barrier.restarted(name);
+    life = new Life();
+  }
+
+  @Override
+  void receive(SimCoordinator from, ToPeer message) {
+    super.receive(from, message);
+    if (message instanceof ToPeer.Command command) {
+      sim.barrier.commanded(command);
+    }
+    keeper().receive(from.name, message);
+  }
+
+  @Override
+  void advance() {
+    life().link.update();
+    keeper().advance(nowMs());
+    entry().advance(nowMs());
+  }
+
+  @Override
+  long tickMs() {
+    return entry().runningSearches() > 0 ? Entry.TICK_MS : Timing.TICK_MS;
+  }
+
+  ViewKeeper<View> keeper() {
+    return life().keeper;
+  }
+
+  Entry entry() {
+    return life().entry;
+  }
+
+  NodeMemory memory() {
+    return life().memory;
+  }
+
+  private Life life() {
+    return Objects.requireNonNull(life);
+  }
+
+  /** All that one start of the process has. */
+  private final class Life implements ViewKeeper.Io<View>, Entry.Io {
+    final NodeMemory memory = new NodeMemory(info);
+    final Link link = new Link(SimNode.this);
+    final Entry entry = new Entry(name, incarnation() << 32, this, nowMs());
+    final ViewKeeper<View> keeper = new ViewKeeper<>(info, incarnation(), entry, this, nowMs());
+    private final Set<Load> loads = new HashSet<>();
+
+    @Override
+    public void send(String coordinator, FromPeer message) {
+      if (message instanceof FromPeer.Report report) {
+        memory.reported(report.memory());
+        sim.barrier.reported(name, report);
+      }
+      sendTo(sim.coordinator(coordinator), message);
+    }
+
+    @Override
+    public void load(Load load) {
+      memory.loading(load.object());
+      loads.add(load);
+      if (disk.contains(load.object())) {
+        load.fetched();
+        after(1 + load.object().length() / 2_000_000, () -> succeed(load));
+      } else if (!hangsOn.test(load.object()) && !sim.dice.chance(sim.store.hangs)) {
+        after(sim.store.firstByteMs(), () -> fetch(load));
+      }
+    }
+
+    private void fetch(Load load) {
+      if (sim.dice.chance(sim.store.errors)) {
+        fail(load, sim.dice.chance(0.05)); // Bad bytes twice in a row look like a loss.
+      } else if (!sim.store.has(load.object())) {
+        fail(load, true);
+      } else if (loads.contains(load)) {
+        link.start(load, () -> succeed(load));
+      }
+    }
+
+    private void succeed(Load load) {
+      if (loads.remove(load)) {
+        sim.tally.loadedBytes += load.object().length();
+        memory.loaded(load.object());
+        disk.add(load.object());
+        keeper.loaded(load);
+      }
+    }
+
+    private void fail(Load load, boolean lost) {
+      if (loads.remove(load)) {
+        link.stop(load);
+        memory.gone(load.object());
+        keeper.loadFailed(load, lost, "simulated");
+      }
+    }
+
+    @Override
+    public void cancel(Load load) {
+      after(sim.dice.between(0, 5), () -> fail(load, false));
+    }
+
+    @Override
+    public void free(StoredObject object) {
+      memory.freeing(object);
+      after(
+          sim.dice.between(0, 3),
+          () -> {
+            if (sim.dice.chance(failingFrees)) {
+              sim.tally.failedFrees++;
+              keeper.freeFailed(object);
+            } else {
+              memory.gone(object);
+              disk.remove(object);
+              keeper.freed(object);
+            }
+          });
+    }
+
+    @Override
+    public void open(Slice<View> slice) {
+      memory.opening(slice);
+      after(
+          sim.dice.between(0, 3),
+          () -> {
+            if (sim.dice.chance(failingOpens)) {
+              memory.closed(slice);
+              keeper.openFailed(slice, null, "simulated");
+            } else {
+              View view = sim.engine.open(slice.spec().shards(), slice.pieces());
+              sim.barrier.opened(name, slice);
+              keeper.opened(slice, view, view.waste());
+            }
+          });
+    }
+
+    @Override
+    public void close(Slice<View> slice) {
+      memory.closed(slice);
+      sim.barrier.closed(name, slice);
+    }
+
+    @Override
+    public void restore(StoredObject object) {
+      if (memory.loaded().contains(object)) {
+        after(sim.store.firstByteMs(), () -> sim.store.restore(object));
+      }
+    }
+
+    @Override
+    public void post(Runnable event) {
+      after(0, event);
+    }
+
+    @Override
+    public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
+      callOnce(call, reply, _ -> {});
+    }
+
+    @Override
+    public int backlog() {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.entry.Answer;
+import dev.tidemark.core.entry.Ask;
+import dev.tidemark.core.entry.Part;
+import dev.tidemark.core.entry.Query;
+import dev.tidemark.core.entry.Read;
+import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.sim.SimEngine.View;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One search of every shard, from its client through the entry to the nodes and back. */
+final class SimSearch implements Query<SimSearch.Found> {
+  /** What a node read: the digest of the live rows, and the pieces that they came from. */
+  record Found(long digest, List<Piece> pieces) {}
+
+  private final Simulation sim;
+  final String collection;
+  final Read read;
+
+  /** The oldest version that promise 3 lets it see. */
+  final long floor;
+
+  /** How long the entry takes to send each ask, and how long a node reads. */
+  long sendMs;
+
+  long readMs = 1;
+
+  /** The CPU time that it adds to its collection's heat on each node. */
+  long micros = 100;
+
+  Consumer<Answer<Found>> then = _ -> {};
+
+  SimNode entry;
+  @Nullable Answer<Found> answer;
+  @Nullable TidemarkException refusal;
+  private boolean forwarded;
+
+  SimSearch(Simulation sim, SimNode entry, String collection, Read read) {
+    this.sim = sim;
+    this.entry = entry;
+    this.collection = collection;
+    this.read = read;
+    floor =
+        switch (read) {
+          case Read.Current current ->
+              Objects.requireNonNullElse(current.minVersion(), sim.history.newestSeen(collection));
+          case Read.NextPage page -> page.version();
+        };
+  }
+
+  SimSearch start() {
+    SimNode at = entry;
+    at.handle(() -> at.entry().search(collection, read, Timing.MAX_DEADLINE_MS, this, at.nowMs()));
+    return this;
+  }
+
+  boolean ended() {
+    return answer != null || refusal != null;
+  }
+
+  @Override
+  public ShardSet prepare(CollectionSpec spec) {
+    return spec.allShards();
+  }
+
+  @Override
+  public void send(Ask<Found> ask) {
+    SimNode to = sim.node(ask.node());
+    long life = entry.incarnation();
+    Consumer<Runnable> back =
+        reply -> sim.network.send(to, entry, () -> entry.handleIn(life, reply));
+    Runnable arrival =
+        () -> {
+          if (to.up()) {
+            to.handle(() -> serve(to, ask, back));
+          } else {
+            var refused = new TidemarkException(ErrorCode.UNAVAILABLE, to + " is down");
+            back.accept(() -> ask.failed(refused));
+          }
+        };
+    entry.after(sendMs, () -> sim.network.send(entry, to, arrival));
+  }
+
+  private void serve(SimNode node, Ask<Found> ask, Consumer<Runnable> back) {
+    List<Slice<View>> slices;
+    try {
+      slices = node.keeper().acquire(collection, ask.views());
+    } catch (TidemarkException refused) {
+      back.accept(() -> ask.failed(refused));
+      return;
+    }
+    slices.forEach(slice -> node.memory().reading(slice, 1));
+    node.after(
+        readMs,
+        () -> {
+          var parts = new ArrayList<Part<Found>>();
+          for (int i = 0; i < slices.size(); i++) {
+            Slice<View> slice = slices.get(i);
+            ShardSet shards = ask.views().get(i).shards();
+            var found = new Found(slice.opened().digest(shards), slice.pieces());
+            parts.add(slice.part(node.name, shards, found));
+            slice.spent(micros);
+            node.memory().reading(slice, -1);
+            slice.release();
+          }
+          back.accept(() -> ask.answered(parts, 0));
+        });
+  }
+
+  /**
+   * The entry turns an exception from here into a refusal, so the checks run as their own event.
+   */
+  @Override
+  public void answer(Answer<Found> given) {
+    sim.clock.after(
+        0,
+        () -> {
+          checkEndsOnce();
+          answer = given;
+          sim.history.answered(this, given);
+          sim.tally.answers++;
+          then.accept(given);
+        });
+  }
+
+  @Override
+  public void refuse(TidemarkException why) {
+    sim.clock.after(
+        0,
+        () -> {
+          checkEndsOnce();
+          refusal = why;
+          sim.trace(
+              entry.name, () -> "refuses a search of " + collection + ": " + why.getMessage());
+          sim.tally.refusals++;
+          boolean gone = why.code() == ErrorCode.NOT_FOUND && sim.history.mayBeAbsent(collection);
+          boolean expired = why.code() == ErrorCode.CURSOR_EXPIRED && read instanceof Read.NextPage;
+          if (!why.code().retryable() && !gone && !expired) {
+            throw why;
+          }
+        });
+  }
+
+  @Override
+  public void forward() {
+    List<String> others =
+        entry.keeper().directory().entries(collection).stream()
+            .filter(id -> !id.equals(entry.name) && sim.node(id).up())
+            .toList();
+    if (forwarded || others.isEmpty()) {
+      refuse(new TidemarkException(ErrorCode.UNAVAILABLE, "no entry was found"));
+    } else {
+      forwarded = true;
+      entry = sim.node(sim.dice.pick(others));
+      sim.clock.after(1, this::start);
+    }
+  }
+
+  private void checkEndsOnce() {
+    if (ended()) {
+      throw new Violation(Violation.Kind.PROTOCOL, "a search of " + collection + " ended twice");
+    }
+  }
+}

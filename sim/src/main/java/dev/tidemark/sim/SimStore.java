@@ -1,0 +1,62 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.model.Change;
+import dev.tidemark.model.StoredObject;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The model store: which files exist, which objects it has lost, and how slow it is. */
+final class SimStore {
+  private final Simulation sim;
+  private final Set<String> files = new LinkedHashSet<>();
+  private final Set<StoredObject> lost = new LinkedHashSet<>();
+
+  /** A first byte takes 20 ms at the median and 120 ms at p99 when set, and otherwise 1 ms. */
+  boolean slow;
+
+  /** The shares of loads that fail, and that hang until they are cancelled. */
+  double errors;
+
+  double hangs;
+
+  SimStore(Simulation sim) {
+    this.sim = sim;
+  }
+
+  long firstByteMs() {
+    return slow ? sim.dice.logNormal(20, 120) : 1;
+  }
+
+  void upload(Change change) {
+    change.objects().forEach(object -> files.add(object.file()));
+  }
+
+  boolean hasFile(String file) {
+    return files.contains(file);
+  }
+
+  boolean has(StoredObject object) {
+    return hasFile(object.file()) && !lost.contains(object);
+  }
+
+  List<String> files() {
+    return List.copyOf(files);
+  }
+
+  void delete(List<String> doomed) {
+    sim.history.deleting(doomed);
+    doomed.forEach(files::remove);
+  }
+
+  void lose(StoredObject object) {
+    sim.trace("store", () -> "loses " + object.id());
+    lost.add(object);
+  }
+
+  void restore(StoredObject object) {
+    sim.trace("store", () -> "has " + object.id() + " again");
+    lost.remove(object);
+    files.add(object.file());
+  }
+}

@@ -1,0 +1,161 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.StoredObject;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A model worker. Its jobs take time in proportion to their bytes, and use the model engine. */
+final class SimWorker extends Peer {
+  private static final int SLOTS = 4;
+
+  /** How fast one job reads and builds. */
+  long bytesPerSecond = 200_000_000;
+
+  /** The share of jobs that fail. */
+  double failures;
+
+  private final Set<Long> given = new HashSet<>();
+  private final Set<Long> running = new LinkedHashSet<>();
+  private long jobsTerm;
+  private long beatDueMs;
+
+  SimWorker(Simulation sim, String name) {
+    super(sim, name);
+  }
+
+  @Override
+  void boot() {
+    super.boot();
+    jobsTerm = -1;
+  }
+
+  @Override
+  void advance() {
+    forgetOlderTerms();
+    if (nowMs() >= beatDueMs) {
+      beatDueMs = nowMs() + Timing.HEARTBEAT_MS - Timing.TICK_MS;
+      sendToLeader(new FromPeer.WorkerBeat(name, SLOTS, term, List.copyOf(running)));
+    }
+  }
+
+  private void forgetOlderTerms() {
+    if (jobsTerm != term) {
+      jobsTerm = term;
+      given.clear();
+      running.clear();
+      beatDueMs = 0;
+    }
+  }
+
+  @Override
+  void receive(SimCoordinator from, ToPeer message) {
+    super.receive(from, message);
+    forgetOlderTerms();
+    if (message instanceof ToPeer.Work work && work.term() == term && given.add(work.id())) {
+      running.add(work.id());
+      after(sim.store.firstByteMs(), () -> run(work));
+    }
+  }
+
+  private void run(ToPeer.Work work) {
+    if (sim.dice.chance(failures)) {
+      end(work, "simulated", null);
+      return;
+    }
+    SimEngine engine = sim.engine;
+    switch (work.job()) {
+      case Job.Compact job -> {
+        List<Content> inputs = job.inputs().stream().map(Piece::content).toList();
+        List<Piece> context = Objects.requireNonNullElse(job.context(), List.of());
+        if (canRead(work, context.stream().map(Piece::content).toList())) {
+          build(work, job.rules(), inputs, rules -> engine.compact(rules, job));
+        }
+      }
+      case Job.Fold job -> {
+        List<Content> inputs = job.inputs().stream().map(Segment::content).toList();
+        build(work, job.rules(), inputs, rules -> engine.fold(rules, job.inputs()));
+      }
+      case Job.Rebuild job ->
+          build(
+              work,
+              job.rules(),
+              List.of(job.segment().content()),
+              rules -> engine.rebuild(rules, job.segment(), job.field()));
+      case Job.Delete job -> delete(work, job.files());
+      case Job.Sweep job -> sweep(work, job.uploadFloor());
+    }
+  }
+
+  private boolean canRead(ToPeer.Work work, List<Content> contents) {
+    for (Content content : contents) {
+      if (!sim.store.has(content.rows())) {
+        end(work, "an input is missing", content.rows());
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void build(
+      ToPeer.Work work, BuildRules rules, List<Content> inputs, Function<BuildRules, Change> make) {
+    if (!canRead(work, inputs)) {
+      return;
+    }
+    long bytes = inputs.stream().mapToLong(content -> content.rows().length()).sum();
+    after(
+        sim.store.firstByteMs() + bytes * 1_000 / bytesPerSecond,
+        () -> {
+          // A long job asks for the upload epoch again before it names its file.
+          long epoch = sim.log.catalog.uploadEpoch();
+          CollectionSpec spec = rules.spec();
+          Change change =
+              make.apply(
+                  new BuildRules(spec, epoch, rules.maxSegmentBytes(), rules.maxSpanningBytes()));
+          sim.store.upload(change);
+          call(
+              new Call.Submit(spec.name(), spec.id(), null, sim.nextId(), change, false),
+              _ -> end(work, null, null),
+              why -> end(work, why.getMessage(), null));
+        });
+  }
+
+  private void sweep(ToPeer.Work work, long uploadFloor) {
+    List<String> old =
+        sim.store.files().stream()
+            .filter(file -> FileName.parse(file).orElseThrow().uploadEpoch() < uploadFloor)
+            .toList();
+    call(
+        new Call.Unused(old),
+        unused -> after(sim.store.firstByteMs(), () -> delete(work, unused.files())),
+        why -> end(work, why.getMessage(), null));
+  }
+
+  private void delete(ToPeer.Work work, List<String> files) {
+    sim.store.delete(files);
+    end(work, null, null);
+  }
+
+  private void end(ToPeer.Work work, @Nullable String failure, @Nullable StoredObject lost) {
+    if (work.term() == jobsTerm) {
+      running.remove(work.id());
+    }
+    sendToLeader(new FromPeer.JobEnded(work.term(), work.id(), failure, lost));
+  }
+}

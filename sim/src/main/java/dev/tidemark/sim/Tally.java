@@ -1,0 +1,50 @@
+package dev.tidemark.sim;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** What happened in a run. */
+final class Tally {
+  long seals;
+  long compactions;
+  long swaps;
+  long folds;
+  long promotions;
+  long abandonedNexts;
+  long terms;
+  long answers;
+  long refusals;
+  long refusedWrites;
+  long loadedBytes;
+  long failedFrees;
+
+  /** Real time spent inside the planner. Nothing in the run depends on it. */
+  long plannerNanos;
+
+  /** For each seal in service, the time from its offer until a version with it became current. */
+  final List<Long> freshnessMs = new ArrayList<>();
+
+  long freshnessMs(double quantile) {
+    List<Long> sorted = freshnessMs.stream().sorted().toList();
+    return sorted.isEmpty() ? 0 : sorted.get((int) ((sorted.size() - 1) * quantile));
+  }
+
+  @Override
+  public String toString() {
+    return String.format(
+        Locale.ROOT,
+        "%d seals (%d refused), %d compactions, %d swaps, %d folds, %d promotions, %d nexts"
+            + " abandoned, %d terms, %d answers, %d refusals",
+        seals,
+        refusedWrites,
+        compactions,
+        swaps,
+        folds,
+        promotions,
+        abandonedNexts,
+        terms,
+        answers,
+        refusals);
+  }
+}
