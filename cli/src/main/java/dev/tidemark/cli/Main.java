@@ -48,6 +48,7 @@ public final class Main {
           BackupCommands.Take.class,
           BackupCommands.Restore.class,
           ReplaceMemberCommand.class,
+          SimulateCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,
           NodeCommand.class,

@@ -61,8 +61,7 @@ final class SimCoordinator extends SimProcess {
     List.copyOf(unanswered).forEach(responder -> responder.refuse(notLeader()));
     if (sim.log.leader == this) {
       sim.trace(name, () -> "starts a planner");
-      planner =
-          new Leader(sim.log.catalog, sim.settings, new Io(mine), nowMs());
+      planner = new Leader(sim.log.catalog, sim.settings, new Io(mine), nowMs());
       connected.forEach(peer -> tell(leader -> leader.connected(peer)));
     }
   }
