@@ -911,7 +911,8 @@ components:
     ClusterStatus:
       type: object
       required:
-        [leader, term, coordinators, nodes_up, nodes_down, workers, collections, rolling, blocked]
+        [leader, term, coordinators, nodes_up, nodes_down, workers, collections, rolling, blocked,
+         freshness]
       properties:
         leader: {type: string}
         term: {$ref: '#/components/schemas/Count'}
@@ -930,6 +931,16 @@ components:
         collections: {type: integer}
         rolling: {type: integer}
         blocked: {type: integer}
+        freshness:
+          description: >-
+            A histogram of the time from saving a seal until it was in current, since the term
+            began. The last count is of those past every bound.
+          type: object
+          required: [bounds_ms, counts, sum_ms]
+          properties:
+            bounds_ms: {type: array, items: {$ref: '#/components/schemas/Count'}}
+            counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
+            sum_ms: {$ref: '#/components/schemas/Count'}
 
     Probe:
       type: object

@@ -3,8 +3,13 @@ package dev.tidemark.node.http;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Freshness;
 import dev.tidemark.model.status.Wait;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +43,21 @@ final class ClusterMetrics {
         "tidemark_leader_reachable", "Whether the leading coordinator answered this node.", value);
   }
 
+  private static MetricSnapshot histogram(Freshness freshness) {
+    var bounds = new ArrayList<Double>();
+    freshness.boundsMs().forEach(ms -> bounds.add(ms / 1e3));
+    bounds.add(Double.POSITIVE_INFINITY);
+    return HistogramSnapshot.builder()
+        .name("tidemark_cluster_freshness_seconds")
+        .help("Time from saving a seal until it is in current.")
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, freshness.counts()))
+                .sum(freshness.sumMs() / 1e3)
+                .build())
+        .build();
+  }
+
   private static List<MetricSnapshot> of(
       ClusterStatus cluster, List<CollectionSummary> collections) {
     var blocked = new HashMap<String, Integer>();
@@ -52,6 +72,7 @@ final class ClusterMetrics {
     long membersUp = cluster.coordinators().stream().filter(ClusterStatus.Member::up).count();
     return List.of(
         reachable(1),
+        histogram(cluster.freshness()),
         Gauges.of("tidemark_cluster_term", "Rises each time a planner starts.", cluster.term()),
         Gauges.by(
             "tidemark_cluster_coordinators",

@@ -12,9 +12,12 @@ import dev.tidemark.node.http.TestServer.Response;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -159,9 +162,22 @@ class HttpServerTest {
         .contains(
             "tidemark_cluster_blocked{cause=\"memory\"} 1.0",
             "tidemark_cluster_lag_seconds 1.5",
+            "tidemark_cluster_freshness_seconds_bucket{le=\"0.01\"} 1",
+            "tidemark_cluster_freshness_seconds_bucket{le=\"120.0\"} 2",
             "tidemark_oldest_pin_seconds 2.5",
             "tidemark_http_request_seconds_count{call=\"search\"} 1")
         .doesNotContain("shop");
+  }
+
+  @Test
+  void theAlertsAndTheDashboardUseOnlyRealMetrics() throws IOException {
+    String metrics = server.send("GET /metrics", "").body();
+    for (String file : List.of("alerts.yaml", "dashboard.json")) {
+      String text = Files.readString(Path.of("../deploy/monitoring", file));
+      assertThat(Pattern.compile("tidemark_[a-z_]+[a-z]\\b").matcher(text).results())
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "[ {]"));
+    }
   }
 
   @Test
