@@ -30,10 +30,7 @@ final class Node implements AutoCloseable {
   Reply exchange(Request request) throws IOException {
     inFlight.incrementAndGet();
     try {
-      Reply reply =
-          JdkConnections.CHOSEN
-              ? JdkConnections.exchange(url, request)
-              : connections.exchange(request);
+      Reply reply = connections.exchange(request);
       lastReply = System.nanoTime();
       avoidedUntil = lastReply;
       return reply;
