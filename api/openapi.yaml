@@ -225,6 +225,23 @@ paths:
               schema: {$ref: '#/components/schemas/VersionListing'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/versions/{version}/pieces:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+      - $ref: '#/components/parameters/version'
+    get:
+      operationId: pieces
+      tags: [Changes]
+      summary: Show where a retained version's objects are, for a pipeline to compact or swap
+      security: [{token: [write]}, {token: [admin]}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Version'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/cluster:
     get:
       operationId: cluster
@@ -383,7 +400,11 @@ components:
   parameters:
     collection: {name: collection, in: path, required: true, schema: {$ref: '#/components/schemas/CollectionName'}}
     field: {name: field, in: path, required: true, schema: {type: string}}
-    version: {name: version, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
+    version:
+      name: version
+      in: path
+      required: true
+      schema: {oneOf: [{$ref: '#/components/schemas/Count'}, {const: current}]}
     node: {name: node, in: path, required: true, schema: {type: string}}
     file: {name: file, in: path, required: true, schema: {type: string}}
     idempotency_key:
@@ -677,6 +698,33 @@ components:
               dimensions: {type: integer}
         indexes: {type: object, additionalProperties: {$ref: '#/components/schemas/IndexSettings'}}
 
+    Version:
+      type: object
+      required: [number, through, views, pieces]
+      properties:
+        number: {$ref: '#/components/schemas/Count'}
+        through: {$ref: '#/components/schemas/Count'}
+        views:
+          description: For each shard, the version that last changed it.
+          type: array
+          items: {$ref: '#/components/schemas/Count'}
+        pieces: {type: array, items: {$ref: '#/components/schemas/Piece'}}
+
+    Piece:
+      description: A segment, and the shards that still read it.
+      type: object
+      required: [segment, shards]
+      properties:
+        shards: {$ref: '#/components/schemas/Shards'}
+        segment:
+          type: object
+          required: [id, change, origin, content]
+          properties:
+            id: {$ref: '#/components/schemas/Count'}
+            change: {$ref: '#/components/schemas/Count'}
+            origin: {type: string, enum: [seal, fold, gather, compact]}
+            content: {$ref: '#/components/schemas/Content'}
+
     ChangeRequest:
       type: object
       required: [collection_id, change]
@@ -934,11 +982,11 @@ components:
         freshness:
           description: >-
             A histogram of the time from saving a seal until it was in current, since the term
-            began. The last count is of those past every bound.
+            began. The buckets end at 5, 10, 25, 50, 100, 250 and 500 ms, 1, 2.5, 5, 30 and 120 s,
+            and never.
           type: object
-          required: [bounds_ms, counts, sum_ms]
+          required: [counts, sum_ms]
           properties:
-            bounds_ms: {type: array, items: {$ref: '#/components/schemas/Count'}}
             counts: {type: array, items: {$ref: '#/components/schemas/Count'}}
             sum_ms: {$ref: '#/components/schemas/Count'}
 

@@ -8,6 +8,7 @@ import dev.tidemark.api.NodeList;
 import dev.tidemark.api.VersionListing;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Version;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
@@ -80,6 +81,12 @@ public final class Admin {
         Calls.collectionPath(collection) + "/versions/" + version,
         null,
         VersionListing.class);
+  }
+
+  /** Current with the places and checksums of its objects, for a pipeline to compact or swap. */
+  public Version currentPieces(String collection) {
+    return calls.json(
+        "GET", Calls.collectionPath(collection) + "/versions/current/pieces", null, Version.class);
   }
 
   /** What a pipeline needs to build this collection's segments. */

@@ -78,6 +78,8 @@ final class Calls {
       case Call.Locate c ->
           new Call.Located(
               statuses.entries(cell.plan(c.collection())).stream().map(node -> node.info).toList());
+      case Call.GetVersion c when c.version() == Call.GetVersion.CURRENT ->
+          cell.plan(c.collection()).state.current();
       case Call.GetVersion c ->
           cell.plan(c.collection())
               .state

@@ -131,8 +131,10 @@ public sealed interface Call<R> {
 
   record Located(List<NodeInfo> entries) {}
 
-  /** Asks for a retained version. */
+  /** Asks for a retained version, or for {@link #CURRENT}. */
   record GetVersion(String collection, long version) implements Call<Version> {
+    public static final long CURRENT = -1;
+
     @Override
     public Class<Version> replyType() {
       return Version.class;

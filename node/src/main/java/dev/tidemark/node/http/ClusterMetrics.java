@@ -45,7 +45,7 @@ final class ClusterMetrics {
 
   private static MetricSnapshot histogram(Freshness freshness) {
     var bounds = new ArrayList<Double>();
-    freshness.boundsMs().forEach(ms -> bounds.add(ms / 1e3));
+    Freshness.BOUNDS_MS.forEach(ms -> bounds.add(ms / 1e3));
     bounds.add(Double.POSITIVE_INFINITY);
     return HistogramSnapshot.builder()
         .name("tidemark_cluster_freshness_seconds")

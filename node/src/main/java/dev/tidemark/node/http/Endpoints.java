@@ -22,11 +22,13 @@ import dev.tidemark.api.WriteResponse;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
 import dev.tidemark.model.status.CollectionSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Every call of the interface, and what it asks of the node. */
 final class Endpoints {
@@ -56,7 +58,16 @@ final class Endpoints {
             r -> ask(new Call.Describe(r.collection()))),
         Endpoint.of(
             "status", "GET " + COLLECTION, STATUS, r -> ask(new Call.Status(r.collection()))),
-        Endpoint.of("version", "GET " + COLLECTION + "/versions/{version}", STATUS, this::version),
+        Endpoint.of(
+            "version",
+            "GET " + COLLECTION + "/versions/{version}",
+            STATUS,
+            r -> version(r, VersionListing::of)),
+        Endpoint.of(
+            "pieces",
+            "GET " + COLLECTION + "/versions/{version}/pieces",
+            WRITE,
+            r -> version(r, whole -> whole)),
         Endpoint.of("collections", "GET /v1/collections", STATUS, this::collections),
         Endpoint.of("create", "PUT " + COLLECTION, MANAGE, this::create),
         Endpoint.of(
@@ -118,14 +129,15 @@ final class Endpoints {
     return change.thenApply(number -> Reply.json(new WriteResponse(number)));
   }
 
-  private CompletableFuture<Reply> version(Request request) {
-    if (!request.item().matches("[0-9]{1,18}")) {
-      throw Checks.bad("a version is a whole number, not " + Checks.quote(request.item()));
+  private CompletableFuture<Reply> version(Request request, Function<Version, ?> shape) {
+    String named = request.item();
+    if (!named.matches("[0-9]{1,18}|current")) {
+      throw Checks.bad("a version is a whole number or current, not " + Checks.quote(named));
     }
+    long number = named.equals("current") ? Call.GetVersion.CURRENT : Long.parseLong(named);
     return backend
-        .call(new Call.GetVersion(request.collection(), Long.parseLong(request.item())))
-        .thenApplyAsync(
-            version -> Reply.json(VersionListing.of(version)), Thread::startVirtualThread);
+        .call(new Call.GetVersion(request.collection(), number))
+        .thenApplyAsync(version -> Reply.json(shape.apply(version)), Thread::startVirtualThread);
   }
 
   private CompletableFuture<Reply> collections(Request request) {

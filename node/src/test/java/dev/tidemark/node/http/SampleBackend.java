@@ -158,7 +158,7 @@ class SampleBackend implements Backend {
                   2,
                   1,
                   1,
-                  Freshness.NONE.plus(7));
+                  Freshness.NONE.plus(10).plus(11).plus(200_000));
           default -> throw new AssertionError("no endpoint asks " + call);
         };
     return CompletableFuture.completedFuture(call.replyType().cast(reply));

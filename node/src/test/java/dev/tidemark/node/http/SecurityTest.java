@@ -50,8 +50,8 @@ class SecurityTest {
       MONITOR | *     | status version collections cluster nodes metrics
       MONITOR | shop  | status version collections
       SEARCH  | *     | status version collections search
-      WRITE   | sh*   | status version collections search write submit build_rules
-      ADMIN   | shop  | status version collections search write submit build_rules create drop set_copies set_index compact
+      WRITE   | sh*   | status version collections search write submit build_rules pieces
+      ADMIN   | shop  | status version collections search write submit build_rules pieces create drop set_copies set_index compact
       ADMIN   | sho   | collections
       ADMIN   | shops*| collections
       """)
