@@ -50,6 +50,25 @@ public record Version(long number, long through, List<Long> views, List<Piece> p
   }
 
   public Optional<Piece> piece(long segmentId) {
-    return pieces.stream().filter(piece -> piece.id() == segmentId).findFirst();
+    int at = indexOf(segmentId);
+    return at < 0 ? Optional.empty() : Optional.of(pieces.get(at));
+  }
+
+  /** Where a segment is among {@link #pieces}, or a negative number. */
+  public int indexOf(long segmentId) {
+    int low = 0;
+    int high = pieces.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      long id = pieces.get(middle).id();
+      if (id == segmentId) {
+        return middle;
+      } else if (id < segmentId) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
   }
 }

@@ -39,8 +39,21 @@ public final class Seeds {
       failure = e;
     }
     Clock clock = sim.clock;
-    return new Outcome(
-        seed, clock.nowMs(), clock.events(), clock.fingerprint(), sim.tally.toString(), failure);
+    var outcome =
+        new Outcome(
+            seed,
+            clock.nowMs(),
+            clock.events(),
+            clock.fingerprint(),
+            sim.tally.toString(),
+            failure);
+    if (tracer != null
+        && failure instanceof Violation violation
+        && violation.kind() == Violation.Kind.DEADLINE) {
+      sim.tracer = null;
+      sim.explain().forEach(tracer);
+    }
+    return outcome;
   }
 
   /**

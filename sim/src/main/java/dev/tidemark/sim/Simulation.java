@@ -6,6 +6,8 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.NodeStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,6 +132,32 @@ final class Simulation {
         });
     await(30_000, () -> replies.isEmpty() ? "an answer to " + call : null);
     return replies.getFirst();
+  }
+
+  /** What the planner says of every node, and of every collection that is not settled. */
+  List<String> explain() {
+    var lines = new ArrayList<String>();
+    for (NodeStatus node : call(new Call.ListNodes()).nodes()) {
+      lines.add("explain: " + node);
+    }
+    for (CollectionState state : List.copyOf(log.catalog.collections())) {
+      CollectionStatus status = call(new Call.Status(state.spec().name()));
+      lines.add(
+          "explain: %s is %s at %s, next %s, %d bytes in %d segments, %d changes waiting, on %s"
+              .formatted(
+                  status.name(),
+                  status.state(),
+                  status.current(),
+                  status.next(),
+                  status.bytes(),
+                  status.segments(),
+                  state.waiting().size(),
+                  status.placement()));
+      status
+          .waits()
+          .forEach(wait -> lines.add("explain:   " + wait.cause() + " " + wait.message()));
+    }
+    return lines;
   }
 
   void trace(String who, Supplier<String> what) {

@@ -27,7 +27,7 @@ public record Step(Version version, List<Long> changes) {
           for (Change.Input input : compaction.inputs()) {
             edit(
                 pieces,
-                input.segment(),
+                base.indexOf(input.segment()),
                 piece -> new Piece(piece.segment(), piece.shards().minus(input.shards())));
             changed = changed.union(input.shards());
           }
@@ -35,7 +35,7 @@ public record Step(Version version, List<Long> changes) {
         case Waiting.Swap swap -> {
           edit(
               pieces,
-              swap.segment(),
+              base.indexOf(swap.segment()),
               piece -> new Piece(piece.segment().with(swap.index()), piece.shards()));
           changed = changed.union(swap.shards());
         }
@@ -56,7 +56,9 @@ public record Step(Version version, List<Long> changes) {
         changes.stream().map(Waiting::number).toList());
   }
 
-  private static void edit(List<Piece> pieces, long segment, UnaryOperator<Piece> change) {
-    pieces.replaceAll(piece -> piece.id() == segment ? change.apply(piece) : piece);
+  private static void edit(List<Piece> pieces, int at, UnaryOperator<Piece> change) {
+    if (at >= 0) {
+      pieces.set(at, change.apply(pieces.get(at)));
+    }
   }
 }

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -10,6 +10,8 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** What versions and changes cost a node that holds some of their shards. */
 final class Footprint {
@@ -33,14 +35,40 @@ final class Footprint {
     return charge;
   }
 
+  /** The newest version, once every staged change has entered it. */
+  static Version withStaged(Plan plan) {
+    List<Waiting> staged = plan.staged();
+    Version newest = plan.state.newest();
+    return staged.isEmpty() ? newest : Step.from(newest, 0, staged).version();
+  }
+
   /**
-   * What is left once {@code staged} has entered the newest version. A spanning segment that is
+   * For any shards, what {@code change} adds to {@link #settled}. Only its inputs are looked at.
+   */
+  static ToLongFunction<ShardSet> growth(Version base, Waiting change) {
+    Stream<Long> inputs =
+        switch (change) {
+          case Waiting.Seal _ -> Stream.empty();
+          case Waiting.Compaction compaction ->
+              compaction.inputs().stream().map(Change.Input::segment);
+          case Waiting.Swap swap -> Stream.of(swap.segment());
+        };
+    var before =
+        new Version(
+            0,
+            0,
+            base.views(),
+            inputs.distinct().sorted().flatMap(id -> base.piece(id).stream()).toList());
+    Version after = Step.from(before, 0, List.of(change)).version();
+    return shards -> settled(after, shards) - settled(before, shards);
+  }
+
+  /**
+   * What is left of {@code version} once all older data has been freed. A spanning segment that is
    * partly compacted stays until its last shard is, so the outputs still to come are counted
    * already. Whoever starts on such a segment thereby reserves the room to finish it.
    */
-  static long settled(CollectionState state, List<Waiting> staged, ShardSet shards) {
-    Version version =
-        staged.isEmpty() ? state.newest() : Step.from(state.newest(), 0, staged).version();
+  static long settled(Version version, ShardSet shards) {
     long charge = charge(version, shards);
     for (Piece piece : version.pieces()) {
       ShardSet whole = piece.content().shards();

@@ -34,6 +34,9 @@ final class Plan {
     /** A seal whose load has stalled a next. It enters another only once it is resident. */
     boolean parked;
 
+    /** Whether it was in a next that was abandoned, and so is loaded although not staged yet. */
+    boolean abandoned;
+
     /** When it first found no room, as a number that orders all such changes, or 0. */
     long turn;
 
@@ -149,6 +152,7 @@ final class Plan {
   /** Gives a reservation back. Seals enter in order, so all later seals lose theirs with it. */
   void unreserve(Waiting change) {
     ticket(change).reserved = false;
+    ticket(change).abandoned = false;
     if (change instanceof Waiting.Seal) {
       state.sealsBehindNext().stream()
           .filter(seal -> seal.number() > change.number())

@@ -45,7 +45,9 @@ final class Promotion {
     List<Waiting> staged = plan.staged();
     var step = new ArrayList<Long>();
     for (Waiting change : staged) {
-      if (!(change instanceof Waiting.Seal) && isResident(plan, change)) {
+      Plan.Ticket ticket = plan.ticket(change);
+      if (!(change instanceof Waiting.Seal)
+          && ((ticket.abandoned && !ticket.parked) || isResident(plan, change))) {
         step.add(change.number());
       }
     }
@@ -127,6 +129,9 @@ final class Promotion {
   /** Its changes keep their reservations, so the nodes keep what they have loaded. */
   void abandon(Plan plan) {
     if (plan.state.next() != null) {
+      plan.state.waiting().stream()
+          .filter(plan.state::inNext)
+          .forEach(change -> plan.ticket(change).abandoned = true);
       cell.record(plan, new CatalogRecord.NextAbandoned(plan.name()));
     }
   }

@@ -6,6 +6,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -92,11 +93,11 @@ final class Reservations {
       return;
     }
     plan.weighedRevision = plan.revision;
-    List<Waiting> staged = plan.staged();
+    Version withStaged = Footprint.withStaged(plan);
     for (Holder holder : plan.holders.values()) {
       ShardSet shards = holder.shards();
       holder.weigh(
-          Footprint.settled(plan.state, staged, shards),
+          Footprint.settled(withStaged, shards),
           Footprint.planned(plan, plan.state.placement().servedBy(holder.node.id())),
           Footprint.largestSegment(plan.state.newest(), shards));
     }
@@ -155,18 +156,15 @@ final class Reservations {
    * Replacements are independent, so one that would grow a node holds up none that would shrink it.
    */
   private void reserveReplacements(Plan plan) {
+    Version withStaged = null;
     for (Waiting change : plan.state.behindNext()) {
       Plan.Ticket ticket = plan.ticket(change);
       if (change instanceof Waiting.Seal || ticket.reserved || resting(plan, change)) {
         continue;
       }
-      var after = new ArrayList<>(plan.staged());
-      after.add(change);
-      List<Need> needs =
-          needs(
-              plan,
-              change,
-              holder -> Footprint.settled(plan.state, after, holder.shards()) - holder.settled);
+      withStaged = withStaged == null ? Footprint.withStaged(plan) : withStaged;
+      ToLongFunction<ShardSet> growth = Footprint.growth(withStaged, change);
+      List<Need> needs = needs(plan, change, holder -> growth.applyAsLong(holder.shards()));
       boolean largerIndex =
           change instanceof Waiting.Swap
               && needs.stream().anyMatch(need -> need.growth() > need.bytes() / 8);
@@ -175,6 +173,7 @@ final class Reservations {
       }
       if (fitsNow(plan, change, needs, need -> keptFree(need, ticket))) {
         grant(plan, change, needs);
+        withStaged = null;
       } else {
         claim(plan, ticket, needs);
       }
