@@ -1,6 +1,8 @@
 package dev.tidemark.local;
 
+import dev.tidemark.wire.DirectoryLock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,6 +216,8 @@ public final class LocalCluster implements AutoCloseable {
         probe) {
       LocalProcess.stop(processes());
       Trees.delete(options.dir.resolve(ClusterFile.NAME));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
