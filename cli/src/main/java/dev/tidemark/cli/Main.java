@@ -52,6 +52,7 @@ public final class Main {
           CoordinatorCommand.class,
           WorkerCommand.class,
           NodeCommand.class,
+          SegmentCommand.class,
           CertsCommand.class,
           TokenCommand.class);
 

@@ -1,0 +1,75 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.WriteResponse;
+import dev.tidemark.cli.imports.ReadOptions;
+import dev.tidemark.cli.imports.RowSource;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.worker.SegmentPipeline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "segment", description = "Build segments outside the cluster, and submit them.")
+final class SegmentCommand {
+  @Spec CommandSpec spec;
+
+  @Command(description = "Build and upload a file's rows, and print the seal to submit.")
+  void build(
+      @Parameters(paramLabel = "COLLECTION") String collection,
+      @Parameters(paramLabel = "FILE", description = "As for import. It must fit in memory.")
+          Path file,
+      @Option(
+              names = "--store",
+              required = true,
+              paramLabel = "LOCATION",
+              description = "The cluster's object store.")
+          String store,
+      @Mixin ReadOptions read,
+      @Mixin Connection connection)
+      throws IOException {
+    try (TidemarkClient client = connection.open();
+        var source = new RowSource(file, read, (_, _, _) -> {});
+        var pipeline = new SegmentPipeline(store, () -> client.admin().buildRules(collection))) {
+      var rows = new LinkedHashMap<String, Row>();
+      source.forEach(
+          client.admin().buildRules(collection).spec(), (row, _) -> rows.put(row.id(), row));
+      if (rows.isEmpty()) {
+        throw Checks.bad("the input has no rows");
+      }
+      ChangeRequest seal = pipeline.seal(List.copyOf(rows.values()));
+      spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(seal));
+    }
+  }
+
+  @Command(description = "Submit a seal, compaction or swap whose objects are in the store.")
+  void submit(
+      @Parameters(paramLabel = "COLLECTION") String collection,
+      @Parameters(paramLabel = "FILE", description = "The change, as JSON. - is standard input.")
+          Path file,
+      @Mixin Output output,
+      @Mixin Connection connection)
+      throws IOException {
+    byte[] json = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+    ChangeRequest change = Json.read(json, ChangeRequest.class);
+    // With a key that follows from the change, running this again is the same change.
+    String key = UUID.nameUUIDFromBytes(Json.write(change)).toString();
+    try (TidemarkClient client = connection.open(Duration.ofMinutes(5))) {
+      long saved = client.submit(collection, change, key);
+      output.result(new WriteResponse(saved), () -> "Saved as change " + saved + ".");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.cli.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.TidemarkException;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class BatchesTest {
+  private static final RowParser PARSER =
+      new RowParser(CreateRequest.of(1, 1, List.of(Field.of("line", FieldType.LONG))).toSpec("c"));
+
+  @Test
+  void theLastLineWinsInWhateverOrderBatchesLand() {
+    var random = new SplittableRandom(1);
+    var saved = new ConcurrentHashMap<String, Row>();
+    var changes = new AtomicLong();
+    Batches.Sink sink =
+        body ->
+            CompletableFuture.supplyAsync(
+                () -> {
+                  PARSER.parseLines(body).forEach(row -> saved.put(row.id(), row));
+                  return changes.incrementAndGet();
+                },
+                CompletableFuture.delayedExecutor(random.nextInt(4), TimeUnit.MILLISECONDS));
+    var batches = new Batches(sink, 3, 8);
+    var expected = new HashMap<String, Row>();
+    for (long line = 1; line <= 600; line++) {
+      String id = "\"" + random.nextInt(150);
+      Row row = line % 7 == 0 ? Row.deleteOf(id) : PARSER.row(id, Map.of("line", line));
+      expected.put(id, row);
+      batches.add(line, row);
+    }
+    batches.finish();
+
+    assertThat(saved).isEqualTo(expected);
+    assertThat(batches.halt().describe())
+        .isEqualTo("Saved 600 rows (lines 1 to 600), up to change 200.");
+  }
+
+  @Test
+  void saysWhichLinesAreSavedAfterAFailure() {
+    Iterator<CompletableFuture<Long>> outcomes =
+        List.of(
+                CompletableFuture.completedFuture(1L),
+                failure(ErrorCode.TIMEOUT),
+                CompletableFuture.completedFuture(3L),
+                failure(ErrorCode.TOO_LARGE))
+            .iterator();
+    var batches = new Batches(_ -> outcomes.next(), 2, 4);
+    for (int line = 1; line <= 8; line++) {
+      batches.add(line, PARSER.row("r" + line, Map.of()));
+    }
+
+    assertThatThrownBy(batches::finish).hasMessage("a batch failed: TIMEOUT");
+    assertThat(batches.halt().describe())
+        .isEqualTo(
+            "Saved 4 rows (lines 1 to 2, 5 to 6), up to change 3."
+                + " Lines 3 to 4 were sent, and may or may not be saved.");
+  }
+
+  private static CompletableFuture<Long> failure(ErrorCode code) {
+    return CompletableFuture.failedFuture(new TidemarkException(code, code.name()));
+  }
+}
