@@ -1,0 +1,47 @@
+package dev.tidemark.e2e;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.ClusterOptions;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Role;
+import dev.tidemark.local.Trees;
+import java.net.URI;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Where the tests get their clusters. Data and logs stay in {@code target/clusters}. */
+final class Clusters {
+  private static @Nullable LocalCluster shared;
+
+  private Clusters() {}
+
+  /** The options of a new, small cluster, for a test that breaks it. */
+  static ClusterOptions named(String name) {
+    ClusterOptions options = LocalCluster.in(emptyDir(name)).memory(64 << 20);
+    for (Role role : Role.values()) {
+      // These processes live for seconds, too few for the optimising compiler to pay.
+      options.jvmFlags(role, "-ea", "-XX:TieredStopAtLevel=1");
+    }
+    return options;
+  }
+
+  static Path emptyDir(String name) {
+    Path dir = Path.of("target", "clusters", name).toAbsolutePath();
+    Trees.delete(dir);
+    return dir;
+  }
+
+  /**
+   * Three healthy nodes, for tests that use only collections of their own. It ends with the JVM.
+   */
+  static synchronized LocalCluster shared() {
+    if (shared == null) {
+      shared = named("shared").start();
+    }
+    return shared;
+  }
+
+  static TidemarkClient client(LocalCluster cluster) {
+    return TidemarkClient.builder(cluster.urls().stream().map(URI::toString).toList()).build();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.Json;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import tools.jackson.databind.JsonNode;
+
+/** Plain HTTP to one node, as curl speaks it: no retries and no versions. */
+record Http(URI node) {
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  record Reply(int status, HttpHeaders headers, String body) {
+    JsonNode json() {
+      return Json.REPLIES.readTree(body);
+    }
+
+    /** The body of a call that must succeed. */
+    JsonNode ok() {
+      assertThat(status).as(body).isBetween(200, 299);
+      return json();
+    }
+  }
+
+  Reply get(String path) {
+    return call("GET", path, "");
+  }
+
+  Reply put(String path, String body) {
+    return call("PUT", path, body);
+  }
+
+  Reply post(String path, String body, String... headers) {
+    return call("POST", path, body, headers);
+  }
+
+  Reply call(String method, String path, String body, String... headers) {
+    var request =
+        HttpRequest.newBuilder(node.resolve(path))
+            .timeout(Eventually.LIMIT)
+            .method(method, BodyPublishers.ofString(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    var reply = CLIENT.sendAsync(request.build(), BodyHandlers.ofString()).join();
+    return new Reply(reply.statusCode(), reply.headers(), reply.body());
+  }
+}

@@ -1,0 +1,91 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The {@code up} command as a script meets it: a process, a signal and {@code cluster.json}. */
+class UpTest {
+  private final Path dir = Clusters.emptyDir("up and down");
+  private final List<Process> started = new ArrayList<>();
+
+  @TempDir Path elsewhere;
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    for (Process process : started) {
+      process.destroy();
+      process.waitFor();
+    }
+  }
+
+  @Test
+  void stopsOnASignalAndBringsTheDataBack() throws Exception {
+    Process up = up();
+    ClusterFile first = ClusterFile.read(dir);
+    assertThat(first.processes())
+        .extracting(ClusterFile.Entry::id)
+        .containsExactly("c1", "c2", "c3", "w1", "n1", "n2");
+    Shop shop;
+    long version;
+    try (var client = TidemarkClient.connect(first.url())) {
+      shop = new Shop(client, "shop", 2).write(3);
+      version = shop.checkWhole(client).version();
+    }
+
+    ClusterFile.Entry n2 = first.processes().getLast();
+    ProcessHandle.of(n2.pid()).orElseThrow().destroyForcibly();
+    Eventually.holds(() -> assertThat(log()).content().contains("node n2 has stopped"));
+    Process again =
+        new ProcessBuilder(n2.command())
+            .directory(elsewhere.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(elsewhere.resolve("n2.log").toFile())
+            .start();
+    started.add(again);
+    Eventually.holds(
+        () -> assertThat(ClusterFile.read(dir).processes().getLast().pid()).isEqualTo(again.pid()));
+
+    up.destroy();
+    up.waitFor();
+    assertThat(again.waitFor(Eventually.LIMIT)).isTrue();
+    assertThat(first.processes()).allSatisfy(p -> assertThat(ProcessHandle.of(p.pid())).isEmpty());
+    assertThat(dir.resolve("cluster.json")).doesNotExist();
+
+    up();
+    try (var client = TidemarkClient.connect(ClusterFile.read(dir).url())) {
+      assertThat(shop.checkWhole(client).version()).isGreaterThanOrEqualTo(version);
+    }
+  }
+
+  @Test
+  void aFailedStartSaysWhy() {
+    assertThat(
+            Cli.OFFLINE.fails(
+                "up", "--dir=" + dir, "--port=0", "--nodes=1", "--store=ftp://nowhere"))
+        .contains("stopped while starting", "a store is a directory or s3://");
+  }
+
+  private Process up() throws IOException {
+    Process up =
+        Cli.process(log(), "up", "--dir=" + dir, "--port=0", "--nodes=2", "--memory=32m").start();
+    started.add(up);
+    Eventually.holds(
+        () -> assertThat(!up.isAlive() || Files.exists(dir.resolve("cluster.json"))).isTrue());
+    assertThat(up.isAlive()).as(Files.readString(log())).isTrue();
+    return up;
+  }
+
+  private Path log() {
+    return elsewhere.resolve("up.log");
+  }
+}
