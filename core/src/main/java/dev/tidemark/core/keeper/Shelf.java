@@ -24,6 +24,7 @@ final class Shelf<S> {
 
   final String name;
   final AtomicLong spentMicros = new AtomicLong();
+  final AtomicLong usualMicros = new AtomicLong();
   private final ViewKeeper<S> keeper;
   private final Ledger ledger;
   private final Account account = new Account(this::changed);

@@ -88,6 +88,12 @@ public final class Slice<S> {
   /** Adds a search's CPU time to its collection's heat. */
   public void spent(long micros) {
     shelf.spentMicros.addAndGet(micros);
+    shelf.usualMicros.updateAndGet(usual -> usual + (micros - usual) / 16);
+  }
+
+  /** The CPU time that its collection's searches have lately taken here, on average. */
+  public long usualMicros() {
+    return shelf.usualMicros.get();
   }
 
   /** Gives back a reference, from any thread. */

@@ -1,5 +1,7 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,29 +63,38 @@ public final class SearchPool implements AutoCloseable {
     return queued.get();
   }
 
-  /** Queues {@code work}, which must not throw, or returns false if it would wait too long. */
-  boolean submit(String collection, Runnable work) {
+  /**
+   * Queues {@code work}, which must not throw.
+   *
+   * @throws TidemarkException if it would wait too long
+   */
+  void submit(String collection, Runnable work) {
     long nowNanos = System.nanoTime();
     lock.lock();
     try {
       if (closed || queued.get() >= MAX_QUEUED) {
-        return false;
+        throw overloaded(collection);
       }
       Tenant tenant = tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
       Task oldest = tenant.queue.peek();
       if (tenant.queue.size() >= MAX_QUEUED / 4
           || (oldest != null && nowNanos - oldest.queuedAtNanos() > MAX_WAIT_NANOS)) {
-        return false;
+        throw overloaded(collection);
       }
       tenant.queue.add(new Task(work, nowNanos));
       queued.incrementAndGet();
       if (tenant.running < cores) {
         runnable.signal();
       }
-      return true;
+
     } finally {
       lock.unlock();
     }
+  }
+
+  private static TidemarkException overloaded(String collection) {
+    return new TidemarkException(
+        ErrorCode.OVERLOADED, "too many searches of " + collection + " wait for a core");
   }
 
   private void serve() {

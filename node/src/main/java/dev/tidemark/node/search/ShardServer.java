@@ -31,6 +31,15 @@ public final class ShardServer {
 
   public static final Method<Request, Reply> SEARCH = Method.cbor(40, Request.class, Reply.class);
 
+  /** Views to search, each with the slice that is held for it. */
+  private record Work(
+      List<Slice<dev.tidemark.engine.Slice>> slices, List<SliceId> views, Query query) {
+    boolean probablyLight() {
+      return query.request().vector() == null && slices.getFirst().usualMicros() <= LIGHT_MICROS;
+    }
+  }
+
+  private static final long LIGHT_MICROS = 1_000;
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final String self;
@@ -63,34 +72,42 @@ public final class ShardServer {
     } catch (TidemarkException notHeld) {
       return CompletableFuture.failedFuture(notHeld);
     }
-    var reply = new CompletableFuture<Reply>();
-    Runnable work =
-        () -> {
-          List<Part<Partial>> parts;
-          try {
-            parts = search(slices, views, compile.apply(slices.getFirst().spec()), deadlineNanos);
-          } catch (RuntimeException | Error e) {
-            reply.completeExceptionally(e);
-            return;
-          } finally {
-            slices.forEach(Slice::release);
-          }
-          reply.complete(new Reply(parts, pool.backlog()));
-        };
-    if (!pool.submit(collection, work)) {
-      slices.forEach(Slice::release);
-      reply.completeExceptionally(
-          new TidemarkException(
-              ErrorCode.OVERLOADED, "too many searches of " + collection + " wait on " + self));
+    CompletableFuture<List<Part<Partial>>> parts;
+    try {
+      parts = run(new Work(slices, views, compile.apply(slices.getFirst().spec())), deadlineNanos);
+    } catch (RuntimeException e) {
+      parts = CompletableFuture.failedFuture(e);
     }
-    return reply;
+    return parts
+        .whenComplete((_, _) -> slices.forEach(Slice::release))
+        .thenApply(found -> new Reply(found, pool.backlog()));
   }
 
-  private List<Part<Partial>> search(
-      List<Slice<dev.tidemark.engine.Slice>> slices,
-      List<SliceId> views,
-      Query query,
-      long deadlineNanos) {
+  /**
+   * Tries a search that is probably light on the caller's event loop, and otherwise in the pool.
+   */
+  private CompletableFuture<List<Part<Partial>>> run(Work work, long deadlineNanos) {
+    long startNanos = System.nanoTime();
+    LoopTime loop = work.probablyLight() ? LoopTime.available(startNanos) : null;
+    if (loop != null) {
+      try {
+        long turnNanos = Math.min(LoopTime.TURN_NANOS, deadlineNanos - startNanos);
+        return CompletableFuture.completedFuture(search(work, startNanos + turnNanos));
+      } catch (TidemarkException e) {
+        if (e.code() != ErrorCode.TIMEOUT) {
+          throw e;
+        }
+      } finally {
+        loop.spend(System.nanoTime() - startNanos);
+      }
+    }
+    return CompletableFuture.supplyAsync(
+        () -> search(work, deadlineNanos), task -> pool.submit(work.query().spec().name(), task));
+  }
+
+  private List<Part<Partial>> search(Work work, long deadlineNanos) {
+    List<Slice<dev.tidemark.engine.Slice>> slices = work.slices();
+    List<SliceId> views = work.views();
     if (System.nanoTime() - deadlineNanos >= 0) {
       throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + self);
     }
@@ -99,7 +116,7 @@ public final class ShardServer {
       var parts = new ArrayList<Part<Partial>>(views.size());
       for (int i = 0; i < views.size(); i++) {
         ShardSet shards = views.get(i).shards();
-        Partial found = slices.get(i).opened().search(query, shards, deadlineNanos);
+        Partial found = slices.get(i).opened().search(work.query(), shards, deadlineNanos);
         parts.add(slices.get(i).part(self, shards, found));
       }
       return parts;
