@@ -1,6 +1,7 @@
 package dev.tidemark.node;
 
 import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.FromPeer;
@@ -136,7 +137,7 @@ final class Holder implements ViewKeeper.Io<Slice>, AutoCloseable {
   }
 
   @Override
-  public void open(dev.tidemark.core.keeper.Slice<Slice> slice) {
+  public void open(HeldSlice<Slice> slice) {
     events.log(Kind.OPEN, slice);
     Slice previous = keeper.predecessor(slice);
     opens.execute(
@@ -160,7 +161,7 @@ final class Holder implements ViewKeeper.Io<Slice>, AutoCloseable {
   }
 
   @Override
-  public void close(dev.tidemark.core.keeper.Slice<Slice> slice) {
+  public void close(HeldSlice<Slice> slice) {
     events.log(Kind.CLOSE, slice); // The engine's slice owns nothing.
   }
 

@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Holding;
@@ -51,7 +51,7 @@ final class BarrierCheck {
     final Map<String, List<Long>> used = new LinkedHashMap<>();
 
     /** By node, what its present process has open, and what it has closed. */
-    final Map<String, List<Slice<?>>> open = new HashMap<>();
+    final Map<String, List<HeldSlice<?>>> open = new HashMap<>();
 
     final Map<String, Set<SliceId>> closed = new HashMap<>();
 
@@ -132,13 +132,13 @@ final class BarrierCheck {
     return Objects.requireNonNull(holdings.get(node)).get(collection);
   }
 
-  void opened(String node, Slice<?> slice) {
+  void opened(String node, HeldSlice<?> slice) {
     Watch watch = watch(slice.spec().name());
     watch.open.computeIfAbsent(node, _ -> new ArrayList<>()).add(slice);
     watch.everOpened.add(slice.id());
   }
 
-  void closed(String node, Slice<?> slice) {
+  void closed(String node, HeldSlice<?> slice) {
     String collection = slice.spec().name();
     Watch watch = watch(collection);
     Objects.requireNonNull(watch.open.get(node)).remove(slice);
@@ -174,7 +174,7 @@ final class BarrierCheck {
 
   private static boolean serves(Watch watch, Copy copy, Version version) {
     return watch.open.getOrDefault(copy.node(), List.of()).stream()
-        .map(Slice::id)
+        .map(HeldSlice::id)
         .anyMatch(id -> id.shards().containsAll(copy.shards()) && id.isOf(version));
   }
 

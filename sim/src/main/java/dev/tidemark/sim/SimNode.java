@@ -1,8 +1,8 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.core.keeper.Load;
-import dev.tidemark.core.keeper.Slice;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -167,7 +167,7 @@ final class SimNode extends Peer {
     }
 
     @Override
-    public void open(Slice<View> slice) {
+    public void open(HeldSlice<View> slice) {
       memory.opening(slice);
       after(
           sim.dice.between(0, 3),
@@ -184,7 +184,7 @@ final class SimNode extends Peer {
     }
 
     @Override
-    public void close(Slice<View> slice) {
+    public void close(HeldSlice<View> slice) {
       memory.closed(slice);
       sim.barrier.closed(name, slice);
     }

@@ -2,10 +2,10 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Ask;
+import dev.tidemark.core.entry.Caller;
 import dev.tidemark.core.entry.Part;
-import dev.tidemark.core.entry.Query;
 import dev.tidemark.core.entry.Read;
-import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One search of every shard, from its client through the entry to the nodes and back. */
-final class SimSearch implements Query<SimSearch.Found> {
+final class SimSearch implements Caller<SimSearch.Found> {
   /** What a node read: the digest of the live rows, and the pieces that they came from. */
   record Found(long digest, List<Piece> pieces) {}
 
@@ -93,7 +93,7 @@ final class SimSearch implements Query<SimSearch.Found> {
   }
 
   private void serve(SimNode node, Ask<Found> ask, Consumer<Runnable> back) {
-    List<Slice<View>> slices;
+    List<HeldSlice<View>> slices;
     try {
       slices = node.keeper().acquire(collection, ask.views());
     } catch (TidemarkException refused) {
@@ -106,7 +106,7 @@ final class SimSearch implements Query<SimSearch.Found> {
         () -> {
           var parts = new ArrayList<Part<Found>>();
           for (int i = 0; i < slices.size(); i++) {
-            Slice<View> slice = slices.get(i);
+            HeldSlice<View> slice = slices.get(i);
             ShardSet shards = ask.views().get(i).shards();
             var found = new Found(slice.opened().digest(shards), slice.pieces());
             parts.add(slice.part(node.name, shards, found));

@@ -49,19 +49,20 @@ public final class Entry {
   }
 
   /** Starts a search, which ends by {@code timeoutMs} or {@link Timing#MAX_DEADLINE_MS}. */
-  public <P> void search(String collection, Read read, long timeoutMs, Query<P> query, long nowMs) {
+  public <P> void search(
+      String collection, Read read, long timeoutMs, Caller<P> caller, long nowMs) {
     latestMs.accumulateAndGet(nowMs, Math::max);
     Gate gate = gates.get(collection);
     if (read instanceof Read.NextPage && gate == null) {
-      query.refuse(Cursors.expired());
+      caller.refuse(Cursors.expired());
     } else if (gate == null || (read instanceof Read.Current && gate.peek() == null)) {
-      query.forward();
+      caller.forward();
     } else {
       long deadlineMs = nowMs + Math.min(timeoutMs, Timing.MAX_DEADLINE_MS);
       var search =
-          new Search<>(this, gate, started.incrementAndGet(), collection, read, deadlineMs, query);
+          new Search<>(this, gate, started.incrementAndGet(), collection, read, deadlineMs, caller);
       if (running.size() >= (search.awaitsConfirmation() ? MAX_SEARCHES / 2 : MAX_SEARCHES)) {
-        query.refuse(overloaded());
+        caller.refuse(overloaded());
       } else {
         running.add(search);
         search.start();

@@ -25,7 +25,7 @@ final class Search<P> {
   private final Entry entry;
   private final Gate gate;
   private final Read read;
-  private final Query<P> query;
+  private final Caller<P> caller;
   private final long deadlineMs;
   private final Mailbox mailbox = new Mailbox();
 
@@ -46,14 +46,14 @@ final class Search<P> {
       String collection,
       Read read,
       long deadlineMs,
-      Query<P> query) {
+      Caller<P> caller) {
     this.entry = entry;
     this.gate = gate;
     this.number = number;
     this.collection = collection;
     this.read = read;
     this.deadlineMs = deadlineMs;
-    this.query = query;
+    this.caller = caller;
     if (read instanceof Read.Current current) {
       Long seen = current.minVersion();
       awaitsConfirmation = seen == null;
@@ -153,7 +153,7 @@ final class Search<P> {
             event.run();
           } catch (RuntimeException e) {
             end();
-            query.refuse(
+            caller.refuse(
                 e instanceof TidemarkException refusal
                     ? refusal
                     : new TidemarkException(ErrorCode.INTERNAL, "the search failed: " + e, e));
@@ -184,12 +184,12 @@ final class Search<P> {
       }
     }
     end();
-    query.forward();
+    caller.forward();
   }
 
   private void attempt(Admission at) {
     admission = at;
-    fanOut = new FanOut<>(entry, this, at, query.prepare(at.spec));
+    fanOut = new FanOut<>(entry, this, at, caller.prepare(at.spec));
     proceed();
   }
 
@@ -214,7 +214,7 @@ final class Search<P> {
       admit();
       return;
     }
-    asks.forEach(query::send);
+    asks.forEach(caller::send);
   }
 
   private void answer(Admission at, List<Part<P>> parts) {
@@ -224,7 +224,7 @@ final class Search<P> {
           case Read.Current current -> current.pin() ? entry.cursors.open(at, entry.nowMs()) : 0;
         };
     end();
-    query.answer(new Answer<>(at.spec, at.version.number(), at.version.through(), parts, cursor));
+    caller.answer(new Answer<>(at.spec, at.version.number(), at.version.through(), parts, cursor));
   }
 
   private TidemarkException timeout() {

@@ -33,12 +33,12 @@ final class Shelf<S> {
   private @Nullable CollectionSpec spec;
   private @Nullable Version current;
   private @Nullable Version next;
-  private Map<SliceId, Slice<S>> slices = new LinkedHashMap<>();
+  private Map<SliceId, HeldSlice<S>> slices = new LinkedHashMap<>();
   private Map<Long, Claim> staged = new LinkedHashMap<>();
   private WasteNews waste = new WasteNews();
 
   /** The assigned slices that are open. It is all that searches see of the shelf. */
-  private volatile List<Slice<S>> ready = List.of();
+  private volatile List<HeldSlice<S>> ready = List.of();
 
   /** Dropped slices that searches still hold, or that the engine is still opening. */
   private int draining;
@@ -66,7 +66,7 @@ final class Shelf<S> {
     next = assignment.next() == null ? null : resolve(assignment.next(), fresh, next);
     current = fresh;
 
-    var keptSlices = new LinkedHashMap<SliceId, Slice<S>>();
+    var keptSlices = new LinkedHashMap<SliceId, HeldSlice<S>>();
     for (SliceId id : assignment.slices()) {
       keptSlices.computeIfAbsent(id, _ -> hold(given, id, fresh));
     }
@@ -99,19 +99,19 @@ final class Shelf<S> {
   }
 
   /** The slice to keep under {@code id}, or null if it is passed over. */
-  private @Nullable Slice<S> hold(CollectionSpec of, SliceId id, Version newCurrent) {
+  private @Nullable HeldSlice<S> hold(CollectionSpec of, SliceId id, Version newCurrent) {
     Version version =
         id.isOf(newCurrent) ? newCurrent : next != null && id.isOf(next) ? next : null;
     Role role = version == null ? Role.SUPERSEDED : id.isOf(newCurrent) ? Role.CURRENT : Role.NEXT;
-    Slice<S> slice = slices.get(id);
-    if (slice != null && (version != null || slice.state == Slice.State.READY)) {
+    HeldSlice<S> slice = slices.get(id);
+    if (slice != null && (version != null || slice.state == HeldSlice.State.READY)) {
       ledger.setRole(slice.claim, role);
       return slice;
     }
     if (version == null) {
       return null;
     }
-    slice = new Slice<>(this, of, id, version, role);
+    slice = new HeldSlice<>(this, of, id, version, role);
     ledger.take(slice.claim, of, account, slice.objects());
     return slice;
   }
@@ -127,8 +127,8 @@ final class Shelf<S> {
     return claim;
   }
 
-  private void keepOnly(Map<SliceId, Slice<S>> keptSlices, Map<Long, Claim> keptStaged) {
-    Map<SliceId, Slice<S>> oldSlices = slices;
+  private void keepOnly(Map<SliceId, HeldSlice<S>> keptSlices, Map<Long, Claim> keptStaged) {
+    Map<SliceId, HeldSlice<S>> oldSlices = slices;
     Map<Long, Claim> oldStaged = staged;
     slices = keptSlices;
     staged = keptStaged;
@@ -143,7 +143,7 @@ final class Shelf<S> {
     changed();
   }
 
-  private void drop(Slice<S> slice) {
+  private void drop(HeldSlice<S> slice) {
     slice.dropped = true;
     draining++;
     switch (slice.state) {
@@ -156,11 +156,11 @@ final class Shelf<S> {
     }
   }
 
-  void lastReleased(Slice<S> slice) {
+  void lastReleased(HeldSlice<S> slice) {
     keeper.io.post(() -> dispose(slice));
   }
 
-  private void dispose(Slice<S> slice) {
+  private void dispose(HeldSlice<S> slice) {
     if (slice.opened != null) {
       keeper.io.close(slice);
     }
@@ -172,10 +172,10 @@ final class Shelf<S> {
   /** Opens the slices whose objects are all loaded. True if one is waiting to be tried again. */
   boolean openLoaded(long nowMs) {
     boolean waiting = false;
-    for (Slice<S> slice : slices.values()) {
-      boolean failed = slice.state == Slice.State.FAILED;
+    for (HeldSlice<S> slice : slices.values()) {
+      boolean failed = slice.state == HeldSlice.State.FAILED;
       if (failed ? nowMs >= slice.retryAtMs : isLoaded(slice)) {
-        slice.state = Slice.State.OPENING;
+        slice.state = HeldSlice.State.OPENING;
         keeper.io.open(slice);
       } else {
         waiting |= failed;
@@ -184,29 +184,29 @@ final class Shelf<S> {
     return waiting;
   }
 
-  private static boolean isLoaded(Slice<?> slice) {
-    return slice.state == Slice.State.LOADING && slice.claim.missing == 0;
+  private static boolean isLoaded(HeldSlice<?> slice) {
+    return slice.state == HeldSlice.State.LOADING && slice.claim.missing == 0;
   }
 
-  void opened(Slice<S> slice, S opened, List<Holding.Waste> hidden) {
+  void opened(HeldSlice<S> slice, S opened, List<Holding.Waste> hidden) {
     slice.opened = opened;
     if (slice.dropped) {
       dispose(slice);
       return;
     }
-    slice.state = Slice.State.READY;
+    slice.state = HeldSlice.State.READY;
     slice.trouble = null;
     slice.waste = hidden;
     publish();
     changed();
   }
 
-  void openFailed(Slice<S> slice, @Nullable StoredObject culprit, String detail, long nowMs) {
+  void openFailed(HeldSlice<S> slice, @Nullable StoredObject culprit, String detail, long nowMs) {
     if (slice.dropped) {
       dispose(slice);
       return;
     }
-    slice.state = Slice.State.FAILED;
+    slice.state = HeldSlice.State.FAILED;
     slice.retryAtMs = nowMs + REOPEN_MS;
     if (culprit != null) {
       slice.trouble = new Holding.Trouble(culprit, true, detail);
@@ -217,12 +217,12 @@ final class Shelf<S> {
   }
 
   private void publish() {
-    ready = slices.values().stream().filter(slice -> slice.state == Slice.State.READY).toList();
+    ready = slices.values().stream().filter(slice -> slice.state == HeldSlice.State.READY).toList();
   }
 
   /** Takes a reference to an open slice that has {@code views}. Any thread may call it. */
-  @Nullable Slice<S> acquire(SliceId views) {
-    for (Slice<S> slice : ready) {
+  @Nullable HeldSlice<S> acquire(SliceId views) {
+    for (HeldSlice<S> slice : ready) {
       if (slice.serves(views) && slice.references.tryAcquire()) {
         return slice;
       }
@@ -230,7 +230,7 @@ final class Shelf<S> {
     return null;
   }
 
-  List<Slice<S>> ready() {
+  List<HeldSlice<S>> ready() {
     return ready;
   }
 
@@ -241,7 +241,7 @@ final class Shelf<S> {
             .anyMatch(
                 slice ->
                     slice.claim.role == Role.CURRENT
-                        && slice.state != Slice.State.READY
+                        && slice.state != HeldSlice.State.READY
                         && slice.trouble == null);
   }
 
@@ -259,8 +259,8 @@ final class Shelf<S> {
     var open = new ArrayList<SliceId>();
     var loading = new ArrayList<SliceId>();
     var troubles = new ArrayList<>(account.troubles.values());
-    for (Slice<S> slice : slices.values()) {
-      (slice.state == Slice.State.READY ? open : loading).add(slice.id());
+    for (HeldSlice<S> slice : slices.values()) {
+      (slice.state == HeldSlice.State.READY ? open : loading).add(slice.id());
       if (slice.trouble != null) {
         troubles.add(slice.trouble);
       }

@@ -52,10 +52,10 @@ public final class ViewKeeper<S> {
      * Starts opening a slice whose objects are all loaded, which must end in one call of {@link
      * #opened} or {@link #openFailed}.
      */
-    void open(Slice<S> slice);
+    void open(HeldSlice<S> slice);
 
     /** Closes a slice that nothing reads any more. Its objects may be freed next. */
-    void close(Slice<S> slice);
+    void close(HeldSlice<S> slice);
 
     /** Puts an object back into the store, if this node has it. */
     void restore(StoredObject object);
@@ -174,21 +174,21 @@ public final class ViewKeeper<S> {
   }
 
   /** A slice is open. {@code waste} gives the hidden rows of its segments. */
-  public void opened(Slice<S> slice, S opened, List<Holding.Waste> waste) {
+  public void opened(HeldSlice<S> slice, S opened, List<Holding.Waste> waste) {
     slice.shelf.opened(slice, opened, waste);
   }
 
   /** A slice did not open. {@code culprit} is the object that is unfit for it, if one is. */
-  public void openFailed(Slice<S> slice, @Nullable StoredObject culprit, String detail) {
+  public void openFailed(HeldSlice<S> slice, @Nullable StoredObject culprit, String detail) {
     slice.shelf.openFailed(slice, culprit, detail, nowMs);
   }
 
   /** The latest open slice of the same copy, whose work an open can build on. */
-  public @Nullable S predecessor(Slice<S> of) {
+  public @Nullable S predecessor(HeldSlice<S> of) {
     return of.shelf.ready().stream()
         .filter(slice -> slice.id().shards().equals(of.id().shards()))
         .max(Comparator.comparingLong(slice -> slice.id().stamp()))
-        .map(Slice::opened)
+        .map(HeldSlice::opened)
         .orElse(null);
   }
 
@@ -266,13 +266,13 @@ public final class ViewKeeper<S> {
    *
    * @throws TidemarkException if it does not hold one of those very views
    */
-  public List<Slice<S>> acquire(String collection, List<SliceId> views) {
+  public List<HeldSlice<S>> acquire(String collection, List<SliceId> views) {
     Shelf<S> shelf = published.get(collection);
-    var held = new ArrayList<Slice<S>>(views.size());
+    var held = new ArrayList<HeldSlice<S>>(views.size());
     for (SliceId wanted : views) {
-      Slice<S> slice = shelf == null ? null : shelf.acquire(wanted);
+      HeldSlice<S> slice = shelf == null ? null : shelf.acquire(wanted);
       if (slice == null) {
-        held.forEach(Slice::release);
+        held.forEach(HeldSlice::release);
         throw new TidemarkException(
             ErrorCode.VIEW_NOT_HELD,
             "node %s does not hold shards %s of %s as of version %d"

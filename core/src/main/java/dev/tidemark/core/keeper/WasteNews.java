@@ -19,16 +19,16 @@ final class WasteNews {
   private Map<Long, Integer> reported = Map.of();
 
   /** The news about those segments of current that one of {@code ready} reads whole. */
-  List<Holding.Waste> take(List<? extends Slice<?>> ready) {
+  List<Holding.Waste> take(List<? extends HeldSlice<?>> ready) {
     var current = ready.stream().filter(slice -> slice.claim.role == Role.CURRENT).toList();
-    List<SliceId> ids = current.stream().map(Slice::id).toList();
+    List<SliceId> ids = current.stream().map(HeldSlice::id).toList();
     if (ids.isEmpty() || ids.equals(examined)) {
       return List.of();
     }
     examined = ids;
     var news = new ArrayList<Holding.Waste>();
     var told = new HashMap<Long, Integer>();
-    for (Slice<?> slice : current) {
+    for (HeldSlice<?> slice : current) {
       var hidden = new HashMap<Long, Integer>();
       slice.waste.forEach(waste -> hidden.put(waste.segment(), waste.hiddenRows()));
       for (Piece piece : slice.pieces()) {

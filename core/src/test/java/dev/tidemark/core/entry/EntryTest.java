@@ -52,7 +52,7 @@ class EntryTest implements Entry.Io {
     return backlog;
   }
 
-  private static final class Client implements Query<String> {
+  private static final class Client implements Caller<String> {
     final ArrayDeque<Ask<String>> asks = new ArrayDeque<>();
     ShardSet shards = ShardSet.all(2);
     String outcome = "waiting";

@@ -45,7 +45,7 @@ class BarrierTest {
   @Test
   void aStalledSearchHoldsItsOwnVersionAndNothingSince() {
     node.serve(version(1, "a"));
-    Slice<String> stalled = node.search(1);
+    HeldSlice<String> stalled = node.search(1);
     node.serve(version(2, "b"));
     node.assign(version(3), null);
     assertThat(node.decided()).isEqualTo("close 2, free b, open 3");

@@ -42,7 +42,7 @@ final class Script implements ViewKeeper.Io<String> {
   final Map<String, Load> loads = new LinkedHashMap<>();
   final List<FromPeer> sent = new ArrayList<>();
   private final List<String> decisions = new ArrayList<>();
-  private final ArrayDeque<Slice<String>> opening = new ArrayDeque<>();
+  private final ArrayDeque<HeldSlice<String>> opening = new ArrayDeque<>();
   private final ArrayDeque<Runnable> posted = new ArrayDeque<>();
   CollectionSpec spec = spec("shop", 1);
   Session session = Session.NONE;
@@ -171,7 +171,7 @@ final class Script implements ViewKeeper.Io<String> {
     settle();
   }
 
-  Slice<String> search(long stamp) {
+  HeldSlice<String> search(long stamp) {
     return keeper.acquire(spec.name(), List.of(slice(stamp))).getFirst();
   }
 
@@ -232,13 +232,13 @@ final class Script implements ViewKeeper.Io<String> {
   }
 
   @Override
-  public void open(Slice<String> slice) {
+  public void open(HeldSlice<String> slice) {
     opening.add(slice);
     decisions.add("open " + slice.id().stamp());
   }
 
   @Override
-  public void close(Slice<String> slice) {
+  public void close(HeldSlice<String> slice) {
     decisions.add("close " + slice.id().stamp());
   }
 

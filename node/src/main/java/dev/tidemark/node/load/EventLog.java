@@ -1,7 +1,7 @@
 package dev.tidemark.node.load;
 
 import dev.tidemark.api.Json;
-import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.model.StoredObject;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -60,7 +60,7 @@ public final class EventLog implements AutoCloseable {
     write(kind, null, List.of(object));
   }
 
-  public void log(Kind kind, Slice<?> slice) {
+  public void log(Kind kind, HeldSlice<?> slice) {
     if (out != null) {
       String name = slice.spec().name() + "/" + slice.id().shards() + "@" + slice.id().stamp();
       write(kind, name, kind == Kind.OPEN ? slice.objects() : List.of());

@@ -4,6 +4,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Ask;
+import dev.tidemark.core.entry.Caller;
 import dev.tidemark.core.entry.Entry;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.Read;
@@ -59,7 +60,7 @@ public final class SearchService {
   }
 
   /** One search, as the entry's state machine drives it. */
-  private final class Admitted implements dev.tidemark.core.entry.Query<Partial> {
+  private final class Admitted implements Caller<Partial> {
     private final CompletableFuture<SearchResponse> result = new CompletableFuture<>();
     private final String collection;
     private final SearchRequest request;

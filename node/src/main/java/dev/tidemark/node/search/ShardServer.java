@@ -2,11 +2,12 @@ package dev.tidemark.node.search;
 
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.core.entry.Part;
-import dev.tidemark.core.keeper.Slice;
+import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
+import dev.tidemark.engine.Slice;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
@@ -32,8 +33,7 @@ public final class ShardServer {
   public static final Method<Request, Reply> SEARCH = Method.cbor(40, Request.class, Reply.class);
 
   /** Views to search, each with the slice that is held for it. */
-  private record Work(
-      List<Slice<dev.tidemark.engine.Slice>> slices, List<SliceId> views, Query query) {
+  private record Work(List<HeldSlice<Slice>> slices, List<SliceId> views, Query query) {
     boolean probablyLight() {
       return query.request().vector() == null && slices.getFirst().usualMicros() <= LIGHT_MICROS;
     }
@@ -43,10 +43,10 @@ public final class ShardServer {
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final String self;
-  private final ViewKeeper<dev.tidemark.engine.Slice> keeper;
+  private final ViewKeeper<Slice> keeper;
   private final SearchPool pool;
 
-  public ShardServer(String self, ViewKeeper<dev.tidemark.engine.Slice> keeper, SearchPool pool) {
+  public ShardServer(String self, ViewKeeper<Slice> keeper, SearchPool pool) {
     this.self = self;
     this.keeper = keeper;
     this.pool = pool;
@@ -66,7 +66,7 @@ public final class ShardServer {
       List<SliceId> views,
       Function<CollectionSpec, Query> compile,
       long deadlineNanos) {
-    List<Slice<dev.tidemark.engine.Slice>> slices;
+    List<HeldSlice<Slice>> slices;
     try {
       slices = keeper.acquire(collection, views);
     } catch (TidemarkException notHeld) {
@@ -79,7 +79,7 @@ public final class ShardServer {
       parts = CompletableFuture.failedFuture(e);
     }
     return parts
-        .whenComplete((_, _) -> slices.forEach(Slice::release))
+        .whenComplete((_, _) -> slices.forEach(HeldSlice::release))
         .thenApply(found -> new Reply(found, pool.backlog()));
   }
 
@@ -106,7 +106,7 @@ public final class ShardServer {
   }
 
   private List<Part<Partial>> search(Work work, long deadlineNanos) {
-    List<Slice<dev.tidemark.engine.Slice>> slices = work.slices();
+    List<HeldSlice<Slice>> slices = work.slices();
     List<SliceId> views = work.views();
     if (System.nanoTime() - deadlineNanos >= 0) {
       throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + self);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <S> the engine's open form of it
  */
-public final class Slice<S> {
+public final class HeldSlice<S> {
   enum State {
     LOADING,
     OPENING,
@@ -47,7 +47,7 @@ public final class Slice<S> {
   /** Set before the slice is published to searches. */
   @Nullable S opened;
 
-  Slice(Shelf<S> shelf, CollectionSpec spec, SliceId id, Version version, Role role) {
+  HeldSlice(Shelf<S> shelf, CollectionSpec spec, SliceId id, Version version, Role role) {
     this.shelf = shelf;
     this.spec = spec;
     this.id = id;

@@ -5,12 +5,12 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 
 /**
- * What a search looks for and who wants it, neither of which the entry looks into. Its methods are
+ * Whoever wants a search, and knows what it looks for, which the entry does not. Its methods are
  * called one at a time, and exactly one of the last three ends it.
  *
  * @param <P> what a slice finds
  */
-public interface Query<P> {
+public interface Caller<P> {
   /**
    * Starts an attempt, and says which shards it needs.
    *
