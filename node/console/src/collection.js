@@ -71,7 +71,7 @@ function waitsView(waits) {
       wait.shard !== null && `shard ${wait.shard}`,
       wait.object,
       wait.bytes > 0 && bytes(wait.bytes),
-      `for ${duration(wait.waiting_ms)}`,
+      wait.waiting_ms > 0 && `for ${duration(wait.waiting_ms)}`,
     ];
     return h(
       "li",
