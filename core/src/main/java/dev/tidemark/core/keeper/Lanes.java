@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which load goes next. Each lane has its own slots, so a seal never queues behind a large
- * load and staged loads always have a share of the link. Within a lane, collections take turns.
+ * load and staged loads always have a share of the link. Within a lane, collections take turns, and
+ * one with no load running may use a spare slot, so that another's slow or hung loads do not hold
+ * it up.
  */
 final class Lanes {
   /** Up to this size a load is mostly the store's time to first byte, so many run at once. */
@@ -19,23 +22,36 @@ final class Lanes {
   static final class Lane {
     private final int slots;
     private final SequencedMap<Account, SequencedSet<Resident>> queues = new LinkedHashMap<>();
-    int running;
+    private final Map<Account, Integer> runningOf = new HashMap<>();
+    private int running;
 
     private Lane(int slots) {
       this.slots = slots;
     }
 
-    /** Takes the next object, if a slot is free. */
+    /** Takes the next object that may start, if there is one. */
     @Nullable Resident poll() {
-      if (running >= slots || queues.isEmpty()) {
-        return null;
+      for (Account account : queues.keySet()) {
+        if (running < (runningOf.containsKey(account) ? slots : 2 * slots)) {
+          SequencedSet<Resident> queue = queues.remove(account);
+          Resident next = queue.removeFirst();
+          if (!queue.isEmpty()) {
+            queues.putLast(account, queue);
+          }
+          return next;
+        }
       }
-      Map.Entry<Account, SequencedSet<Resident>> first = queues.pollFirstEntry();
-      Resident next = first.getValue().removeFirst();
-      if (!first.getValue().isEmpty()) {
-        queues.putLast(first.getKey(), first.getValue());
-      }
-      return next;
+      return null;
+    }
+
+    void started(Resident resident) {
+      running++;
+      runningOf.merge(resident.account, 1, Integer::sum);
+    }
+
+    void ended(Resident resident) {
+      running--;
+      runningOf.computeIfPresent(resident.account, (_, count) -> count == 1 ? null : count - 1);
     }
   }
 

@@ -163,7 +163,7 @@ final class Ledger {
 
   private void start(Resident resident, Lanes.Lane lane) {
     var load = new Load(resident, lane, nowMs);
-    lane.running++;
+    lane.started(resident);
     resident.load = load;
     resident.progress.started(resident.failures, nowMs);
     move(resident, State.LOADING);
@@ -174,7 +174,7 @@ final class Ledger {
     if (load.resident.load != load) {
       throw new IllegalStateException("the load of " + load.object().id() + " ended twice");
     }
-    load.lane.running--;
+    load.lane.ended(load.resident);
     load.resident.load = null;
     return load.resident;
   }

@@ -93,12 +93,13 @@ class LedgerTest {
   }
 
   @Test
-  void collectionsTakeTurns() {
+  void aCollectionGetsOneSlotAtOnceAndThenTakesTurns() {
     node.assign(version(1, names("a", 100)), null);
     node.spec = spec("other", 2);
-    node.assign(version(2, "seal"), null);
-    node.loaded("a0", "a1");
-    assertThat(node.loads).containsKey("seal");
+    node.assign(version(2, "x", "y"), null);
+    assertThat(node.loads).containsKey("x").doesNotContainKey("y");
+    node.loaded("a0", "a1", "a2");
+    assertThat(node.loads).containsKey("y");
   }
 
   @Test

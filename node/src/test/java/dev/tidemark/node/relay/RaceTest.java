@@ -1,0 +1,76 @@
+package dev.tidemark.node.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.entry.Peers;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WireOptions;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RaceTest {
+  private static final long NEVER_MS = 1_000_000;
+
+  private final Wire wire = new Wire("n1", 1, WireOptions.DEFAULT);
+  private final Map<String, CompletableFuture<String>> replies =
+      Map.of("a", new CompletableFuture<>(), "b", new CompletableFuture<>());
+  private final BlockingQueue<String> asked = new LinkedBlockingQueue<>();
+
+  @AfterEach
+  void close() {
+    wire.close();
+  }
+
+  private CompletableFuture<String> race(long hedgeMs) {
+    Function<String, CompletableFuture<String>> call =
+        id -> {
+          asked.add(id);
+          return replies.get(id);
+        };
+    return Race.run(
+        wire,
+        new Peers(),
+        List.of("a", "b"),
+        new Race.Rules<>(call, hedgeMs, code -> code == ErrorCode.UNAVAILABLE));
+  }
+
+  private void refuse(String id, ErrorCode code) {
+    replies.get(id).completeExceptionally(new TidemarkException(code, id + " refused"));
+  }
+
+  @Test
+  void theNextIsAskedWhenOneCannotBeReached() {
+    var result = race(NEVER_MS);
+    refuse("a", ErrorCode.UNAVAILABLE);
+    replies.get("b").complete("from b");
+    assertThat(result).isCompletedWithValue("from b");
+  }
+
+  @Test
+  void aRefusalThatAnyoneWouldGiveEndsIt() {
+    var result = race(NEVER_MS);
+    refuse("a", ErrorCode.BAD_REQUEST);
+    assertThatThrownBy(result::join).hasRootCauseMessage("a refused");
+    assertThat(asked).containsExactly("a");
+  }
+
+  @Test
+  void aSlowAttemptCanStillWinAfterItsHedgeWasRefused() throws InterruptedException {
+    refuse("b", ErrorCode.BACKLOG);
+    var result = race(1);
+    assertThat(List.of(asked.take(), asked.take())).containsExactlyInAnyOrder("a", "b");
+    replies.get("a").complete("from a");
+    assertThat(result.join()).isEqualTo("from a");
+  }
+}
