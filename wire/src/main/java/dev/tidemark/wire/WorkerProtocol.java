@@ -13,9 +13,6 @@ public final class WorkerProtocol {
   public static final Method<External, Call.Saved> SUBMIT =
       Method.cbor(21, External.class, Call.Saved.class);
 
-  /** The largest body of a seal. */
-  public static final int MAX_BODY_BYTES = 64 << 20;
-
   /**
    * A batch of rows.
    *

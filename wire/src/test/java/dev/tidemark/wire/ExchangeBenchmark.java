@@ -29,7 +29,7 @@ final class ExchangeBenchmark {
 
   private ExchangeBenchmark() {}
 
-  /** Takes {@code plain}, {@code tls} or {@code grpc}. */
+  /** Takes {@code plain} or {@code tls}. */
   public static void main(String[] arguments) throws Exception {
     Client client =
         switch (arguments[0]) {
@@ -40,7 +40,6 @@ final class ExchangeBenchmark {
                       new Authority().issue(Files.createTempDirectory("tls"), "127.0.0.1").dir(),
                       false,
                       null));
-          case "grpc" -> GrpcExchange.client();
           default -> throw new IllegalArgumentException("give plain or tls");
         };
     for (int warmUp = 0; warmUp < 2; warmUp++) {
