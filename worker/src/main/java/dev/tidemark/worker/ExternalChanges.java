@@ -7,6 +7,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
@@ -18,23 +19,39 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Verifies the changes of users' pipelines, and submits them. It never deletes their files. */
 final class ExternalChanges {
-  private static final int VERSION_TRIES = 10;
 
   private final CatalogClient catalog;
   private final ChangeBuilder builder;
+  private final long maxBytes;
 
-  ExternalChanges(CatalogClient catalog, ChangeBuilder builder) {
+  ExternalChanges(CatalogClient catalog, ChangeBuilder builder, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.catalog = catalog;
     this.builder = builder;
   }
 
-  /** How much a change's objects add up to, which verifying it has to read. */
-  static long bytesOf(Change change) {
-    return (long)
-        change.objects().stream().mapToDouble(object -> Math.max(0, object.length())).sum();
+  /** The bytes to set aside for verifying a change. A compaction's inputs are not known yet. */
+  long weigh(Change change) {
+    long bytes = bounded(change.objects().stream());
+    return change instanceof Change.Compact ? maxBytes : bytes;
+  }
+
+  private long bounded(Stream<StoredObject> objects) {
+    long bytes = (long) objects.mapToDouble(object -> Math.max(0, object.length())).sum();
+    if (bytes > maxBytes) {
+      throw new TidemarkException(
+          ErrorCode.TOO_LARGE,
+          "verifying this change means reading "
+              + bytes
+              + " bytes, and a worker with this heap reads "
+              + maxBytes
+              + " at most");
+    }
+    return bytes;
   }
 
   Call.Saved submit(WorkerProtocol.External request) throws IOException {
@@ -74,9 +91,16 @@ final class ExternalChanges {
         change instanceof Change.Seal
             ? Optional.empty()
             : Optional.of(current(rules.spec().name()));
+    Function<Long, Optional<Segment>> segments =
+        id -> current.flatMap(version -> version.piece(id)).map(Piece::segment);
+    if (change instanceof Change.Compact compact) {
+      bounded(
+          compact.inputs().stream()
+              .flatMap(input -> segments.apply(input.segment()).stream())
+              .map(segment -> segment.content().rows()));
+    }
     try {
-      builder.verify(
-          rules, change, id -> current.flatMap(version -> version.piece(id)).map(Piece::segment));
+      builder.verify(rules, change, segments);
     } catch (LostObjectException e) {
       boolean own = change.objects().contains(e.object());
       throw new TidemarkException(
@@ -84,18 +108,7 @@ final class ExternalChanges {
     }
   }
 
-  /** Under a stream of seals, current may be retired between the two calls. */
   private Version current(String collection) {
-    for (int tries = 0; tries < VERSION_TRIES; tries++) {
-      long number = catalog.call(new Call.Status(collection)).current().version();
-      try {
-        return catalog.call(new Call.GetVersion(collection, number));
-      } catch (TidemarkException e) {
-        if (e.code() != ErrorCode.NOT_FOUND) {
-          throw e;
-        }
-      }
-    }
-    throw new TidemarkException(ErrorCode.UNAVAILABLE, "the current version keeps changing");
+    return catalog.call(new Call.GetVersion(collection, Call.GetVersion.CURRENT));
   }
 }

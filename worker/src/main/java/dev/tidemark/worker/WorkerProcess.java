@@ -74,6 +74,7 @@ public final class WorkerProcess implements AutoCloseable {
                 }));
     parts.push(control::shutdownNow);
 
+    WarmUp.run();
     var metrics = new WorkerMetrics();
     var catalog = new CatalogClient(link, wire::nowMs);
     ChangeBuilder builder =

@@ -1,0 +1,53 @@
+package dev.tidemark.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.engine.BuiltSegment;
+import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.SegmentBuilder;
+import dev.tidemark.engine.SegmentFile;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.WorkerProtocol;
+import java.util.List;
+
+/**
+ * Seals a made-up batch, and throws it away. The first seal of a JVM loads so many classes that it
+ * takes ten times as long as the next, and no user's write should be that one.
+ */
+final class WarmUp {
+  private static final String ROWS =
+      """
+      {"id": "a", "title": "oak table", "brand": "Elm", "price": 12.5, "shape": [1, 0]}
+      {"id": "b", "_delete": true}
+      """;
+
+  private WarmUp() {}
+
+  static void run() {
+    List<Field> fields =
+        List.of(
+            Field.of("title", FieldType.TEXT),
+            Field.of("brand", FieldType.KEYWORD),
+            Field.of("price", FieldType.DOUBLE),
+            new Field("shape", FieldType.VECTOR, 2));
+    CollectionSpec spec = CreateRequest.of(1, 1, fields).toSpec("warm-up");
+    var rules = Cbor.read(Cbor.write(new BuildRules(spec, 0, Long.MAX_VALUE, 0)), BuildRules.class);
+    byte[] body =
+        Cbor.read(
+                Cbor.write(new WorkerProtocol.Seal(spec.name(), null, ROWS.getBytes(UTF_8))),
+                WorkerProtocol.Seal.class)
+            .body();
+    List<BuiltSegment> built =
+        new SegmentBuilder(Engine.configured(), rules).seal(new RowParser(spec).parseLines(body));
+    var change = new Change.Seal(SegmentFile.of("", built).contents());
+    Cbor.write(new Call.Submit(spec.name(), 0, null, Digests.of(body), change, false));
+  }
+}
