@@ -45,6 +45,7 @@ public final class Main {
           CopiesCommand.class,
           DropCommand.class,
           DrainCommand.class,
+          BenchCommand.class,
           BackupCommands.Take.class,
           BackupCommands.Restore.class,
           ReplaceMemberCommand.class,

@@ -1,0 +1,87 @@
+package dev.tidemark.bench.report;
+
+import dev.tidemark.bench.check.Audit;
+import dev.tidemark.local.Role;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The conditions that every run must meet. */
+final class Guards {
+  private static final double MIN_ANSWERED = 0.9999;
+  private static final double MAX_P99_MS = 50;
+  private static final double MIN_RECALL = 0.9;
+
+  /** Compaction keeps up if segments grow by no more than this, and a few for each collection. */
+  private static final double SEGMENT_GROWTH = 1.2;
+
+  private static final int SPARE_SEGMENTS = 4;
+
+  private Guards() {}
+
+  static List<Guard> of(Report report) {
+    var guards =
+        new ArrayList<>(
+            List.of(
+                answers(report.audit()),
+                recall(report.audit()),
+                batches(report),
+                budget(report.resources()),
+                compaction(report)));
+    if (report.healthy()) {
+      Distribution searches = report.searches().all();
+      guards.add(
+          new Guard(
+              "99.99% of searches answered",
+              searches.finished() >= MIN_ANSWERED * searches.count(),
+              searches.unfinished() + " unanswered"));
+      guards.add(
+          new Guard(
+              "search p99 within 50 ms",
+              searches.p99Ms() <= MAX_P99_MS,
+              Summary.millis(searches.p99Ms()) + " ms"));
+    }
+    return guards;
+  }
+
+  private static Guard answers(Audit audit) {
+    return new Guard(
+        "no wrong answer and no version going backwards",
+        audit.wrongAnswers() == 0 && audit.unjudged() == 0,
+        "wrong " + audit.wrong() + ", unjudged " + audit.unjudged());
+  }
+
+  private static Guard recall(Audit audit) {
+    return new Guard(
+        "vector recall of 0.9", audit.recall() >= MIN_RECALL, "%.3f".formatted(audit.recall()));
+  }
+
+  private static Guard batches(Report report) {
+    long offered = report.count(Report.BATCHES_OFFERED);
+    long saved = report.count(Report.BATCHES_SAVED);
+    long served = report.count(Report.BATCHES_SERVED);
+    return new Guard(
+        "every batch saved and served",
+        served == offered,
+        "%d offered, %d saved, %d served".formatted(offered, saved, served));
+  }
+
+  private static Guard budget(Resources resources) {
+    double fullest = resources.peak(ClusterSample::fullestNode);
+    double budget = resources.peak(ClusterSample::largestBudgetBytes);
+    long mapped = resources.peakOfRole(Role.NODE.command(), ProcessSample::mostMappedBytes);
+    return new Guard(
+        "no node over its budget",
+        fullest <= 1 && (resources.cluster().isEmpty() || mapped <= budget),
+        "%.1f%% by its own count, %s mapped of %s"
+            .formatted(100 * fullest, Summary.bytes(mapped), Summary.bytes((long) budget)));
+  }
+
+  private static Guard compaction(Report report) {
+    double early = report.resources().meanInQuarter(2, ClusterSample::segments);
+    double late = report.resources().meanInQuarter(4, ClusterSample::segments);
+    return new Guard(
+        "compaction keeps up",
+        late <= SEGMENT_GROWTH * early + SPARE_SEGMENTS * report.workload().data().collections(),
+        "%.0f segments in the second quarter, %.0f in the last".formatted(early, late));
+  }
+}

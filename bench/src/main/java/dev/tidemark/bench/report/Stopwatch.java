@@ -1,0 +1,64 @@
+package dev.tidemark.bench.report;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+
+/** Collects {@link Timings}, each from when it was due. Thread-safe. */
+public final class Stopwatch {
+  private final long originNanos;
+  private final Histogram all = Distribution.newHistogram();
+  private final Map<String, Histogram> byCollection = new HashMap<>();
+  private final Map<String, Histogram> byKind = new HashMap<>();
+  private final Map<Integer, Histogram> bySecond = new HashMap<>();
+
+  /** Ignores whatever was due before {@code originNanos}, which ends the warm-up. */
+  public Stopwatch(long originNanos) {
+    this.originNanos = originNanos;
+  }
+
+  /** Records something that has just finished. */
+  public void finished(String collection, String kind, long dueNanos) {
+    record(collection, kind, dueNanos, Math.max(0, System.nanoTime() - dueNanos) / 1_000);
+  }
+
+  public void neverFinished(String collection, String kind, long dueNanos) {
+    record(collection, kind, dueNanos, Distribution.NEVER_MICROS);
+  }
+
+  private synchronized void record(String collection, String kind, long dueNanos, long micros) {
+    if (dueNanos - originNanos >= 0) {
+      int second = (int) TimeUnit.NANOSECONDS.toSeconds(dueNanos - originNanos);
+      all.recordValue(micros);
+      in(byCollection, collection).recordValue(micros);
+      in(byKind, kind).recordValue(micros);
+      in(bySecond, second).recordValue(micros);
+    }
+  }
+
+  public synchronized Timings timings() {
+    String worst = "";
+    double worstP99 = 0;
+    for (Map.Entry<String, Histogram> collection : byCollection.entrySet()) {
+      double p99 = Distribution.millisAt(collection.getValue(), 99);
+      if (p99 >= worstP99) {
+        worst = collection.getKey();
+        worstP99 = p99;
+      }
+    }
+    return new Timings(Distribution.of(all), worst, worstP99, frozen(byKind), frozen(bySecond));
+  }
+
+  private static <K> Histogram in(Map<K, Histogram> histograms, K key) {
+    return histograms.computeIfAbsent(key, _ -> Distribution.newHistogram());
+  }
+
+  private static <K> NavigableMap<K, Distribution> frozen(Map<K, Histogram> histograms) {
+    var frozen = new TreeMap<K, Distribution>();
+    histograms.forEach((key, histogram) -> frozen.put(key, Distribution.of(histogram)));
+    return frozen;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.check.WriteRecord.Snapshot;
+import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.client.Admin;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.State;
+import dev.tidemark.model.status.Wait;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Brings a cluster to where a run can start: every collection loaded, served and compacted. */
+public final class Preparation {
+  private static final int CALLS_AT_ONCE = 16;
+  private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration PROGRESS = Duration.ofSeconds(10);
+  private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
+
+  private final Testbed testbed;
+  private final Plan plan;
+  private final Consumer<String> progress;
+
+  public Preparation(Testbed testbed, Plan plan, Consumer<String> progress) {
+    this.testbed = testbed;
+    this.plan = plan;
+    this.progress = progress;
+  }
+
+  /** The plan's own collections. One is loaded unless {@code earlier} has it just as it is now. */
+  public List<Subject> prepare(Optional<RecordFile> earlier) {
+    List<Dataset> datasets = plan.ownDatasets();
+    Map<Dataset, Snapshot> rows = new ConcurrentHashMap<>();
+    earlier.ifPresent(
+        file ->
+            Parallel.forEach(
+                datasets,
+                CALLS_AT_ONCE,
+                dataset ->
+                    statusOf(dataset)
+                        .flatMap(status -> file.rowsOf(dataset, status))
+                        .ifPresent(snapshot -> rows.put(dataset, snapshot))));
+    List<Dataset> missing = datasets.stream().filter(each -> !rows.containsKey(each)).toList();
+    List<Long> seals = load(missing);
+    for (int i = 0; i < missing.size(); i++) {
+      rows.put(missing.get(i), Snapshot.loaded(seals.get(i)));
+    }
+    long start = System.nanoTime();
+    Optional<String> unsettled = settle(testbed.admin(), datasets, SETTLE_LIMIT);
+    if (unsettled.isPresent()) {
+      throw new TidemarkException(ErrorCode.TIMEOUT, "after loading, " + unsettled.get());
+    }
+    progress.accept("settled after %.0f s".formatted(Clock.secondsSince(start)));
+    return Parallel.map(
+        datasets,
+        CALLS_AT_ONCE,
+        dataset ->
+            new Subject(
+                dataset,
+                Objects.requireNonNull(rows.get(dataset)),
+                testbed.admin().status(dataset.name())));
+  }
+
+  /** Waits until each has been seen settled. Otherwise it says which is not, and why. */
+  public static Optional<String> settle(Admin admin, List<Dataset> datasets, Duration limit) {
+    var waiting =
+        datasets.stream().map(Dataset::name).collect(Collectors.toCollection(TreeSet::new));
+    Clock.await(
+        limit,
+        POLL,
+        () -> {
+          admin.collections().stream()
+              .filter(each -> each.state() == State.SETTLED)
+              .forEach(each -> waiting.remove(each.name()));
+          return waiting.isEmpty();
+        });
+    return waiting.stream()
+        .findFirst()
+        .map(
+            name ->
+                "%d collections have not settled; %s waits for %s"
+                    .formatted(
+                        waiting.size(),
+                        name,
+                        admin.status(name).waits().stream().map(Wait::message).limit(3).toList()));
+  }
+
+  private Optional<CollectionStatus> statusOf(Dataset dataset) {
+    try {
+      return Optional.of(testbed.admin().status(dataset.name()));
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private List<Long> load(List<Dataset> datasets) {
+    long rows = datasets.stream().mapToLong(Dataset::rows).sum();
+    int batchesAtOnce = Math.ceilDiv(8 * plan.workload().cluster().workers(), plan.part().count());
+    var loader = new Loader(testbed, plan.sizing(), batchesAtOnce);
+    long start = System.nanoTime();
+    Runnable tell =
+        () ->
+            progress.accept(
+                "loaded %,d of %,d rows in %.0f s"
+                    .formatted(loader.loadedRows(), rows, Clock.secondsSince(start)));
+    try (ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor()) {
+      long period = PROGRESS.toSeconds();
+      Future<?> ticks = ticker.scheduleAtFixedRate(tell, period, period, TimeUnit.SECONDS);
+      List<Long> seals = loader.load(datasets);
+      ticks.cancel(false);
+      tell.run();
+      return seals;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.report.ProcessSample;
+import dev.tidemark.bench.report.Resources;
+import dev.tidemark.local.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads processes from outside: CPU on any system, and memory where there is a {@code /proc}. */
+public final class ProcessWatch {
+  private static final Set<String> ROLES =
+      Stream.of(Role.values()).map(Role::command).collect(Collectors.toSet());
+  private static final String OTHER = "other";
+
+  private final Map<Long, Duration> cpuSoFar = new HashMap<>();
+  private final Map<Long, String> roles = new HashMap<>();
+
+  /** What those that are alive, and this process, have used since the last call, by role. */
+  public Map<String, ProcessSample> sample(List<Long> pids) {
+    var byRole = new TreeMap<String, ProcessSample>();
+    for (long pid : pids) {
+      ProcessHandle.of(pid)
+          .ifPresent(
+              process -> byRole.merge(roleOf(process), sample(process), ProcessSample::plus));
+    }
+    byRole.put(Resources.GENERATOR, sample(ProcessHandle.current()));
+    return byRole;
+  }
+
+  private String roleOf(ProcessHandle process) {
+    return roles.computeIfAbsent(
+        process.pid(),
+        _ ->
+            process.info().arguments().stream()
+                .flatMap(Stream::of)
+                .filter(ROLES::contains)
+                .findFirst()
+                .orElse(OTHER));
+  }
+
+  private ProcessSample sample(ProcessHandle process) {
+    Duration before = cpuSoFar.getOrDefault(process.pid(), Duration.ZERO);
+    Duration now = process.info().totalCpuDuration().orElse(before);
+    cpuSoFar.put(process.pid(), now);
+    List<String> status = proc(process, "status");
+    List<String> maps = proc(process, "maps").stream().filter(ProcessWatch::isData).toList();
+    long resident = bytesOf(status, "VmRSS:");
+    long mapped = maps.stream().mapToLong(ProcessWatch::lengthOf).sum();
+    return new ProcessSample(
+        1,
+        now.minus(before).toNanos() / 1e9,
+        resident,
+        bytesOf(status, "RssAnon:"),
+        maps.size(),
+        mapped,
+        resident,
+        mapped);
+  }
+
+  /** A shared, read-only mapping of any file but the JVM's and the C library's own. */
+  private static boolean isData(String mapping) {
+    return mapping.contains(" r--s ")
+        && !mapping.endsWith("/lib/modules")
+        && !mapping.endsWith("/gconv-modules.cache");
+  }
+
+  private static long lengthOf(String mapping) {
+    int dash = mapping.indexOf('-');
+    return Long.parseUnsignedLong(mapping, dash + 1, mapping.indexOf(' '), 16)
+        - Long.parseUnsignedLong(mapping, 0, dash, 16);
+  }
+
+  private static long bytesOf(List<String> status, String key) {
+    return status.stream()
+        .filter(line -> line.startsWith(key))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+        .sum();
+  }
+
+  private static List<String> proc(ProcessHandle process, String file) {
+    try {
+      return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), file));
+    } catch (IOException goneOrNoProc) {
+      return List.of();
+    }
+  }
+}

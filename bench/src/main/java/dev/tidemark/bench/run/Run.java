@@ -1,0 +1,295 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.bench.check.Audit;
+import dev.tidemark.bench.check.Auditor;
+import dev.tidemark.bench.check.Checker;
+import dev.tidemark.bench.check.Question;
+import dev.tidemark.bench.report.ClusterSample;
+import dev.tidemark.bench.report.ProcessSample;
+import dev.tidemark.bench.report.Report;
+import dev.tidemark.bench.workload.Arrivals;
+import dev.tidemark.bench.workload.Part;
+import dev.tidemark.bench.workload.Query;
+import dev.tidemark.bench.workload.Workload;
+import dev.tidemark.bench.workload.Write;
+import dev.tidemark.local.Role;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a workload's load against collections that have been prepared for it. */
+public final class Run {
+  private static final int MAX_SEARCHES_AT_ONCE = 10_000;
+  private static final int MAX_BATCHES_AT_ONCE = 10_000;
+
+  /** A batch's rows are made this long before it is due, as a writer would have them ready. */
+  private static final Duration WRITE_LEAD = Duration.ofMillis(150);
+
+  /** Two minutes to reach the newest version, and one more to free what is superseded. */
+  private static final Duration SETTLE_LIMIT = Duration.ofMinutes(3);
+
+  private static final Duration PROGRESS = Duration.ofSeconds(10);
+
+  private final Testbed testbed;
+  private final Plan plan;
+  private final List<Subject> subjects;
+  private final Schedule schedule;
+  private final Consumer<String> progress;
+  private final Tally tally;
+  private final Auditor auditor;
+  private final Sampler sampler;
+  private final Searcher searcher;
+  private final Writer writer;
+  private final Rebuilder rebuilder;
+  private final List<Consumer<Report>> conclusions = new CopyOnWriteArrayList<>();
+
+  /**
+   * @param subjects the plan's own collections, in order
+   * @param start when the warm-up begins
+   */
+  public Run(
+      Testbed testbed,
+      Plan plan,
+      List<Subject> subjects,
+      Instant start,
+      Consumer<String> progress) {
+    this.testbed = testbed;
+    this.plan = plan;
+    this.subjects = subjects;
+    this.schedule = new Schedule(plan.workload(), start);
+    this.progress = progress;
+    this.tally = new Tally(progress);
+    this.auditor = new Auditor(2);
+    this.sampler = new Sampler(schedule);
+    this.searcher = new Searcher(this);
+    this.writer = new Writer(this);
+    this.rebuilder = new Rebuilder(this);
+  }
+
+  public Testbed testbed() {
+    return testbed;
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public List<Subject> subjects() {
+    return subjects;
+  }
+
+  public Schedule schedule() {
+    return schedule;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  public Auditor auditor() {
+    return auditor;
+  }
+
+  public Writer writer() {
+    return writer;
+  }
+
+  public Rebuilder rebuilder() {
+    return rebuilder;
+  }
+
+  /** Keeps work for when the timings are complete, to add figures and findings to the tally. */
+  public void afterwards(Consumer<Report> conclusion) {
+    conclusions.add(conclusion);
+  }
+
+  /** Offers the load, lets the cluster settle, and counts every collection's rows once more. */
+  public Report execute(@Nullable Drill drill) {
+    String store = plan.workload().cluster().store();
+    if (!store.isEmpty()) {
+      testbed.setFaults(Testbed.storeFaults(store), testbed.local().processes());
+    }
+    try (auditor) {
+      inParallel(tasks(drill));
+      Optional<String> unsettled =
+          Preparation.settle(testbed.admin(), plan.ownDatasets(), SETTLE_LIMIT);
+      tally.require("everything settles afterwards", unsettled.isEmpty(), unsettled.orElse("yes"));
+      Parallel.forEach(subjects, 4, this::census);
+      if (unsettled.isEmpty() && plan.part().equals(Part.WHOLE)) {
+        checkFrees();
+      }
+    }
+    boolean healthy = drill == null || drill.isHealthy();
+    conclusions.forEach(conclusion -> conclusion.accept(report(healthy)));
+    return report(healthy);
+  }
+
+  private List<Runnable> tasks(@Nullable Drill drill) {
+    var tasks = new ArrayList<Runnable>();
+    tasks.add(this::offerSearches);
+    tasks.add(this::offerWrites);
+    tasks.add(this::showProgress);
+    tasks.add(() -> sampler.watchProcesses(testbed::pids));
+    if (plan.part().index() == 1) {
+      tasks.add(() -> sampler.watchCluster(testbed.admin(), plan.workload().data().collections()));
+    }
+    long rebuilds =
+        IntStream.range(0, plan.workload().rebuilds().atOnce()).filter(plan.part()::owns).count();
+    for (int i = 0; i < rebuilds; i++) {
+      List<Subject> share = everyNth(i, (int) rebuilds);
+      tasks.add(
+          () -> {
+            Clock.sleepUntil(schedule.start());
+            rebuilder.keepRebuilding(share);
+          });
+    }
+    if (drill != null) {
+      tasks.add(
+          () -> {
+            Clock.sleepUntil(schedule.origin());
+            drill.perform(this);
+            schedule.endNow();
+          });
+    }
+    return tasks;
+  }
+
+  private List<Subject> everyNth(int first, int step) {
+    return IntStream.iterate(first, i -> i < subjects.size(), i -> i + step)
+        .mapToObj(subjects::get)
+        .toList();
+  }
+
+  /** Runs each on a thread of its own. One that fails ends the load and fails the run. */
+  private void inParallel(List<Runnable> tasks) {
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      tasks.forEach(task -> threads.execute(() -> guarded(task)));
+    }
+  }
+
+  private void guarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      tally.require("the benchmark itself runs", false, e + " at " + List.of(e.getStackTrace()));
+      schedule.endNow();
+    }
+  }
+
+  private void offerSearches() {
+    Arrivals arrivals = Arrivals.ofSearches(plan.workload(), plan.seed());
+    offer(arrivals, Duration.ZERO, MAX_SEARCHES_AT_ONCE, searcher::search, searcher::shed);
+  }
+
+  private void offerWrites() {
+    Workload.Seals seals = plan.workload().seals();
+    offer(
+        Arrivals.ofSeals(plan.workload(), plan.seed()),
+        WRITE_LEAD,
+        MAX_BATCHES_AT_ONCE,
+        (subject, due, random) ->
+            writer.write(subject, Write.draw(subject.dataset(), seals, random), due),
+        writer::shed);
+  }
+
+  private interface Call {
+    void make(Subject subject, long due, RandomGenerator random);
+  }
+
+  /** Gives each arrival a virtual thread, and returns when the last has finished. */
+  private void offer(
+      Arrivals arrivals, Duration lead, int atOnce, Call call, BiConsumer<Subject, Long> shed) {
+    var room = new Semaphore(atOnce);
+    schedule.pace(
+        arrivals,
+        lead,
+        plan.part(),
+        arrival -> {
+          Subject subject = subjects.get(arrival.collection() / plan.part().count());
+          long due = schedule.start() + arrival.nanos();
+          if (room.tryAcquire()) {
+            Thread.startVirtualThread(
+                () -> {
+                  guarded(() -> call.make(subject, due, new SplittableRandom(arrival.seed())));
+                  room.release();
+                });
+          } else {
+            shed.accept(subject, due);
+          }
+        });
+    room.acquireUninterruptibly(atOnce);
+  }
+
+  private void showProgress() {
+    for (long at = schedule.start() + PROGRESS.toNanos();
+        schedule.reach(at);
+        at += PROGRESS.toNanos()) {
+      Audit audit = auditor.audit();
+      progress.accept(
+          "%4d s: %,d answers checked, %d wrong; %s"
+              .formatted(schedule.second(), audit.checked(), audit.wrongAnswers(), tally.counts()));
+    }
+  }
+
+  private void census(Subject subject) {
+    Checker checker = subject.checker();
+    Question question = checker.ask(Query.census()).including(checker.writes().newestChange());
+    SearchRequest.Builder request = question.query().request(subject.dataset());
+    request.minVersion(question.floor()).minChange(question.minChange());
+    String guard = "every collection answers afterwards";
+    try {
+      auditor.scanNow(checker, question, testbed.client().search(subject.name(), request.build()));
+      tally.require(guard, true, "yes");
+    } catch (TidemarkException e) {
+      tally.require(guard, false, subject.name() + ": " + e.getMessage());
+    }
+  }
+
+  /** Each mapped object is charged its pages and a fixed heap, so its node must own up to both. */
+  private void checkFrees() {
+    ProcessSample nodes = new ProcessWatch().sample(testbed.pids()).get(Role.NODE.command());
+    if (nodes != null) {
+      long mapped = nodes.mappedBytes() + nodes.mappings() * StoredObject.HEAP_BYTES;
+      long claimed = ClusterSample.of(testbed.admin().nodes(), List.of()).residentBytes();
+      tally.require(
+          "nothing is mapped that was reported freed",
+          mapped <= claimed,
+          "mappings worth %d bytes, and %d reported resident".formatted(mapped, claimed));
+    }
+  }
+
+  private Report report(boolean healthy) {
+    return new Report(
+        Report.FORMAT,
+        plan.seed(),
+        plan.workload(),
+        List.of(plan.part()),
+        schedule.timedSeconds(),
+        healthy,
+        searcher.latency.timings(),
+        writer.freshness.timings(),
+        writer.saves.timings(),
+        rebuilder.freeing.timings(),
+        searcher.lateness.timings(),
+        auditor.audit(),
+        sampler.resources(),
+        tally.counts(),
+        tally.figures(),
+        tally.findings());
+  }
+}

@@ -1,0 +1,89 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.workload.Arrivals;
+import dev.tidemark.bench.workload.Part;
+import dev.tidemark.bench.workload.Workload;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * When a run's load starts, is timed from and ends. All are on {@link System#nanoTime}.
+ *
+ * <p>The end is either the workload's, or earlier if a drill finishes first.
+ */
+public final class Schedule {
+  /** How long batches may go on being retried and awaited after the end. */
+  private static final Duration GRACE = Duration.ofMinutes(2);
+
+  private static final Duration LONGEST_SLEEP = Duration.ofMillis(100);
+
+  private final long start;
+  private final long origin;
+  private volatile long end;
+
+  public Schedule(Workload workload, Instant startAt) {
+    this.start = Clock.after(Duration.between(Instant.now(), startAt));
+    this.origin = start + TimeUnit.SECONDS.toNanos(workload.warmupSeconds());
+    this.end = origin + TimeUnit.SECONDS.toNanos(workload.seconds());
+  }
+
+  public long start() {
+    return start;
+  }
+
+  /** The end of the warm-up, and second 0 of every timeline. */
+  public long origin() {
+    return origin;
+  }
+
+  /** The present second of the timelines. */
+  public int second() {
+    return (int) Math.floor(Clock.secondsSince(origin));
+  }
+
+  public double timedSeconds() {
+    return (end - origin) / 1e9;
+  }
+
+  public boolean isOver() {
+    return Clock.isPast(end);
+  }
+
+  public boolean isGraceOver() {
+    return Clock.isPast(end + GRACE.toNanos());
+  }
+
+  public void endNow() {
+    if (!isOver()) {
+      end = System.nanoTime();
+    }
+  }
+
+  /** Sleeps until {@code nanos}, or returns false as soon as that is known to be past the end. */
+  public boolean reach(long nanos) {
+    while (nanos - end <= 0) {
+      if (Clock.isPast(nanos)) {
+        return true;
+      }
+      LockSupport.parkNanos(Math.min(nanos - System.nanoTime(), LONGEST_SLEEP.toNanos()));
+    }
+    return false;
+  }
+
+  /**
+   * Hands over each arrival, {@code lead} before it is due and whatever became of the earlier ones,
+   * until the end.
+   */
+  public void pace(Arrivals arrivals, Duration lead, Part part, Consumer<Arrivals.Arrival> offer) {
+    for (Arrivals.Arrival next = arrivals.next();
+        next.nanos() <= end - start;
+        next = arrivals.next()) {
+      if (part.owns(next.collection()) && reach(start + next.nanos() - lead.toNanos())) {
+        offer.accept(next);
+      }
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.report.Guard;
+import dev.tidemark.model.TidemarkException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** A run's counts, figures and findings, as they come in from any thread. */
+public final class Tally {
+  private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
+  private final Map<String, Double> figures = new LinkedHashMap<>();
+  private final Map<String, Guard> findings = new LinkedHashMap<>();
+  private final Consumer<String> progress;
+
+  public Tally(Consumer<String> progress) {
+    this.progress = progress;
+  }
+
+  public void count(String name) {
+    counts.computeIfAbsent(name, _ -> new LongAdder()).increment();
+  }
+
+  /** Counts a failed call by its code, and shows the first of each. */
+  public void failed(String call, TidemarkException failure) {
+    String name = call + " failed: " + failure.code().code();
+    if (!counts.containsKey(name)) {
+      progress.accept(name + ": " + failure.getMessage());
+    }
+    count(name);
+  }
+
+  public synchronized void figure(String name, double value) {
+    figures.put(name, value);
+    progress.accept("%s: %.2f".formatted(name, value));
+  }
+
+  /** Records a guard. Once it has failed, it stays so. */
+  public synchronized void require(String name, boolean passed, String seen) {
+    findings.merge(name, new Guard(name, passed, seen), (old, now) -> old.passed() ? now : old);
+  }
+
+  public Map<String, Long> counts() {
+    var sums = new TreeMap<String, Long>();
+    counts.forEach((name, count) -> sums.put(name, count.sum()));
+    return sums;
+  }
+
+  public synchronized Map<String, Double> figures() {
+    return new LinkedHashMap<>(figures);
+  }
+
+  public synchronized List<Guard> findings() {
+    return List.copyOf(findings.values());
+  }
+}

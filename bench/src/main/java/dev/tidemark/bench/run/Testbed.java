@@ -1,0 +1,126 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.workload.Workload;
+import dev.tidemark.client.Admin;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.ClusterOptions;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.wire.FaultPlan;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster under test and the clients that reach it. */
+public final class Testbed implements AutoCloseable {
+  private final Function<List<String>, TidemarkClient.Builder> builders;
+  private final Supplier<List<Long>> pids;
+  private final @Nullable LocalCluster local;
+  private final TidemarkClient client;
+  private final TidemarkClient unversioned;
+  private final Map<String, TidemarkClient> direct = new ConcurrentHashMap<>();
+
+  private Testbed(
+      List<String> urls,
+      Function<List<String>, TidemarkClient.Builder> builders,
+      Supplier<List<Long>> pids,
+      @Nullable LocalCluster local) {
+    this.builders = builders;
+    this.pids = pids;
+    this.local = local;
+    this.client = builders.apply(urls).build();
+    this.unversioned = builders.apply(urls).carryVersions(false).build();
+  }
+
+  /**
+   * A cluster that is already running.
+   *
+   * @param builders starts a client for some URLs, with any token and trust that it needs
+   * @param pids those of its processes that are on this machine, to be watched
+   */
+  public static Testbed running(
+      List<String> urls, Function<List<String>, TidemarkClient.Builder> builders, List<Long> pids) {
+    return new Testbed(urls, builders, () -> pids, null);
+  }
+
+  /** A local cluster, which is stopped on closing. */
+  public static Testbed of(LocalCluster cluster) {
+    return new Testbed(
+        cluster.urls().stream().map(URI::toString).toList(),
+        TidemarkClient::builder,
+        () -> cluster.processes().stream().map(LocalProcess::pid).toList(),
+        cluster);
+  }
+
+  /** Starts the cluster that a workload asks for, with fault hooks on. */
+  public static Testbed start(Workload.Cluster shape, long budgetBytes, Path dir) {
+    ClusterOptions options =
+        LocalCluster.in(dir)
+            .nodes(shape.nodes())
+            .workers(shape.workers())
+            .memory(budgetBytes)
+            .faultHooks(true);
+    shape.arguments().forEach((role, more) -> options.arguments(role, more.toArray(String[]::new)));
+    shape.jvmFlags().forEach((role, more) -> options.jvmFlags(role, more.toArray(String[]::new)));
+    Testbed testbed = of(options.start());
+    testbed.setFaults(FaultPlan.NONE, testbed.local().processes());
+    return testbed;
+  }
+
+  public TidemarkClient client() {
+    return client;
+  }
+
+  public Admin admin() {
+    return client.admin();
+  }
+
+  /** A client that sends no {@code min_version}, as plain {@code curl} doesn't. */
+  public TidemarkClient unversioned() {
+    return unversioned;
+  }
+
+  /** A client that talks to one node and no other. */
+  public TidemarkClient direct(String url) {
+    return direct.computeIfAbsent(
+        url, _ -> builders.apply(List.of(url)).routeToEntries(false).build());
+  }
+
+  public LocalCluster local() {
+    if (local == null) {
+      throw new IllegalArgumentException(
+          "faults and store conditions need a cluster that the benchmark starts itself");
+    }
+    return local;
+  }
+
+  /** A plan with conditions for the store, and no other fault. */
+  public static FaultPlan storeFaults(String conditions) {
+    return new FaultPlan(Set.of(), Set.of(), Map.of(), 0, conditions, Map.of());
+  }
+
+  /** Replaces the faults of some local processes. */
+  public void setFaults(FaultPlan plan, List<LocalProcess> processes) {
+    processes.forEach(process -> process.setFaults(plan));
+  }
+
+  List<Long> pids() {
+    return pids.get();
+  }
+
+  @Override
+  public void close() {
+    direct.values().forEach(TidemarkClient::close);
+    unversioned.close();
+    client.close();
+    if (local != null) {
+      local.close();
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.bench.check.Question;
+import dev.tidemark.bench.check.Violation;
+import dev.tidemark.bench.check.WriteRecord;
+import dev.tidemark.bench.report.Report;
+import dev.tidemark.bench.report.Stopwatch;
+import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.bench.workload.Query;
+import dev.tidemark.bench.workload.Write;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.TidemarkException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Saves batches and times their freshness.
+ *
+ * <p>Once a batch is acknowledged, each of the collection's entries is sent a look-up of one of its
+ * rows with {@code min_change}, which the entry holds until it serves that seal. Freshness ends
+ * with the last answer, so it includes one search. These probes are checked like any answer and
+ * their CPU counts against the system, but they don't count as searches.
+ */
+public final class Writer {
+  /** A probe gives up this soon, to notice that its entry has gone. */
+  private static final int PROBE_TIMEOUT_MS = 500;
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Duration RECHECK_ENTRIES = Duration.ofMillis(250);
+  private static final int ENTRY_READS_PER_SECOND = 100;
+
+  private final Run run;
+  private final Duration entriesMaxAge;
+  final Stopwatch saves;
+  final Stopwatch freshness;
+
+  Writer(Run run) {
+    this.run = run;
+    int collections = run.plan().workload().data().collections();
+    this.entriesMaxAge = Duration.ofSeconds(Math.max(5, collections / ENTRY_READS_PER_SECOND));
+    this.saves = new Stopwatch(run.schedule().origin());
+    this.freshness = new Stopwatch(run.schedule().origin());
+  }
+
+  /** Saves a body exactly once, however often it has to be sent. */
+  public static long save(
+      TidemarkClient client, Dataset dataset, byte[] body, BooleanSupplier giveUp) {
+    String key = UUID.randomUUID().toString();
+    while (true) {
+      try {
+        return client.write(dataset.name(), body, key);
+      } catch (TidemarkException e) {
+        if (!e.code().retryable() || giveUp.getAsBoolean()) {
+          throw e;
+        }
+        Clock.sleep(RETRY_PAUSE);
+      }
+    }
+  }
+
+  /** Hands a batch over at {@code due}, and returns whether every entry came to serve it. */
+  public boolean write(Subject subject, Write write, long due) {
+    Optional<WriteRecord.Batch> begun = subject.checker().writes().begin(write);
+    if (begun.isEmpty()) {
+      shed(subject, due);
+      return false;
+    }
+    run.tally().count(Report.BATCHES_OFFERED);
+    String kind = write.shape().label();
+    OptionalLong change = save(subject, begun.get(), kind, due);
+    boolean served =
+        change.isPresent() && awaitEntries(subject, begun.get().firstRow(), change.getAsLong());
+    if (served) {
+      freshness.finished(subject.name(), kind, due);
+      run.tally().count(Report.BATCHES_SERVED);
+      subject.refreshEntries(run.testbed().admin(), entriesMaxAge);
+    } else {
+      freshness.neverFinished(subject.name(), kind, due);
+    }
+    return served;
+  }
+
+  /** Counts a batch for which the generator had no room. */
+  void shed(Subject subject, long due) {
+    run.tally().count(Report.BATCHES_OFFERED);
+    freshness.neverFinished(subject.name(), "shed", due);
+  }
+
+  private OptionalLong save(Subject subject, WriteRecord.Batch batch, String kind, long due) {
+    byte[] body = batch.body();
+    Clock.sleepUntil(due);
+    try {
+      long change =
+          save(run.testbed().client(), subject.dataset(), body, run.schedule()::isGraceOver);
+      saves.finished(subject.name(), kind, due);
+      run.tally().count(Report.BATCHES_SAVED);
+      subject.checker().writes().saved(batch, change);
+      return OptionalLong.of(change);
+    } catch (TidemarkException e) {
+      saves.neverFinished(subject.name(), kind, due);
+      run.tally().failed("write", e);
+    } catch (Violation violation) {
+      run.auditor().report(subject.name(), violation);
+    }
+    return OptionalLong.empty();
+  }
+
+  private boolean awaitEntries(Subject subject, int row, long change) {
+    var answered = new HashSet<String>();
+    while (!run.schedule().isGraceOver()) {
+      List<String> waiting =
+          subject.entries().stream().filter(url -> !answered.contains(url)).toList();
+      if (waiting.isEmpty() && !answered.isEmpty()) {
+        return true;
+      }
+      List<Boolean> results =
+          Parallel.map(waiting, waiting.size(), url -> probe(subject, url, row, change));
+      IntStream.range(0, waiting.size())
+          .filter(results::get)
+          .forEach(i -> answered.add(waiting.get(i)));
+      if (results.isEmpty() || results.contains(false)) {
+        Clock.sleep(RETRY_PAUSE);
+        subject.refreshEntries(run.testbed().admin(), RECHECK_ENTRIES);
+      }
+    }
+    return false;
+  }
+
+  private boolean probe(Subject subject, String entry, int row, long change) {
+    Question question = subject.checker().ask(Query.lookup(List.of(row))).including(change);
+    SearchRequest.Builder request = question.query().request(subject.dataset());
+    request.minVersion(question.floor()).minChange(change).timeoutMs(PROBE_TIMEOUT_MS);
+    run.tally().count("probes");
+    try {
+      SearchResponse answer = run.testbed().direct(entry).search(subject.name(), request.build());
+      run.auditor().submit(subject.checker(), question, answer, false);
+      return true;
+    } catch (TidemarkException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tidemark.bench.workload;
+
+import dev.tidemark.api.RawJson;
+import dev.tidemark.engine.ShardHash;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One collection of a workload. Its ids are fixed: all {@code rows} of them are loaded, and later
+ * writes replace, delete and bring back the same ones, so that its size stays steady.
+ *
+ * @param number its place among the workload's collections
+ * @param dimensions of its vectors, or 0 if it has none
+ */
+public record Dataset(
+    String name,
+    int number,
+    long seed,
+    int shards,
+    int copies,
+    int rows,
+    int dimensions,
+    int paddingBytes) {
+  public static final String TITLE = "title";
+  public static final String BRAND = "brand";
+  public static final String CATEGORY = "category";
+  public static final String PRICE = "price";
+  public static final String RATING = "rating";
+  public static final String IN_STOCK = "in_stock";
+  public static final String REV = "rev";
+  public static final String EMBEDDING = "embedding";
+  private static final String PADDING = "padding";
+
+  /** Vectors are a linear image of this many random bytes, as embeddings have few real degrees. */
+  private static final int LATENT_DIMENSIONS = 16;
+
+  /** Every collection of a workload, in order. */
+  public static List<Dataset> allOf(Workload workload, long seed) {
+    return IntStream.range(0, workload.data().collections())
+        .mapToObj(number -> of(workload, seed, number))
+        .toList();
+  }
+
+  private static Dataset of(Workload workload, long runSeed, int number) {
+    Workload.Data data = workload.data();
+    long seed = Hash.of(runSeed, number);
+    var random = new SplittableRandom(seed);
+    int shards = random.nextInt(data.minShards(), data.maxShards() + 1);
+    int rowsPerShard = random.nextInt(data.minRowsPerShard(), data.maxRowsPerShard() + 1);
+    boolean vectors = data.vectorsEvery() > 0 && (number + 1) % data.vectorsEvery() == 0;
+    return new Dataset(
+        "bench-" + workload.name() + "-" + number,
+        number,
+        random.nextLong(),
+        shards,
+        data.copies(),
+        Math.multiplyExact(shards, rowsPerShard),
+        vectors ? data.dimensions() : 0,
+        data.paddingBytes());
+  }
+
+  public List<Field> fields() {
+    var fields = new ArrayList<Field>();
+    fields.add(Field.of(TITLE, FieldType.TEXT));
+    fields.add(Field.of(BRAND, FieldType.KEYWORD));
+    fields.add(Field.of(CATEGORY, FieldType.KEYWORD));
+    fields.add(Field.of(PRICE, FieldType.DOUBLE));
+    fields.add(Field.of(RATING, FieldType.DOUBLE));
+    fields.add(Field.of(IN_STOCK, FieldType.BOOLEAN));
+    fields.add(Field.of(REV, FieldType.LONG));
+    if (dimensions > 0) {
+      fields.add(new Field(EMBEDDING, FieldType.VECTOR, dimensions));
+    }
+    if (paddingBytes > 0) {
+      fields.add(Field.of(PADDING, FieldType.KEYWORD));
+    }
+    return fields;
+  }
+
+  public Product product(int row, int rev) {
+    return new Product(row, rev, Hash.of(seed, (long) rev << 32 | row));
+  }
+
+  public int shardOf(int row) {
+    return ShardHash.shard(Product.id(row), shards);
+  }
+
+  /** The rows of each shard, in order. This takes a pass over all ids, and isn't kept. */
+  public int[][] rowsByShard() {
+    var builders = Stream.generate(IntStream::builder).limit(shards).toList();
+    for (int row = 0; row < rows; row++) {
+      builders.get(shardOf(row)).add(row);
+    }
+    return builders.stream().map(builder -> builder.build().toArray()).toArray(int[][]::new);
+  }
+
+  /** Fills {@code into} with a product's vector, whose values are small whole numbers. */
+  public static void embed(Product product, float[] into) {
+    long low = Hash.of(product.key(), -2);
+    long high = Hash.of(product.key(), -3);
+    for (int i = 0; i < into.length; i++) {
+      int round = i / LATENT_DIMENSIONS;
+      int other = round == 0 ? 0 : latent(low, high, i + round);
+      into[i] = latent(low, high, i) + (i % 2 == 0 ? other : -other);
+    }
+  }
+
+  private static int latent(long low, long high, int index) {
+    return (byte) (((index & 8) == 0 ? low : high) >>> (8 * (index & 7)));
+  }
+
+  /** Appends the JSON line that writes {@code product}. */
+  public void appendUpsert(StringBuilder out, Product product) {
+    out.append("{\"id\":\"").append(Product.id(product.row())).append("\",");
+    appendFields(out, product);
+    out.append("}\n");
+  }
+
+  public static void appendDelete(StringBuilder out, int row) {
+    out.append("{\"id\":\"").append(Product.id(row)).append("\",\"_delete\":true}\n");
+  }
+
+  /** The row as a hit returns it. */
+  public RawJson json(Product product) {
+    var out = new StringBuilder(256).append('{');
+    appendFields(out, product);
+    return new RawJson(out.append('}').toString().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** No generated value needs escaping, and a load writes hundreds of millions of these. */
+  private void appendFields(StringBuilder out, Product product) {
+    out.append("\"title\":\"").append(product.title());
+    out.append("\",\"brand\":\"").append(Product.brandName(product.brand()));
+    out.append("\",\"category\":\"").append(Product.categoryName(product.category()));
+    out.append("\",\"price\":").append(product.cents() / 100.0);
+    if (product.rating() != Product.NO_RATING) {
+      out.append(",\"rating\":").append(product.rating() / 10.0);
+    }
+    out.append(",\"in_stock\":").append(product.inStock());
+    out.append(",\"rev\":").append(product.rev());
+    if (dimensions > 0) {
+      var vector = new float[dimensions];
+      embed(product, vector);
+      out.append(",\"embedding\":");
+      for (int i = 0; i < dimensions; i++) {
+        out.append(i == 0 ? '[' : ',').append((int) vector[i]).append(".0");
+      }
+      out.append(']');
+    }
+    if (paddingBytes > 0) {
+      out.append(",\"padding\":\"");
+      for (int i = 0; i < paddingBytes; i++) {
+        out.append((char) ('a' + Math.floorMod(Hash.of(~product.key(), i), 26)));
+      }
+      out.append('"');
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.tidemark.bench.workload;
+
+/**
+ * The made-up words of titles. Word {@code 2n} is a singular and {@code 2n + 1} its plural. The
+ * singulars end in letters that no English stemming rule touches, so the two analyzers differ in
+ * exactly one known way: {@code english} matches a word's other form and {@code standard} doesn't.
+ */
+public final class Vocabulary {
+  private static final int STEMS = 5_000;
+  private static final String CONSONANTS = "bdfghjklmnprstvz";
+  private static final String VOWELS = "aeiou";
+  private static final String ENDINGS = "kpb";
+  private static final String[] WORDS = new String[2 * STEMS];
+
+  /** With this offset the commonest stem is in about a tenth of the titles. */
+  private static final short[] STEM_OF_BITS = new Zipf(STEMS, 1, 9).table(16);
+
+  static {
+    int syllables = CONSONANTS.length() * VOWELS.length();
+    for (int stem = 0; stem < STEMS; stem++) {
+      String singular =
+          syllable(stem % syllables)
+              + syllable(stem / syllables)
+              + ENDINGS.charAt(stem % ENDINGS.length());
+      WORDS[2 * stem] = singular;
+      WORDS[2 * stem + 1] = singular + "s";
+    }
+  }
+
+  private Vocabulary() {}
+
+  public static String spell(int word) {
+    return WORDS[word];
+  }
+
+  public static int stem(int word) {
+    return word >> 1;
+  }
+
+  /** The word for the low 18 bits of {@code bits}. A quarter are plurals. */
+  static int draw(long bits) {
+    return 2 * STEM_OF_BITS[(int) bits & 0xffff] + ((bits & 0x30000) == 0 ? 1 : 0);
+  }
+
+  private static String syllable(int number) {
+    return ""
+        + CONSONANTS.charAt(number / VOWELS.length())
+        + VOWELS.charAt(number % VOWELS.length());
+  }
+}

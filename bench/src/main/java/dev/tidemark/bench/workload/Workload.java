@@ -1,0 +1,149 @@
+package dev.tidemark.bench.workload;
+
+import dev.tidemark.local.Role;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Every setting of a run. {@link Workloads} has the named ones.
+ *
+ * @param warmupSeconds load that is offered and checked, but not timed
+ * @param seconds how long it is timed, unless a drill ends sooner
+ * @param drill the name and settings of what to do to the cluster meanwhile, if anything
+ */
+public record Workload(
+    String name,
+    int warmupSeconds,
+    int seconds,
+    Cluster cluster,
+    Data data,
+    Searches searches,
+    Seals seals,
+    Rebuilds rebuilds,
+    @Nullable JsonNode drill) {
+
+  public Workload {
+    require(warmupSeconds >= 0 && seconds > 0, "seconds must be positive");
+    drill = drill == null || drill.isNull() ? null : drill;
+  }
+
+  /**
+   * The cluster to start, when none is given.
+   *
+   * @param fill the share of the nodes' budgets that the loaded rows take
+   * @param budgetBytes each node's budget, or 0 to derive it from {@code fill}
+   * @param store the faults and delays to put in front of the store, or empty for none
+   * @param arguments further arguments for each role's processes
+   */
+  public record Cluster(
+      int nodes,
+      int workers,
+      double fill,
+      long budgetBytes,
+      String store,
+      Map<Role, List<String>> arguments,
+      Map<Role, List<String>> jvmFlags) {
+    public Cluster {
+      require(nodes > 0 && workers > 0, "a cluster needs a node and a worker");
+      require(fill > 0 && fill <= 1, "cluster.fill must be above 0 and at most 1");
+    }
+  }
+
+  /**
+   * The collections. Each draws its shards and its rows a shard evenly from the two ranges.
+   *
+   * @param vectorsEvery one collection in this many has vectors, or none for 0
+   * @param paddingBytes the length of a further keyword in each row, to make segments larger
+   */
+  public record Data(
+      int collections,
+      int minShards,
+      int maxShards,
+      int minRowsPerShard,
+      int maxRowsPerShard,
+      int copies,
+      int vectorsEvery,
+      int dimensions,
+      int paddingBytes) {
+    public Data {
+      require(collections > 0, "data.collections must be positive");
+      require(0 < minShards && minShards <= maxShards, "data.min_shards must be 1 to max_shards");
+      require(
+          0 < minRowsPerShard && minRowsPerShard <= maxRowsPerShard,
+          "data.min_rows_per_shard must be 1 to max_rows_per_shard");
+    }
+  }
+
+  /**
+   * The searches.
+   *
+   * @param rate arrivals a second. A paged search is one arrival and several searches.
+   * @param collectionSkew the Zipf exponent over collections
+   * @param querySkew the Zipf exponent over each collection's {@code queries} of a kind
+   * @param hotSpotSeconds how often hot collections trade places with others, or 0 for never
+   * @param mix each kind's weight. A collection without vectors leaves out that kind.
+   * @param pinEvery one collection in this many pages with pinned cursors, or none for 0
+   * @param unversionedShare the share that is sent without {@code min_version}
+   * @param scannedShare the share that is checked against a scan of the whole collection
+   */
+  public record Searches(
+      double rate,
+      double collectionSkew,
+      double querySkew,
+      int queries,
+      int hotSpotSeconds,
+      Map<Kind, Double> mix,
+      int pages,
+      int pinEvery,
+      double unversionedShare,
+      double scannedShare) {
+    public Searches {
+      require(rate >= 0 && queries > 0 && pages > 0, "searches need queries, pages and a rate");
+      require(
+          mix.entrySet().stream().anyMatch(e -> e.getKey() != Kind.VECTOR && e.getValue() > 0),
+          "searches.mix needs a kind other than vector");
+      mix = Collections.unmodifiableMap(new TreeMap<>(mix));
+    }
+  }
+
+  /**
+   * The writes. A batch that is neither wide nor bulk has up to {@code fewRows} rows of one shard.
+   *
+   * @param inTurn true to write to each collection in turn at a fixed pace, false for random
+   *     arrivals that are as skewed as the searches
+   * @param wideShare the share of batches that have {@code wideRows} rows across all shards
+   * @param bulkShare the share that have {@code bulkRows} rows, from as few shards as hold them
+   * @param deleteShare the share of rows that are deletes, outside bulk batches
+   */
+  public record Seals(
+      double rate,
+      boolean inTurn,
+      int fewRows,
+      double wideShare,
+      int wideRows,
+      double bulkShare,
+      int bulkRows,
+      double deleteShare) {
+    public Seals {
+      require(rate >= 0 && fewRows > 0 && wideRows > 0 && bulkRows > 0, "seals need rows");
+      require(wideShare + bulkShare <= 1, "seals.wide_share and bulk_share add up to more than 1");
+    }
+  }
+
+  /**
+   * Index rebuilds in the background.
+   *
+   * @param atOnce how many collections are changing their analyzer at any time
+   */
+  public record Rebuilds(int atOnce) {}
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.bench.check.Audit;
+import dev.tidemark.bench.workload.Part;
+import dev.tidemark.bench.workload.Workload;
+import dev.tidemark.bench.workload.Workloads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReportTest {
+  private static final Workload WORKLOAD = Workloads.of("text", null, Map.of());
+
+  @Test
+  void anUnansweredSearchIsInfinitelySlowAndFailsTheGuards() {
+    Report report = part(1, 90, 10);
+    assertThat(report.searches().all().p99Ms()).isInfinite();
+    assertThat(report.searches().worstCollection()).isEqualTo("unlucky-1");
+    assertThat(report.passed()).isFalse();
+    assertThat(Summary.of(report)).contains("never", "FAILED: 99.99% of searches answered");
+  }
+
+  @Test
+  void partsMergeThroughTheirJson(@TempDir Path dir) throws IOException {
+    Report first = Report.read(Files.write(dir.resolve("1"), Json.write(part(1, 1_000, 0))));
+    Report second = Report.read(Files.write(dir.resolve("2"), Json.write(part(2, 500, 5))));
+    Report both = first.plus(second);
+    assertThat(both.searches().all().count()).isEqualTo(1_505);
+    assertThat(both.searches().all().p99Ms()).isFinite();
+    assertThat(both.searches().all().maxMs()).isInfinite();
+    assertThat(both.searches().worstCollection()).isEqualTo("unlucky-2");
+    assertThat(both.searches().between(0, 1).count()).isEqualTo(1_505);
+    assertThat(both.searchesPerCpuSecond()).isEqualTo(1_500 / 4.0);
+    assertThatIllegalArgumentException().isThrownBy(() -> both.plus(first));
+  }
+
+  private static Report part(int index, int answered, int unanswered) {
+    long due = System.nanoTime();
+    var searches = new Stopwatch(due);
+    searches.finished("warm-up", "text", due - 1);
+    IntStream.range(0, answered).forEach(_ -> searches.finished("lucky-" + index, "text", due));
+    IntStream.range(0, unanswered)
+        .forEach(_ -> searches.neverFinished("unlucky-" + index, "text", due));
+    var used = new ProcessSample(1, 2, 0, 0, 0, 0, 0, 0);
+    var resources =
+        new Resources(
+            new TreeMap<>(Map.of(0, Map.of("node", used, Resources.GENERATOR, used))),
+            new TreeMap<>());
+    Timings none = new Stopwatch(0).timings();
+    return new Report(
+        Report.FORMAT,
+        1,
+        WORKLOAD,
+        List.of(new Part(index, 2)),
+        1,
+        true,
+        searches.timings(),
+        none,
+        none,
+        none,
+        none,
+        Audit.NONE,
+        resources,
+        Map.of(),
+        Map.of(),
+        List.of());
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tidemark.cli;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.bench.Benchmark;
+import dev.tidemark.bench.report.Report;
+import dev.tidemark.bench.report.Summary;
+import dev.tidemark.bench.run.Plan;
+import dev.tidemark.bench.run.Testbed;
+import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.bench.workload.Workload;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.Trees;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "bench",
+    description = {
+      "Measure freshness, latency and cost under load, and check the answers.",
+      "It starts a cluster of its own unless --url names one, where it replaces any collections"
+          + " named bench-WORKLOAD-N. It exits with 1 if a guard fails."
+    },
+    subcommands = {BenchCommand.Show.class, BenchCommand.Watch.class, BenchCommand.Merge.class})
+final class BenchCommand implements Callable<Integer> {
+  @Mixin BenchOptions options;
+  @Mixin Result result;
+  @Mixin Connection connection;
+
+  @Option(
+      names = "--dir",
+      description = "Keep its own cluster's data and logs here. Default: a temporary directory.")
+  @Nullable Path dir;
+
+  @Option(names = "--load-only", description = "Stop once the rows are loaded. Use with --record.")
+  boolean loadOnly;
+
+  @Override
+  public Integer call() throws IOException {
+    Output output = result.output;
+    Benchmark benchmark = options.benchmark(output);
+    output.note("seed " + benchmark.plan().seed());
+    if (output.spec.commandLine().getParseResult().hasMatchedOption("--url")) {
+      return run(benchmark, Testbed.running(connection.urls, this::builder, options.pids));
+    }
+    Path home = dir != null ? dir : Files.createTempDirectory("tidemark-bench");
+    try {
+      return run(benchmark, benchmark.startCluster(home));
+    } finally {
+      if (dir == null) {
+        Trees.delete(home);
+      }
+    }
+  }
+
+  private int run(Benchmark benchmark, Testbed testbed) throws IOException {
+    try (testbed) {
+      if (loadOnly) {
+        benchmark.load(testbed);
+        return 0;
+      }
+      return result.print(benchmark.run(testbed));
+    }
+  }
+
+  private TidemarkClient.Builder builder(List<String> urls) {
+    try {
+      return connection.builder(urls);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Where a report goes. */
+  static final class Result {
+    @Mixin Output output;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Also write the JSON report here.")
+    @Nullable Path file;
+
+    int print(Report report) throws IOException {
+      output.result(report, () -> Summary.of(report));
+      if (file != null) {
+        Files.write(file, Json.write(report));
+      }
+      return report.passed() ? 0 : 1;
+    }
+  }
+
+  @Command(name = "plan", description = "Show a workload's settings, size and node budget.")
+  static final class Show implements Runnable {
+    @Mixin BenchOptions options;
+    @Mixin Output output;
+
+    record Shown(Workload workload, long seed, long rows, long budgetBytes) {}
+
+    @Override
+    public void run() {
+      Plan plan = options.benchmark(output).plan();
+      long rows = plan.allDatasets().stream().mapToLong(Dataset::rows).sum();
+      var shown = new Shown(plan.workload(), plan.seed(), rows, plan.budgetBytes());
+      output.result(
+          shown, () -> Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(shown));
+    }
+  }
+
+  @Command(name = "watch", description = "Measure --pid processes where no generator runs.")
+  static final class Watch implements Callable<Integer> {
+    @Mixin BenchOptions options;
+    @Mixin Result result;
+
+    @Override
+    public Integer call() throws IOException {
+      return result.print(options.benchmark(result.output).watch(options.pids));
+    }
+  }
+
+  @Command(name = "merge", description = "Join the JSON reports of one run's machines.")
+  static final class Merge implements Callable<Integer> {
+    @Mixin Result result;
+
+    @Parameters(arity = "1..*", paramLabel = "REPORT")
+    List<Path> files = List.of();
+
+    @Override
+    public Integer call() throws IOException {
+      Report all = files.stream().map(Report::read).reduce(Report::plus).orElseThrow();
+      if (all.parts().stream().anyMatch(part -> part.count() != all.parts().size())) {
+        throw new IllegalArgumentException("some parts are missing: there are " + all.parts());
+      }
+      return result.print(all);
+    }
+  }
+}
