@@ -1,0 +1,191 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Counters;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.LiveCatalog;
+import dev.tidemark.coordinator.backup.Manifest;
+import dev.tidemark.coordinator.backup.Recovery;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+  private static final long NOON = 1_800_000_000_000L;
+
+  @TempDir Path dir;
+  private final AtomicInteger copied = new AtomicInteger();
+  private Shop shop;
+  private Path backup;
+
+  @BeforeEach
+  void fill() throws IOException {
+    backup = dir.resolve("backup");
+    shop = cluster("store");
+    for (String name : List.of("busy", "quiet")) {
+      shop.create(name);
+      shop.seal(name);
+      shop.seal(name);
+      shop.promote(name);
+    }
+  }
+
+  private Shop cluster(String store) throws IOException {
+    return new Shop(ObjectStore.open(dir.resolve(store).toString()));
+  }
+
+  private Manifest take(LiveCatalog catalog) throws IOException {
+    copied.set(0);
+    return Backup.take(catalog, shop.store, backup, NOON, _ -> copied.incrementAndGet());
+  }
+
+  private Shop restore(Shop into, long nowMs) throws IOException {
+    copied.set(0);
+    Manifest manifest =
+        Recovery.restore(into, into.store, backup, () -> nowMs, _ -> copied.incrementAndGet());
+    for (StoredObject object : manifest.objects()) {
+      assertThat(into.store.read(object)).hasSize((int) object.length());
+    }
+    return into;
+  }
+
+  @Test
+  void keepsCurrentAndEverySavedSeal() throws IOException {
+    shop.seal("busy");
+    shop.chooseNext("busy");
+    shop.saveCompaction("busy");
+    shop.seal("busy");
+    take(shop);
+
+    CollectionState restored = restore(cluster("new"), NOON).state("busy");
+    assertThat(restored.current().pieces()).isEqualTo(shop.state("busy").current().pieces());
+    assertThat(restored.waiting()).extracting(Waiting::number).containsExactly(3L, 5L);
+  }
+
+  @Test
+  void aCollectionThatIsCompactedUnderItIsTakenAgainAlone() throws IOException {
+    var images = new AtomicInteger();
+    Manifest manifest =
+        take(
+            new LiveCatalog() {
+              @Override
+              public CatalogImage image() {
+                CatalogImage image = shop.image();
+                try {
+                  if (images.incrementAndGet() <= 3) {
+                    shop.seal("busy");
+                    shop.compact("busy");
+                  }
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+                return image;
+              }
+
+              @Override
+              public void restore(CatalogImage image, long base) {
+                throw new AssertionError();
+              }
+            });
+
+    assertThat(images).hasValue(4);
+    assertThat(copied).hasValue(manifest.objects().size());
+    assertThat(restore(cluster("new"), NOON).state("busy").current().pieces())
+        .isEqualTo(shop.state("busy").current().pieces());
+  }
+
+  @Test
+  void aSecondBackupCopiesWhatIsNewAndDeletesWhatIsNot() throws IOException {
+    take(shop);
+    shop.compact("busy");
+    Manifest second = take(shop);
+    assertThat(copied).hasValue(2);
+    assertThat(objectFiles()).hasSameSizeAs(second.objects());
+  }
+
+  @Test
+  void aLostObjectFailsTheBackupAndLeavesTheLastOneWhole() throws IOException {
+    take(shop);
+    shop.compact("busy");
+    shop.store.delete(shop.state("busy").files());
+    assertThatIOException()
+        .isThrownBy(() -> take(shop))
+        .withMessageContaining("of collection busy is missing");
+    assertThat(restore(cluster("new"), NOON).state("busy").current().pieces()).hasSize(2);
+  }
+
+  @Test
+  void numbersRiseAboveAllThatWereIssuedAfterTheBackup() throws IOException {
+    take(shop);
+    Shop before = shop;
+    for (int restore = 1; restore <= 2; restore++) {
+      before.apply(new CatalogRecord.TermStarted(), new CatalogRecord.EpochStarted());
+      before.create("later");
+      before.seal("busy");
+      before.promote("busy");
+
+      Shop after = restore(cluster("new" + restore), NOON + restore);
+      after.create("later");
+      after.seal("busy");
+      assertThat(after.catalog.term()).isGreaterThan(before.catalog.term());
+      assertThat(after.catalog.uploadFloor()).isGreaterThan(before.catalog.uploadEpoch());
+      assertThat(after.state("later").spec().id()).isGreaterThan(before.state("later").spec().id());
+      for (String name : List.of("busy", "later")) {
+        Counters issued = before.state(name).counters();
+        assertThat(after.state(name).current().number()).isGreaterThan(issued.version());
+        assertThat(after.state(name).counters().change()).isGreaterThan(issued.change());
+      }
+      after.apply(new CatalogRecord.Dropped("later"));
+      before = after;
+    }
+  }
+
+  @Test
+  void intoTheOldStoreItCopiesOnlyWhatIsMissing() throws IOException {
+    take(shop);
+    shop.compact("busy");
+    restore(cluster("store"), NOON);
+    assertThat(copied).hasValue(4);
+  }
+
+  @Test
+  void refusesWhatWouldLoseOrMixUpData() throws IOException {
+    assertThatIOException()
+        .isThrownBy(() -> Backup.take(shop, shop.store, dir, NOON, _ -> {}))
+        .withMessageContaining("neither empty nor");
+    assertThatIOException()
+        .isThrownBy(() -> restore(cluster("new"), NOON))
+        .withMessageContaining("no finished backup");
+    take(shop);
+    assertThatThrownBy(() -> restore(shop, NOON)).hasMessageContaining("needs a new one");
+    assertThatThrownBy(() -> restore(cluster("new"), NOON - 1)).hasMessageContaining("clock");
+
+    Files.writeString(objectFiles().getFirst(), "rows 9999");
+    Shop fresh = cluster("new");
+    assertThatIOException().isThrownBy(() -> restore(fresh, NOON)).withMessageContaining("damaged");
+    assertThat(fresh.catalog.collections()).isEmpty();
+  }
+
+  private List<Path> objectFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(backup.resolve("objects"))) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.planner.PlannerSettings;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ErrorCode;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.wire.Failures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+
+/** The real planner over a log that the test controls. */
+class PlannerLoopTest implements PlannerLoop.Surroundings {
+  private final Inbox inbox = new Inbox();
+  private final Catalog catalog = new Catalog();
+  private final Collection<Throwable> deaths = new ConcurrentLinkedQueue<>();
+  private volatile long term = 1;
+  private volatile Function<Batch, CompletableFuture<Boolean>> log = this::commit;
+  private final PlannerLoop loop =
+      new PlannerLoop(inbox, PlannerSettings.DEFAULTS, this, deaths::add);
+
+  @AfterEach
+  void stop() {
+    loop.close();
+    assertThat(deaths).isEmpty();
+  }
+
+  private synchronized CompletableFuture<Boolean> commit(Batch batch) {
+    return CompletableFuture.completedFuture(catalog.apply(batch));
+  }
+
+  private CompletableFuture<Call.Confirmed> read() {
+    return inbox.call(new Call.Confirm(List.of("shop")));
+  }
+
+  private void awaitService() {
+    await().ignoreExceptions().until(() -> read().join() != null);
+  }
+
+  private static ErrorCode refusal(CompletableFuture<?> call) {
+    return call.handle((_, failure) -> Failures.refusal(failure).code()).join();
+  }
+
+  @Test
+  void aBatchInDoubtIsNeverAnsweredAndThePlannerStartsAgain() {
+    awaitService();
+    log = batch -> commit(batch).thenCompose(_ -> CompletableFuture.failedFuture(new Exception()));
+    assertThat(refusal(read())).isEqualTo(ErrorCode.NOT_LEADER);
+    log = this::commit;
+    awaitService();
+    assertThat(committed().term()).isGreaterThan(1);
+  }
+
+  @Test
+  void aPlannerThatAnotherHasOvertakenAnswersNothing() {
+    awaitService();
+    var _ = commit(new Batch(committed().position(), List.of(new CatalogRecord.TermStarted())));
+    assertThat(refusal(read())).isEqualTo(ErrorCode.NOT_LEADER);
+    awaitService();
+    assertThat(committed().term()).isEqualTo(3);
+  }
+
+  @Test
+  void losingTheLeadRefusesWaitingCalls() {
+    awaitService();
+    var appended = new CompletableFuture<Batch>();
+    log =
+        batch -> {
+          appended.complete(batch);
+          return new CompletableFuture<>();
+        };
+    CompletableFuture<?> waiting = read();
+    appended.join();
+    term = 0;
+    assertThat(refusal(waiting)).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(refusal(read())).isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void aCallThatBreaksThePlannerIsNotRetriedAndOthersGoOn() {
+    awaitService();
+    assertThat(refusal(inbox.call(new Call.Create(null, 0)))).isEqualTo(ErrorCode.INTERNAL);
+    awaitService();
+    assertThat(loop.failures()).isOne();
+  }
+
+  @Test
+  void aFullQueueRefusesAtOnceAndRecovers() throws InterruptedException {
+    var stalled = new Inbox();
+    for (int i = 0; i < Inbox.MAX_CALLS; i++) {
+      assertThat(stalled.call(new Call.Cluster())).isNotDone();
+    }
+    assertThat(refusal(stalled.call(new Call.Cluster()))).isEqualTo(ErrorCode.OVERLOADED);
+    stalled.takeBurst(0);
+    assertThat(stalled.call(new Call.Cluster())).isNotDone();
+  }
+
+  @Override
+  public long leadingTerm() {
+    return term;
+  }
+
+  @Override
+  public synchronized CatalogImage committed() {
+    return catalog.image();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> append(Batch batch) {
+    CompletableFuture<Boolean> accepted = log.apply(batch);
+    inbox.wake();
+    return accepted;
+  }
+
+  @Override
+  public Set<String> peers() {
+    return Set.of();
+  }
+
+  @Override
+  public void send(String peer, ToPeer message) {}
+
+  @Override
+  public long nowMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.Registration;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.Recovery;
+import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens a data directory and a backup that format 1 wrote. Never change those samples: a change of
+ * format adds a folder of its own, written by running this with {@code -Dsamples=FOLDER}.
+ */
+class StoredFormatsTest implements ReplicatedLog.Listener {
+  private static final Path SAMPLES = Path.of("src/test/samples/format-1");
+  private static final Member MEMBER = new Member("c1", "localhost:1");
+  private static final long TAKEN_AT_MS = 1_800_000_000_000L;
+
+  @TempDir Path dir;
+  private final CatalogReplica replica = new CatalogReplica();
+  private Shop shop;
+  private int batchesInSnapshot;
+
+  /** Both the snapshot and the log after it have every kind of record and of waiting change. */
+  @BeforeEach
+  void replayHistory() throws IOException {
+    shop = new Shop(ObjectStore.open(dir.resolve("store").toString()));
+    useEverything("first");
+    batchesInSnapshot = shop.batches.size();
+    useEverything("second");
+  }
+
+  private void useEverything(String name) throws IOException {
+    var node = new NodeInfo(name, "localhost:2", "http://localhost:3", "m", "z", 1 << 30, 4);
+    var registered = new CatalogRecord.NodeSet(new Registration(node, true, 0));
+    shop.apply(new CatalogRecord.TermStarted(), new CatalogRecord.EpochStarted(), registered);
+    shop.apply(new CatalogRecord.NodeForgotten(name), registered);
+    shop.create(name);
+    shop.apply(new CatalogRecord.Dropped(name));
+    shop.create(name);
+    shop.apply(
+        new CatalogRecord.Redefined(name, shop.state(name).spec().withCopies(2)),
+        new CatalogRecord.Placed(name, Placement.NONE.assign(name, ShardSet.all(2))));
+    shop.seal(name);
+    shop.promote(name);
+    shop.compact(name);
+    shop.seal(name);
+    shop.promote(name);
+    shop.saveCompaction(name);
+    shop.chooseNext(name);
+    shop.apply(
+        new CatalogRecord.NextAbandoned(name),
+        new CatalogRecord.Discarded(name, shop.state(name).counters().change()),
+        new CatalogRecord.RewriteOrdered(name));
+    long segment = shop.state(name).current().pieces().getFirst().id();
+    shop.save(name, new Change.Swap(segment, shop.upload(name).indexes().getFirst()));
+    shop.chooseNext(name);
+    shop.saveCompaction(name);
+    shop.seal(name);
+    List<Long> sealed = List.of(shop.state(name).counters().segment());
+    shop.save(name, new Change.Fold(sealed, List.of(shop.upload(name))));
+  }
+
+  @Test
+  void opensADataDirectory() throws IOException {
+    Path from = SAMPLES.resolve("coordinator");
+    Path copy = dir.resolve("coordinator");
+    try (Stream<Path> paths = Files.walk(from)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(from.relativize(path)));
+      }
+    }
+    try (var directory = new DataDirectory(copy, "c1", List.of("c1"));
+        ReplicatedLog log = open(directory, 1_000)) {
+      assertThat(log.snapshotIndex()).isPositive();
+      assertThat(replica.image()).isEqualTo(shop.image());
+    }
+  }
+
+  @Test
+  void restoresABackup() throws IOException {
+    var fresh = new Shop(ObjectStore.open(dir.resolve("new").toString()));
+    Recovery.restore(fresh, fresh.store, SAMPLES.resolve("backup"), () -> TAKEN_AT_MS, _ -> {});
+    assertThat(fresh.image())
+        .isEqualTo(Restore.into(CatalogImage.EMPTY, shop.image(), Restore.base(TAKEN_AT_MS)));
+  }
+
+  @Test
+  void refusesALaterFormat() {
+    byte[] entry = Format.encode(new LogEntry.Planned(shop.batches.getFirst()));
+    entry[0]++;
+    assertThatThrownBy(() -> replica.apply(entry)).hasMessageContaining("found format 2");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "samples", matches = ".+")
+  void writeSamples() throws IOException, InterruptedException {
+    Path to = Files.createDirectory(Path.of(System.getProperty("samples")));
+    Backup.take(shop, shop.store, to.resolve("backup"), TAKEN_AT_MS, _ -> {});
+    try (var directory = new DataDirectory(to.resolve("coordinator"), "c1", List.of("c1"));
+        ReplicatedLog log = open(directory, batchesInSnapshot + 1)) {
+      for (Batch batch : shop.batches) {
+        assertThat(log.append(Format.encode(new LogEntry.Planned(batch))).join()).isTrue();
+        Thread.sleep(50); // Time to write the snapshot, which the next entry publishes.
+}
+assertThat(log.snapshotIndex()).isEqualTo(batchesInSnapshot);
+    }
+  }
+
+  private ReplicatedLog open(DataDirectory directory, int snapshotEvery) throws IOException {
+    var roster = new Roster(directory.roster(), "c1", List.of(MEMBER));
+    Network nobody = (_, _, _) -> CompletableFuture.failedFuture(new IOException());
+    var log = new ReplicatedLog(directory, roster, nobody, snapshotEvery, replica, this);
+    await().until(() -> log.leadingTerm() > 0);
+    return log;
+  }
+
+  @Override
+  public void leadershipChanged() {}
+
+  @Override
+  public void failed(IOException cause) {
+    throw new AssertionError(cause);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.tidemark.e2e;
+
+import dev.tidemark.model.status.ClusterStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tidemark.cli.Main;
+import dev.tidemark.coordinator.CoordinatorConfig;
+import dev.tidemark.coordinator.CoordinatorProcess;
+import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Role;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes and promotion go on, and nothing is lost, whatever befalls one coordinator. */
+class CoordinatorGroupTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+  private static final Path PRLIMIT = Path.of("/usr/bin/prlimit");
+
+  @TempDir Path dir;
+  private LocalCluster cluster;
+  private Writer writer;
+
+  @BeforeEach
+  void start() {
+    cluster =
+        LocalCluster.in(dir.resolve("cluster"))
+            .nodes(1)
+            .arguments(Role.COORDINATOR, "--snapshot-every=10")
+            .start();
+    writer = new Writer(cluster);
+    writer.writeAndFindAll();
+  }
+
+  @AfterEach
+  void stop() {
+    writer.close();
+    cluster.close();
+  }
+
+  private LocalProcess leader() {
+    return cluster.process(writer.client.admin().cluster().leader());
+  }
+
+  private void awaitWholeGroup() {
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                writer.client.admin().cluster().coordinators().stream()
+                    .allMatch(ClusterStatus.Member::up));
+  }
+
+  /** With {@code -Drounds=N} this also measures how long a row then takes to be searchable. */
+  @Test
+  void theLeaderIsKilledAndWipedThenPaused() {
+    for (int round = 0; round < Integer.getInteger("rounds", 1); round++) {
+      LocalProcess killed = leader();
+      writeAfter("kill", killed::kill);
+      killed.wipe();
+      killed.start();
+      killed.awaitReady();
+
+      LocalProcess paused = leader();
+      writeAfter("pause", paused::pause);
+      paused.resume();
+      awaitWholeGroup();
+      writer.writeAndFindAll();
+    }
+  }
+
+  private void writeAfter(String fault, Runnable inflict) {
+    long started = System.nanoTime();
+    inflict.run();
+    writer.writeAndFindAll();
+    System.out.printf("searchable %d ms after %s%n", (System.nanoTime() - started) / 1_000_000, fault);
+  }
+
+  @Test
+  void aLeaderThatCannotWriteStopsAndComesBackWhole() throws Exception {
+    assumeTrue(Files.exists(PRLIMIT), "needs prlimit");
+    LocalProcess full = leader();
+    var limit = new ProcessBuilder(PRLIMIT.toString(), "--pid=" + full.pid(), "--fsize=1");
+    assertThat(limit.start().waitFor()).isZero();
+
+    writer.writeAndFindAll();
+    await().atMost(PATIENCE).until(() -> !full.isAlive());
+    full.start();
+    full.awaitReady();
+    leader().kill();
+    writer.writeAndFindAll();
+  }
+
+  @Test
+  void aReplacementAtANewAddressCanLeadWithoutAnyRestart() throws IOException {
+    cluster.process("c3").kill();
+    var replacement = new Member("c3", freeAddress());
+    List<Member> members =
+        List.of(
+            new Member("c1", cluster.process("c1").address()),
+            new Member("c2", cluster.process("c2").address()),
+            replacement);
+    var out = new PrintWriter(System.out, true, UTF_8);
+    String known = "--coordinators=" + members.getFirst().address();
+    assertThat(Main.run(out, out, "replace-member", replacement.toString(), known)).isZero();
+
+    try (var c3 = CoordinatorProcess.start(CoordinatorConfig.of("c3", members, dir.resolve("c3")))) {
+      await().atMost(PATIENCE).until(() -> c3.standing().caughtUp());
+      // Elections are random, so depose leaders until the new member wins one.
+      for (LocalProcess old = leader(); !old.id().equals("c3"); old = leader()) {
+        old.pause();
+        writer.writeAndFindAll();
+        old.resume();
+        awaitWholeGroup();
+      }
+      writer.writeAndFindAll();
+      assertThat(writer.client.admin().cluster().coordinators())
+          .extracting(ClusterStatus.Member::address)
+          .containsExactlyElementsOf(Member.addresses(members));
+    }
+  }
+
+  private static String freeAddress() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+}
