@@ -71,6 +71,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     directory,
                     roster,
                     Network.over(wire),
+                    wire.faults(),
                     config.snapshotEvery(),
                     replica,
                     new LogNews()));

@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
@@ -18,18 +21,14 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.store.Checksums;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 
 /** A catalog and its store, which a test changes as a planner and a worker would. */
 final class Shop implements LiveCatalog {

@@ -1,5 +1,13 @@
 package dev.tidemark.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.Recovery;
+import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
@@ -13,24 +21,16 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-
-import dev.tidemark.coordinator.backup.Backup;
-import dev.tidemark.coordinator.backup.Recovery;
-import dev.tidemark.coordinator.disk.DataDirectory;
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.Faults;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -129,15 +129,16 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
       for (Batch batch : shop.batches) {
         assertThat(log.append(Format.encode(new LogEntry.Planned(batch))).join()).isTrue();
         Thread.sleep(50); // Time to write the snapshot, which the next entry publishes.
-}
-assertThat(log.snapshotIndex()).isEqualTo(batchesInSnapshot);
+      }
+      assertThat(log.snapshotIndex()).isEqualTo(batchesInSnapshot);
     }
   }
 
   private ReplicatedLog open(DataDirectory directory, int snapshotEvery) throws IOException {
     var roster = new Roster(directory.roster(), "c1", List.of(MEMBER));
     Network nobody = (_, _, _) -> CompletableFuture.failedFuture(new IOException());
-    var log = new ReplicatedLog(directory, roster, nobody, snapshotEvery, replica, this);
+    var log =
+        new ReplicatedLog(directory, roster, nobody, new Faults(), snapshotEvery, replica, this);
     await().until(() -> log.leadingTerm() > 0);
     return log;
   }

@@ -1,50 +1,34 @@
 package dev.tidemark.e2e;
 
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.api.SearchResponse;
-import dev.tidemark.cli.Main;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
   private static final String SHOP = Writer.COLLECTION;
 
-  @TempDir Path dir;
+  @TempDir Path backup;
 
-  private LocalCluster start(String name) {
-    return LocalCluster.in(dir.resolve(name)).nodes(2).store(storeOf(dir.resolve(name))).start();
+  private static LocalCluster start(String name) {
+    String store = Clusters.emptyDir(name).resolve("objects").toString();
+    return Clusters.named(name).nodes(2).store(store).start();
   }
 
-  private static String storeOf(Path cluster) {
-    return cluster + "-store";
-  }
-
-  private String run(String command, LocalCluster cluster, int exitCode) {
-    var text = new StringWriter();
-    var out = new PrintWriter(text);
-    int code =
-        Main.run(
-            out,
-            out,
-            command,
-            dir.resolve("backup").toString(),
+  private static Cli cli(LocalCluster cluster) {
+    return new Cli(
+        List.of(
             "--coordinators=" + cluster.process("c2").address(),
-            "--store=" + storeOf(cluster.dir()));
-    assertThat(code).as(text.toString()).isEqualTo(exitCode);
-    return text.toString();
+            "--store=" + cluster.dir().resolve("objects")));
   }
 
   @Test
@@ -52,7 +36,7 @@ class BackupTest {
     int savedBefore;
     SearchResponse lastSeen;
     long lastTerm;
-    try (LocalCluster old = start("old");
+    try (LocalCluster old = start("backed-up");
         var writer = new Writer(old)) {
       var done = new AtomicBoolean();
       CompletableFuture<Void> load =
@@ -64,20 +48,20 @@ class BackupTest {
                 }
               },
               Thread::startVirtualThread);
-      await().atMost(Duration.ofMinutes(1)).until(() -> writer.rows() > 30);
-      run("backup", old, 0);
+      Eventually.holds(() -> assertThat(writer.rows()).isGreaterThan(30));
+      cli(old).ok("backup", backup);
       savedBefore = writer.rows();
-      assertThat(run("backup", old, 0)).startsWith("Backed up 1 collection as of");
+      assertThat(cli(old).ok("backup", backup)).startsWith("Backed up 1 collection as of");
       done.set(true);
       load.join();
       lastSeen = writer.writeAndFindAll();
       lastTerm = writer.client.admin().cluster().term();
-      assertThat(run("restore", old, 1)).contains("needs a new one");
+      assertThat(cli(old).fails("restore", backup)).contains("needs a new one");
     }
 
-    try (LocalCluster fresh = start("new");
+    try (LocalCluster fresh = start("restored");
         TidemarkClient client = Writer.clientOf(fresh)) {
-      assertThat(run("restore", fresh, 0)).startsWith("Restored 1 collection");
+      assertThat(cli(fresh).ok("restore", backup)).startsWith("Restored 1 collection");
       long change = client.write(SHOP, new Batch().put("new", Map.of("title", "toaster")));
       var request = Writer.everyRow().minVersion(lastSeen.version()).minChange(change).build();
       SearchResponse restored = client.search(SHOP, request);

@@ -1,35 +1,30 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.model.status.ClusterStatus;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidemark.cli.Main;
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.CoordinatorProcess;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.model.status.ClusterStatus;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Writes and promotion go on, and nothing is lost, whatever befalls one coordinator. */
 class CoordinatorGroupTest {
-  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Path PRLIMIT = Path.of("/usr/bin/prlimit");
 
   @TempDir Path dir;
@@ -37,9 +32,9 @@ class CoordinatorGroupTest {
   private Writer writer;
 
   @BeforeEach
-  void start() {
+  void start(TestInfo test) {
     cluster =
-        LocalCluster.in(dir.resolve("cluster"))
+        Clusters.named("group-" + test.getTestMethod().orElseThrow().getName())
             .nodes(1)
             .arguments(Role.COORDINATOR, "--snapshot-every=10")
             .start();
@@ -59,7 +54,7 @@ class CoordinatorGroupTest {
 
   private void awaitWholeGroup() {
     await()
-        .atMost(PATIENCE)
+        .atMost(Eventually.LIMIT)
         .until(
             () ->
                 writer.client.admin().cluster().coordinators().stream()
@@ -88,7 +83,8 @@ class CoordinatorGroupTest {
     long started = System.nanoTime();
     inflict.run();
     writer.writeAndFindAll();
-    System.out.printf("searchable %d ms after %s%n", (System.nanoTime() - started) / 1_000_000, fault);
+    System.out.printf(
+        "searchable %d ms after %s%n", (System.nanoTime() - started) / 1_000_000, fault);
   }
 
   @Test
@@ -99,7 +95,7 @@ class CoordinatorGroupTest {
     assertThat(limit.start().waitFor()).isZero();
 
     writer.writeAndFindAll();
-    await().atMost(PATIENCE).until(() -> !full.isAlive());
+    await().atMost(Eventually.LIMIT).until(() -> !full.isAlive());
     full.start();
     full.awaitReady();
     leader().kill();
@@ -115,12 +111,11 @@ class CoordinatorGroupTest {
             new Member("c1", cluster.process("c1").address()),
             new Member("c2", cluster.process("c2").address()),
             replacement);
-    var out = new PrintWriter(System.out, true, UTF_8);
-    String known = "--coordinators=" + members.getFirst().address();
-    assertThat(Main.run(out, out, "replace-member", replacement.toString(), known)).isZero();
+    Cli.OFFLINE.ok("replace-member", replacement, "--coordinators=" + members.getFirst().address());
 
-    try (var c3 = CoordinatorProcess.start(CoordinatorConfig.of("c3", members, dir.resolve("c3")))) {
-      await().atMost(PATIENCE).until(() -> c3.standing().caughtUp());
+    try (var c3 =
+        CoordinatorProcess.start(CoordinatorConfig.of("c3", members, dir.resolve("c3")))) {
+      await().atMost(Eventually.LIMIT).until(() -> c3.standing().caughtUp());
       // Elections are random, so depose leaders until the new member wins one.
       for (LocalProcess old = leader(); !old.id().equals("c3"); old = leader()) {
         old.pause();
@@ -135,7 +130,7 @@ class CoordinatorGroupTest {
     }
   }
 
-  private static String freeAddress() throws IOException {
+  static String freeAddress() throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return "127.0.0.1:" + socket.getLocalPort();
     }

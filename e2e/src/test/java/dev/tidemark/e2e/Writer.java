@@ -1,10 +1,5 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.model.Field;
-import dev.tidemark.model.FieldType;
-import java.util.List;
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.CreateRequest;
@@ -13,8 +8,12 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 
 /** Fills one collection a row at a time, and knows how many rows have been saved. */
 final class Writer implements AutoCloseable {

@@ -7,7 +7,7 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface GroupRequest {
   /** Asks for the member's {@link Standing}, once it has merged {@code roster} into its own. */
-  record Poll(List<Member> roster) implements GroupRequest {}
+  record Poll(long group, List<Member> roster) implements GroupRequest {}
 
   /** One of Ratis's own requests. The reply is Ratis's own too. */
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.

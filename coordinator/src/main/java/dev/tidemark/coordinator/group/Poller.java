@@ -1,7 +1,12 @@
 package dev.tidemark.coordinator.group;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.tidemark.coordinator.disk.Format;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +39,12 @@ public final class Poller {
   /** Asks {@code addresses} at once, and returns the standing of those that answer, by id. */
   public static Map<String, Standing> poll(
       Network network, List<String> addresses, List<Member> roster) {
-    byte[] request = Format.encode(new GroupRequest.Poll(roster));
+    return poll(network, addresses, new GroupRequest.Poll(Roster.NO_GROUP, roster));
+  }
+
+  private static Map<String, Standing> poll(
+      Network network, List<String> addresses, GroupRequest.Poll poll) {
+    byte[] request = Format.encode(poll);
     List<CompletableFuture<Optional<Standing>>> answers = new ArrayList<>();
     for (String address : addresses) {
       answers.add(
@@ -50,10 +60,10 @@ public final class Poller {
 
   /** Runs one round, and blocks until every member has answered or timed out. */
   public void round() throws IOException {
-    Map<String, Standing> answers =
-        poll(network, Member.addresses(roster.others()), roster.members());
+    var request = new GroupRequest.Poll(roster.group(), roster.members());
+    Map<String, Standing> answers = poll(network, Member.addresses(roster.others()), request);
     for (Standing answer : answers.values()) {
-      roster.merge(answer.roster());
+      roster.merge(answer.group(), answer.roster());
     }
     Standing self = own.get();
     answers.put(self.member().id(), self);
@@ -61,13 +71,41 @@ public final class Poller {
     answers.values().removeIf(s -> !roster.seats(s.member()) || !s.roster().equals(self.roster()));
     heard = answers;
 
-    List<Member> missing =
-        self.roster().stream().filter(m -> !answers.containsKey(m.id())).toList();
-    if (missing.isEmpty()) {
+    Optional<String> obstacle = obstacle(self, answers);
+    if (obstacle.isEmpty()) {
       gate.heard(List.copyOf(answers.values()));
     }
     gate.reached(self.logEnd());
-    report(missing);
+    report(obstacle.orElse(""));
+  }
+
+  /** What keeps a round from counting. Where nothing does, a new directory joins the group. */
+  private Optional<String> obstacle(Standing self, Map<String, Standing> answers)
+      throws IOException {
+    List<Member> missing =
+        self.roster().stream().filter(m -> !answers.containsKey(m.id())).toList();
+    if (!missing.isEmpty()) {
+      return Optional.of("until it hears from " + missing + ", with the same list of members");
+    }
+    Map<Long, List<String>> groups =
+        answers.values().stream()
+            .filter(standing -> standing.group() != Roster.NO_GROUP)
+            .collect(groupingBy(Standing::group, mapping(s -> s.member().id(), toList())));
+    if (groups.size() > 1) {
+      return Optional.of(
+          "because these have the directories of different clusters: " + groups.values());
+    }
+    if (self.group() == Roster.NO_GROUP) {
+      String founder = self.roster().getFirst().id();
+      if (!groups.isEmpty()) {
+        roster.join(groups.keySet().iterator().next());
+      } else if (founder.equals(self.member().id())) {
+        roster.join(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+      } else {
+        return Optional.of("until " + founder + " founds the group");
+      }
+    }
+    return Optional.empty();
   }
 
   /** Whether the member answered the last round and had passed its gate. */
@@ -81,12 +119,12 @@ public final class Poller {
     return condition;
   }
 
-  private void report(List<Member> missing) {
+  private void report(String obstacle) {
     String now;
     if (!roster.seats(roster.self())) {
       now = "replaced: its seat belongs to " + roster.seat(roster.self().id());
     } else if (gate.isHeld()) {
-      now = "held until it hears from " + missing + ", with the same list of members";
+      now = "held " + obstacle;
     } else {
       now = gate.isOpen() ? "caught up" : "catching up";
     }

@@ -25,10 +25,14 @@ public final class Roster {
   static final Comparator<Member> SUCCESSION =
       Comparator.comparingLong(Member::generation).thenComparing(Member::address);
 
-  private record Saved(List<Member> replacements) {}
+  /** The {@link #group} of a member that has yet to join one, and of an operator's command. */
+  public static final long NO_GROUP = 0;
+
+  private record Saved(long group, List<Member> replacements) {}
 
   private final Path file;
   private final Member self;
+  private volatile long group;
   private volatile Map<String, Member> seats;
   private Consumer<List<Member>> watcher = _ -> {};
 
@@ -38,13 +42,30 @@ public final class Roster {
     this.seats = configured.stream().collect(Collectors.toMap(Member::id, member -> member));
     this.self = seat(self);
     if (Files.exists(file)) {
-      seats = merged(Format.decode(Files.readAllBytes(file), Saved.class).replacements());
+      Saved saved = Format.decode(Files.readAllBytes(file), Saved.class);
+      group = saved.group();
+      seats = merged(saved.replacements());
     }
   }
 
   /** This process, whether or not it still holds its seat. */
   public Member self() {
     return self;
+  }
+
+  /** A random number that tells this group from any other, even one with the same members. */
+  public long group() {
+    return group;
+  }
+
+  public boolean isForeign(long otherGroup) {
+    return group != NO_GROUP && otherGroup != NO_GROUP && otherGroup != group;
+  }
+
+  /** Saves which group this directory belongs to from now on. */
+  synchronized void join(long newGroup) throws IOException {
+    save(newGroup, seats);
+    group = newGroup;
   }
 
   public List<Member> members() {
@@ -66,11 +87,13 @@ public final class Roster {
   }
 
   /** Takes over the replacements in another roster. */
-  public synchronized void merge(List<Member> other) throws IOException {
+  public synchronized void merge(long otherGroup, List<Member> other) throws IOException {
+    if (isForeign(otherGroup)) {
+      return;
+    }
     Map<String, Member> merged = merged(other);
     if (!merged.equals(seats)) {
-      var saved = new Saved(merged.values().stream().filter(m -> m.generation() > 0).toList());
-      DurableFiles.replace(file, out -> out.write(Format.encode(saved)));
+      save(group, merged);
       seats = merged;
       watcher.accept(members());
     }
@@ -80,6 +103,12 @@ public final class Roster {
   public synchronized void watch(Consumer<List<Member>> newWatcher) {
     watcher = newWatcher;
     watcher.accept(members());
+  }
+
+  private void save(long ofGroup, Map<String, Member> members) throws IOException {
+    var saved =
+        new Saved(ofGroup, members.values().stream().filter(m -> m.generation() > 0).toList());
+    DurableFiles.replace(file, out -> out.write(Format.encode(saved)));
   }
 
   private Map<String, Member> merged(List<Member> other) {

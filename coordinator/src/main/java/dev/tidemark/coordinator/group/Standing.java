@@ -9,6 +9,7 @@ import java.util.List;
  */
 public record Standing(
     Member member,
+    long group,
     long term,
     LogEnd logEnd,
     boolean caughtUp,

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.log;
 
+import dev.tidemark.wire.Faults;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -7,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -25,14 +27,17 @@ final class ReplicaMachine extends BaseStateMachine {
 
   private final Replica replica;
   private final Snapshots snapshots;
+  private final Faults faults;
   private final ReplicatedLog.Listener listener;
   private final Parts parts = new Parts();
   private long bytesSinceSnapshot;
   private volatile boolean paused;
 
-  ReplicaMachine(Replica replica, Path snapshotDraft, ReplicatedLog.Listener listener) {
+  ReplicaMachine(
+      Replica replica, Path snapshotDraft, Faults faults, ReplicatedLog.Listener listener) {
     this.replica = replica;
     this.snapshots = new Snapshots(snapshotDraft);
+    this.faults = faults;
     this.listener = listener;
   }
 
@@ -89,6 +94,17 @@ final class ReplicaMachine extends BaseStateMachine {
       listener.failed(new IOException("could not save a snapshot", e));
       return RaftLog.INVALID_LOG_INDEX;
     }
+  }
+
+  /** Ratis calls this before each sync of the log, which makes it the place for fault hooks. */
+  @Override
+  public CompletableFuture<Void> flush(long index) {
+    long started = System.nanoTime();
+    while (System.nanoTime() - started < faults.knob("log_sync_ms") * 1e6
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Ratis is about to install the leader's snapshot. */

@@ -10,6 +10,7 @@ import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.group.Standing;
+import dev.tidemark.wire.Faults;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -25,6 +26,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -32,6 +34,8 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member's part of the replicated log. It has no reads: Ratis's can be stale on a leader that
@@ -47,10 +51,14 @@ public final class ReplicatedLog implements Closeable {
     void failed(IOException cause);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
   private static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("74696465-6d61-726b-0000-000000000001"));
   private static final long GATE_POLL_MS = 50;
   private static final long POLL_MS = 500;
+
+  /** A leader whose disk takes no write in this many rounds of polling gives way. */
+  private static final int STALLED_ROUNDS = 6;
 
   private final Roster roster;
   private final Listener listener;
@@ -64,6 +72,10 @@ public final class ReplicatedLog implements Closeable {
   private final Thread watcher;
   private volatile boolean closed;
 
+  // Confined to the watcher.
+  private long flushed;
+  private int stalledRounds;
+
   /**
    * Loads the snapshot and the log, and starts behind the gate.
    *
@@ -73,6 +85,7 @@ public final class ReplicatedLog implements Closeable {
       DataDirectory directory,
       Roster roster,
       Network network,
+      Faults faults,
       int snapshotEvery,
       Replica replica,
       Listener listener)
@@ -81,7 +94,7 @@ public final class ReplicatedLog implements Closeable {
     this.listener = listener;
     List<RaftPeer> seats =
         roster.members().stream().map(m -> RaftPeer.newBuilder().setId(m.id()).build()).toList();
-    machine = new ReplicaMachine(replica, directory.snapshotDraft(), listener);
+    machine = new ReplicaMachine(replica, directory.snapshotDraft(), faults, listener);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(roster.self().id()))
@@ -152,8 +165,8 @@ public final class ReplicatedLog implements Closeable {
   public byte[] answer(GroupRequest request) throws IOException {
     return switch (request) {
       case GroupRequest.Raft raft -> receiver.receive(raft);
-      case GroupRequest.Poll(List<Member> theirs) -> {
-        roster.merge(theirs);
+      case GroupRequest.Poll(long group, List<Member> theirs) -> {
+        roster.merge(group, theirs);
         yield Format.encode(standing());
       }
     };
@@ -163,7 +176,8 @@ public final class ReplicatedLog implements Closeable {
     List<Member> members = roster.members();
     LogEnd end = logEnd();
     long term = division.getInfo().getCurrentTerm();
-    return new Standing(roster.self(), term, end, gate.isOpen(), leadingTerm() > 0, members);
+    return new Standing(
+        roster.self(), roster.group(), term, end, gate.isOpen(), leadingTerm() > 0, members);
   }
 
   /** Whether it has passed the gate and knows of a leader. */
@@ -210,6 +224,7 @@ public final class ReplicatedLog implements Closeable {
         if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
           throw new IOException("the log closed itself after an error");
         }
+        giveWayIfDiskHangs();
         poller.round();
         if (!roster.seats(roster.self())) {
           throw new IOException("this coordinator was " + poller.condition());
@@ -222,6 +237,24 @@ public final class ReplicatedLog implements Closeable {
       if (!closed) {
         listener.failed(new IOException(e.getMessage(), e));
       }
+    }
+  }
+
+  /** Nothing commits until the leader has written it, yet its heartbeats keep it in office. */
+  private void giveWayIfDiskHangs() throws IOException {
+    RaftLog log = division.getRaftLog();
+    long index = log.getFlushIndex();
+    boolean stalled =
+        division.getInfo().isLeader() && index == flushed && index < log.getNextIndex() - 1;
+    flushed = index;
+    stalledRounds = stalled ? stalledRounds + 1 : 0;
+    if (stalledRounds >= STALLED_ROUNDS && roster.members().size() > 1) {
+      LOG.warn("The disk has stopped taking writes, so this member gives up the lead");
+      stalledRounds = 0;
+      var _ =
+          server.transferLeadershipAsync(
+              new TransferLeadershipRequest(
+                  client, server.getId(), GROUP, CallId.getAndIncrement(), null, POLL_MS));
     }
   }
 

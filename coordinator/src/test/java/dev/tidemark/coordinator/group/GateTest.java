@@ -10,7 +10,7 @@ class GateTest {
 
   private static Standing at(long term, long entryTerm, long index) {
     var end = new LogEnd(entryTerm, index);
-    return new Standing(new Member("c", "localhost:1"), term, end, false, false, List.of());
+    return new Standing(new Member("c", "localhost:1"), 1, term, end, false, false, List.of());
   }
 
   @Test

@@ -89,6 +89,33 @@ class OldDiskTest {
     }
   }
 
+  @Test
+  void aDiskFromAnEarlierClusterIsHeldHoweverLongItsLog() throws IOException {
+    try (var earlier = new TestGroup(dir, 3, 1_000).startAll()) {
+      earlier.write(20);
+      earlier.assertNothingLost();
+      earlier.stopAll();
+      earlier.saveDisk("c1");
+      for (String id : earlier.ids()) {
+        earlier.wipe(id);
+      }
+    }
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(2, "new");
+      group.stop("c1");
+      group.rollBack("c1");
+      group.start("c1");
+      TestGroup.until(
+          "it says why",
+          () -> group.get("c1").log.poller().condition().contains("different clusters"));
+      group.write(2, "new");
+      assertThat(group.get("c1").log.standing().caughtUp()).isFalse();
+      group.stop("c1");
+      group.wipe("c1");
+      group.startAll().assertNothingLost();
+    }
+  }
+
   static LongStream seeds() {
     return LongStream.range(0, Integer.getInteger("seeds", 2));
   }

@@ -61,6 +61,30 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aLeaderWhoseDiskHangsGivesWay() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(1);
+      String old = group.leader();
+      group.slowDisk(old, Double.MAX_VALUE);
+      group.write(3);
+      assertThat(group.leader()).isNotEqualTo(old);
+      group.slowDisk(old, 0);
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
+  void followersWhoseDisksAreSlowerThanAnElectionStillConfirm() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(1);
+      group.ids().forEach(id -> group.slowDisk(id, 2 * RatisSettings.ELECTION_MAX_MS));
+      group.write(1);
+      group.ids().forEach(id -> group.slowDisk(id, 0));
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
   void aTornEntryIsFetchedAgain() throws IOException {
     try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
       group.write(5, "x".repeat(100));

@@ -50,7 +50,9 @@ final class TestGroup implements AutoCloseable {
       wire = new Wire(member.id(), 1, WireOptions.DEFAULT);
       try {
         var roster = new Roster(directory.roster(), member.id(), configured);
-        log = new ReplicatedLog(directory, roster, network(wire), snapshotEvery, ledger, this);
+        log =
+            new ReplicatedLog(
+                directory, roster, network(wire), wire.faults(), snapshotEvery, ledger, this);
       } catch (IOException e) {
         wire.close();
         directory.close();
@@ -186,6 +188,13 @@ final class TestGroup implements AutoCloseable {
 
   void faults(String id, Set<String> dropTo, Set<String> dropFrom) {
     get(id).wire.faults().set(new FaultPlan(dropTo, dropFrom, Map.of(), 0, "", Map.of()));
+  }
+
+  void slowDisk(String id, double syncMs) {
+    get(id)
+        .wire
+        .faults()
+        .set(new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("log_sync_ms", syncMs)));
   }
 
   Optional<Running> leading() {
