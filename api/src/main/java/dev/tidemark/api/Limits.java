@@ -21,6 +21,10 @@ public final class Limits {
   public static final int MAX_DIMENSIONS = 1024;
 
   public static final int MAX_HITS = 1_000;
+
+  /** All the rows of one answer. */
+  public static final int MAX_PAGE_BYTES = 8 << 20;
+
   public static final int MAX_TEXT_CHARS = 1_024;
   public static final int MAX_FILTERS = 64;
   public static final int MAX_IN_VALUES = 1_024;

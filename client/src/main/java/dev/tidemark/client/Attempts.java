@@ -109,7 +109,11 @@ final class Attempts {
     Node latest = running.lastEntry().getKey();
     if (latest.silentSince(now - patience)) {
       latest.avoid();
-      return true;
+      // If every node seems silent, the likelier cause is a stall here, and hedges would add to it.
+      Node other = nodes.choose(preferred, running.keySet());
+      if (other != null && !other.avoided(now)) {
+        return true;
+      }
     }
     return now - lastStart >= BUSY_PATIENCE * patience;
   }
@@ -145,6 +149,8 @@ final class Attempts {
     try {
       Reply reply = node.exchange(request);
       return reply.ok() ? new Answered(node, reply) : new Failed(node, reply.refusal());
+    } catch (InterruptedException e) {
+      return new Failed(node, new TidemarkException(ErrorCode.UNAVAILABLE, "called off", e));
     } catch (IOException | RuntimeException e) {
       if (!Thread.currentThread().isInterrupted()) {
         node.avoid();

@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -31,11 +32,15 @@ final class Connections implements AutoCloseable {
   /** Well under the minute after which a node closes an idle connection. */
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Further requests wait here, where they are cheap and can still be called off. */
+  private static final int MAX_IN_USE = 256;
+
   private record Idle(DefaultBHttpClientConnection connection, long since) {}
 
   private final URI url;
   private final @Nullable SSLContext tls;
   private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
+  private final Semaphore turns = new Semaphore(MAX_IN_USE, true);
   private volatile boolean closed;
 
   Connections(URI url, @Nullable SSLContext tls) {
@@ -43,7 +48,16 @@ final class Connections implements AutoCloseable {
     this.tls = tls;
   }
 
-  Reply exchange(Request request) throws IOException {
+  Reply exchange(Request request) throws IOException, InterruptedException {
+    turns.acquire();
+    try {
+      return exchangeInTurn(request);
+    } finally {
+      turns.release();
+    }
+  }
+
+  private Reply exchangeInTurn(Request request) throws IOException {
     Idle reused = takeIdle();
     if (reused != null) {
       try {

@@ -27,7 +27,7 @@ final class Node implements AutoCloseable {
     return url;
   }
 
-  Reply exchange(Request request) throws IOException {
+  Reply exchange(Request request) throws IOException, InterruptedException {
     inFlight.incrementAndGet();
     try {
       Reply reply = connections.exchange(request);

@@ -3,13 +3,16 @@ package dev.tidemark.engine;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Hit;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.api.Sort;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -120,6 +123,13 @@ public final class Query {
     views.sort(Comparator.comparingInt(ShardView::shard));
     List<Partial.Ranked> page = ranked.subList(0, Math.min(ranked.size(), request.limit()));
     List<Hit> hits = page.stream().map(Partial.Ranked::hit).toList();
+    if (hits.stream().mapToLong(hit -> hit.row().bytes().length).sum() > Limits.MAX_PAGE_BYTES) {
+      throw new TidemarkException(
+          ErrorCode.TOO_LARGE,
+          "a page's rows take at most "
+              + Limits.MAX_PAGE_BYTES
+              + " bytes: lower limit, and follow cursor");
+    }
     boolean more =
         !page.isEmpty()
             && page.size() == request.limit()

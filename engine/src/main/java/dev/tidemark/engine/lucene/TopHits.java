@@ -1,6 +1,7 @@
 package dev.tidemark.engine.lucene;
 
 import dev.tidemark.api.Hit;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.Ordering;
 import dev.tidemark.engine.Partial;
@@ -63,15 +64,25 @@ final class TopHits {
     return best.size() < limit ? Float.NEGATIVE_INFINITY : best.element().score;
   }
 
+  /**
+   * The hits in order. It stops after the row that passes {@link Limits#MAX_PAGE_BYTES}: a page
+   * that had any later one would have all of these too, and is refused.
+   */
   List<Partial.Ranked> fetch() {
-    var hits = new Partial.Ranked[best.size()];
-    for (int i = hits.length - 1; i >= 0; i--) {
-      Candidate hit = best.remove();
+    var worstFirst = new ArrayList<Candidate>(best.size());
+    while (!best.isEmpty()) {
+      worstFirst.add(best.remove());
+    }
+    var hits = new ArrayList<Partial.Ranked>(worstFirst.size());
+    long bytes = 0;
+    while (!worstFirst.isEmpty() && bytes <= Limits.MAX_PAGE_BYTES) {
+      Candidate hit = worstFirst.removeLast();
       String id = new String(hit.parts.id(), StandardCharsets.UTF_8);
       var row = new RawJson(hit.rows.json(hit.row));
-      hits[i] = new Partial.Ranked(hit.position, new Hit(id, hit.score, row));
+      bytes += row.bytes().length;
+      hits.add(new Partial.Ranked(hit.position, new Hit(id, hit.score, row)));
     }
-    return List.of(hits);
+    return hits;
   }
 
   /** The cursor and the worst hit so far, in terms of one segment's ranks. */

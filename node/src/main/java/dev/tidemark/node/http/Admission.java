@@ -24,6 +24,7 @@ final class Admission {
   // Apart, so that a flood of writes cannot crowd searches out.
   private final Room writes;
   private final Room others;
+  private final Room replies;
 
   Admission(
       List<Endpoint> endpoints,
@@ -35,6 +36,7 @@ final class Admission {
     this.tokens = tokens;
     this.writes = new Room(heapBytes / 8);
     this.others = new Room(heapBytes / 8);
+    this.replies = new Room(heapBytes / 8);
   }
 
   Admitted admit(HttpRequest head) {
@@ -97,7 +99,12 @@ final class Admission {
     return Endpoint.segments(query < 0 ? head.uri() : head.uri().substring(0, query));
   }
 
+  /** For large replies, which clients may be slow to take. */
+  Room replies() {
+    return replies;
+  }
+
   long bytesHeld() {
-    return writes.used() + others.used();
+    return writes.used() + others.used() + replies.used();
   }
 }

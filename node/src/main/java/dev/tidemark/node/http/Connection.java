@@ -46,6 +46,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long DISCARD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long CHECK_SECONDS = 5;
 
+  /** A smaller reply goes straight into the socket's buffer, and needs no room. */
+  private static final int LARGE_REPLY_BYTES = 64 << 10;
+
   private static final class Exchange {
     final HttpRequest head;
     final long startNanos = System.nanoTime();
@@ -211,6 +214,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         reply = reply.with("allow", admission.allowed(current.head));
       }
     }
+    int held = reply.body().length >= LARGE_REPLY_BYTES ? reply.body().length : 0;
+    try {
+      if (held > 0) {
+        admission.replies().take(held, 0);
+      }
+    } catch (TidemarkException noRoom) {
+      answer(context, current, null, noRoom);
+      return;
+    }
     long now = System.nanoTime();
     metrics.answered(call, now - current.startNanos);
     deadline = now + CLIENT_NANOS;
@@ -220,6 +232,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         .writeAndFlush(response(reply, current))
         .addListener(
             written -> {
+              admission.replies().release(held);
               current.written = true;
               current.keepAlive &= written.isSuccess();
               endIfOver(context, current);

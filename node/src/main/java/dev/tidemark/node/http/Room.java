@@ -4,7 +4,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the bytes that requests hold, from their first header until their reply is sent. */
+/** Bounds the bytes that requests or replies hold. */
 final class Room {
   private final long limit;
   private final AtomicLong used = new AtomicLong();

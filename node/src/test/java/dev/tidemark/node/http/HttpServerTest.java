@@ -3,8 +3,12 @@ package dev.tidemark.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Json;
 import dev.tidemark.api.Limits;
+import dev.tidemark.api.RawJson;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -15,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -98,6 +103,27 @@ class HttpServerTest {
         .isEqualTo(400);
     TestServer.await(() -> server.send("GET /metrics", "").body().contains(NOTHING_HELD));
     assertThat(backend.asked).noneMatch(String.class::isInstance);
+  }
+
+  @Test
+  void aReplyThatIsNotTakenHoldsRoomUntilItsConnectionCloses() throws Exception {
+    var hit = new Hit("a", 0, new RawJson(Json.write("x".repeat(32 << 20))));
+    var large =
+        new SampleBackend() {
+          @Override
+          public CompletableFuture<SearchResponse> search(
+              String collection, SearchRequest request) {
+            return CompletableFuture.completedFuture(
+                new SearchResponse(1, 1, 1, List.of(hit), Map.of(), null, null));
+          }
+        };
+    try (var slow = new TestServer(large)) {
+      try (Socket socket = slow.open(TestServer.request(SEARCH, ""))) {
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+        assertThat(slow.send("GET /metrics", "").body()).containsPattern("held_bytes 3.35\\d+E7");
+      }
+      TestServer.await(() -> slow.send("GET /metrics", "").body().contains(NOTHING_HELD));
+    }
   }
 
   @Test
