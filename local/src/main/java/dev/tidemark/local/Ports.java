@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Finds free loopback ports. They lie below the range that kernels use for outgoing connections,
  * one of which could otherwise take a process's port while it is down.
  */
-final class Ports {
+public final class Ports {
   private static final int FIRST = 10_240;
   private static final int COUNT = 22_000;
 
@@ -20,7 +20,7 @@ final class Ports {
   private Ports() {}
 
   /** A free port that this JVM has not handed out lately, and that is not in {@code taken}. */
-  static synchronized int next(Set<Integer> taken) {
+  public static synchronized int next(Set<Integer> taken) {
     for (int tries = 0; tries < COUNT; tries++) {
       cursor = (cursor + 1) % COUNT;
       int port = FIRST + cursor;
