@@ -15,6 +15,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import dev.tidemark.sim.Violation.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class BarrierCheck {
   private static final class Voice {
     Session session = Session.NONE;
     long sequence;
+    Session offered = Session.NONE;
     long heardAtMs;
 
     /** Routes up to this one were offered before a silence, and may have been given up. */
@@ -50,9 +52,10 @@ final class BarrierCheck {
     /** By entry, the routes that it last said it admits at or pins. */
     final Map<String, List<Long>> used = new LinkedHashMap<>();
 
-    /** By node, what its present process has open, and what it has closed. */
+    /** By node: what its present process has open, has reported ready, and has closed since. */
     final Map<String, List<HeldSlice<?>>> open = new HashMap<>();
 
+    final Map<String, Set<SliceId>> ready = new HashMap<>();
     final Map<String, Set<SliceId>> closed = new HashMap<>();
 
     /** What any process has opened of current or later. */
@@ -73,6 +76,7 @@ final class BarrierCheck {
     for (Watch watch : watches.values()) {
       watch.used.remove(node);
       watch.open.remove(node);
+      watch.ready.remove(node);
       watch.closed.remove(node);
     }
     holdings.put(node, new HashMap<>());
@@ -89,13 +93,19 @@ final class BarrierCheck {
     }
   }
 
-  /** A report has reached the leading planner. It counts unless it follows a gap. */
+  /** A planner has offered a node a session, and no longer listens to its earlier ones. */
+  void sessionOffered(String node, Session session) {
+    Voice voice = voice(node);
+    voice.offered = Collections.max(List.of(voice.offered, session));
+  }
+
+  /** A report has reached the leading planner. It counts unless it is stale or follows a gap. */
   void heard(String node, FromPeer.Report report) {
     Voice voice = voice(node);
     int order = report.session().compareTo(voice.session);
-    if (order > 0
-        ? report.sequence() == 0
-        : order == 0 && report.sequence() == voice.sequence + 1) {
+    boolean inTurn =
+        order > 0 ? report.sequence() == 0 : order == 0 && report.sequence() == voice.sequence + 1;
+    if (inTurn && report.session().equals(voice.offered)) {
       voice.expiredRoutes = silent(voice) ? lastRoute : voice.expiredRoutes;
       voice.session = report.session();
       voice.sequence = report.sequence();
@@ -116,6 +126,10 @@ final class BarrierCheck {
     }
     for (Holding holding : report.holdings()) {
       held.put(holding.collection(), holding);
+      watch(holding.collection())
+          .ready
+          .computeIfAbsent(entry, _ -> new HashSet<>())
+          .addAll(holding.ready());
       var routes = new ArrayList<Long>();
       holding.pins().forEach(pin -> routes.add(pin.route()));
       if (holding.admitting() != null) {
@@ -142,8 +156,10 @@ final class BarrierCheck {
     String collection = slice.spec().name();
     Watch watch = watch(collection);
     Objects.requireNonNull(watch.open.get(node)).remove(slice);
-    watch.closed.computeIfAbsent(node, _ -> new HashSet<>()).add(slice.id());
-    watch.used.forEach((entry, routes) -> check(collection, entry, routes));
+    if (watch.ready.computeIfAbsent(node, _ -> new HashSet<>()).remove(slice.id())) {
+      watch.closed.computeIfAbsent(node, _ -> new HashSet<>()).add(slice.id());
+      watch.used.forEach((entry, routes) -> check(collection, entry, routes));
+    }
   }
 
   private void check(String collection, String entry, List<Long> routes) {

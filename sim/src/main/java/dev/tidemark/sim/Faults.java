@@ -206,26 +206,32 @@ final class Faults {
     }
   }
 
-  /** Ends every fault. The operator puts back from a backup only the rows that no node has. */
+  /** Ends every fault. */
   void heal() {
     sim.trace("fault", () -> "all healed");
     cures.forEach(Runnable::run);
     cures.clear();
+    sim.clock.repeat(() -> 5_000, this::restoreFromBackup);
+  }
+
+  /** The operator puts back only what Tidemark cannot: the rows of segments that no node has. */
+  private boolean restoreFromBackup() {
     for (CollectionState state : sim.log.catalog.collections()) {
       var segments = new ArrayList<Segment>();
       state.current().pieces().forEach(piece -> segments.add(piece.segment()));
       for (Waiting change : state.waiting()) {
-        if (change instanceof Waiting.Seal || state.inNext(change)) {
+        if (change instanceof Waiting.Seal) {
           segments.addAll(change.added());
         }
       }
       for (Segment segment : segments) {
         StoredObject rows = segment.content().rows();
         if (!sim.store.has(rows) && sim.nodes.stream().noneMatch(node -> serves(node, rows))) {
-          segment.content().objects().forEach(sim.store::restore);
+          sim.store.restore(rows);
         }
       }
     }
+    return true;
   }
 
   private static boolean serves(SimNode node, StoredObject object) {

@@ -161,6 +161,9 @@ final class SimCoordinator extends SimProcess {
 
     @Override
     public void send(String to, ToPeer message) {
+      if (message instanceof ToPeer.Open open) {
+        sim.barrier.sessionOffered(to, open.session());
+      }
       Peer peer = sim.peers.get(to);
       if (peer != null && connected.contains(to)) {
         sim.network.tap.toPeer(name, to, message, sent -> carry(peer, sent));

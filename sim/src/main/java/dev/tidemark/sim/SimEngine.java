@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The model engine: builds segments of {@link Row}s, and works out which of them a view shows. */
 final class SimEngine {
@@ -53,6 +54,11 @@ final class SimEngine {
 
   List<Row> rows(Content content) {
     return Objects.requireNonNull(contents.get(content.rows()));
+  }
+
+  /** The rows object that an index was built for, or null if it is no index. */
+  @Nullable StoredObject indexedBy(StoredObject index) {
+    return indexed.get(index);
   }
 
   View open(int shards, List<Piece> pieces) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Simulation {
   final Clock clock = new Clock();
-  final Tally tally = new Tally();
+
   final SimEngine engine = new SimEngine();
   final List<SimCoordinator> coordinators = new ArrayList<>();
   final List<SimNode> nodes = new ArrayList<>();
@@ -42,6 +42,7 @@ final class Simulation {
   /** Is given a line for everything that happens. */
   @Nullable Consumer<String> tracer;
 
+  Tally tally = new Tally();
   private long lastId;
 
   Simulation(Dice dice, PlannerSettings settings) {
@@ -98,6 +99,12 @@ final class Simulation {
   /** The collection as the log has it. */
   CollectionState state(String collection) {
     return log.catalog.collection(collection).orElseThrow();
+  }
+
+  /** Starts counting afresh. */
+  Tally resetTally() {
+    tally = new Tally();
+    return tally;
   }
 
   long nextId() {

@@ -35,6 +35,9 @@ final class Assignments {
                 last != null && isSame(last.next(), next) ? next : current, next);
     long offered = last == null ? 0 : last.route();
     Route offer = holder.offered != null && holder.offered.id() != offered ? holder.offered : null;
+    if (offer != null) {
+      holder.offeredIn = holder.node.nextCommand;
+    }
     boolean entry = holder.isEntry();
     holder.sent =
         new Sent(

@@ -57,10 +57,8 @@ final class Barrier {
   static void reported(Holder entry, @Nullable Holding holding, boolean whole) {
     entry.admitting = holding == null ? null : holding.admitting();
     entry.pins = holding == null ? List.of() : holding.pins();
-    if (whole
-        || (entry.offered != null
-            && entry.admitting != null
-            && entry.admitting.route() == entry.offered.id())) {
+    // An entry that was stopped right after an offer never reports admitting at it.
+    if (whole || entry.node.applied >= entry.offeredIn) {
       entry.offered = null;
     }
   }
@@ -96,6 +94,7 @@ final class Barrier {
           has == null || has.version() < current || (complete && has.route() != route.id());
       if (better && entry.offered == null && entry.node.live && entry.isEntry()) {
         entry.offered = route;
+        entry.offeredIn = Long.MAX_VALUE;
         entry.node.changed.add(entry);
         plan.routes.put(route.id(), route);
       }

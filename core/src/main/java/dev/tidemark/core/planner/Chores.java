@@ -68,11 +68,11 @@ final class Chores {
     var jobs = new ArrayList<Job>();
     for (Piece piece : plan.state.current().pieces()) {
       for (Index index : piece.content().indexes()) {
+        // A compaction that is due may be waiting for a next that cannot load without this index.
         boolean wanted =
-            !rules.spec().wants(index) || Losses.isGone(plan, index.object(), cell.now);
-        if (wanted
-            && !compactions.willRewrite(piece)
-            && !isSwapping(plan, piece.id(), index.field())) {
+            Losses.isGone(plan, index.object(), cell.now)
+                || (!rules.spec().wants(index) && !compactions.willRewrite(piece));
+        if (wanted && !isSwapping(plan, piece.id(), index.field())) {
           jobs.add(
               new Job.Rebuild(
                   rules,

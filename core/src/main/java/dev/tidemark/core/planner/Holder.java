@@ -58,6 +58,9 @@ final class Holder {
   @Nullable Route offered;
   List<Pin> pins = List.of();
 
+  /** The command that carried {@link #offered}. */
+  long offeredIn = Long.MAX_VALUE;
+
   /** The last assignment of this session, on which the next one builds. */
   Assignments.@Nullable Sent sent;
 
