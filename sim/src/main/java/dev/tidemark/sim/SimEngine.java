@@ -87,8 +87,9 @@ final class SimEngine {
         if (other != null && other.row.seal() == row.seal()) {
           throw new Violation(Violation.Kind.WRONG_ANSWER, row + " is twice in " + pieces);
         } else if (other != null) {
-          Located loser = other.row.seal() < row.seal() ? other : found;
-          latest.put(row.id(), loser == other ? found : other);
+          boolean newer = row.seal() > other.row.seal();
+          Located loser = newer ? other : found;
+          latest.put(row.id(), newer ? found : other);
           hidden.merge(loser.piece.id(), loser.row.count(), Integer::sum);
         }
       }

@@ -199,10 +199,19 @@ final class Compactions {
         || (isMostlyDeletes(piece) && mayDropDeletes(piece));
   }
 
-  /** Deletes can go once the rows that they hide have, so try whenever those were rewritten. */
+  /**
+   * Deletes can go once the rows that they hide have, so try whenever those were rewritten. What
+   * made a compaction keep them is older than its output, and trying again changes nothing while
+   * that stays.
+   */
   private boolean mayDropDeletes(Piece piece) {
     List<Piece> hiddenIn = neighbours(piece).filter(other -> !isMostlyDeletes(other)).toList();
-    return hiddenIn.isEmpty()
+    boolean tried =
+        piece.segment().origin() == Segment.Origin.COMPACT
+            && pieces.stream()
+                .anyMatch(
+                    other -> other.id() < piece.id() && other.shards().intersects(piece.shards()));
+    return (hiddenIn.isEmpty() && !tried)
         || hiddenIn.stream().anyMatch(other -> other.segment().change() > piece.segment().change());
   }
 

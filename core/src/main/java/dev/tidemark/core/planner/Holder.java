@@ -114,6 +114,13 @@ final class Holder {
     return slice != null && troubledBy(slice.objects());
   }
 
+  /** The objects of one file that it should have, and has no trouble with. */
+  List<StoredObject> heldOf(String file) {
+    return references.keySet().stream()
+        .filter(object -> object.file().equals(file) && !troubledBy(List.of(object)))
+        .toList();
+  }
+
   boolean holds(StoredObject object) {
     return references.containsKey(object);
   }

@@ -33,11 +33,13 @@ final class Losses {
     if (plan.lostInputs.isEmpty()
         && plan.holders.values().stream().allMatch(holder -> holder.troubles().isEmpty())) {
       plan.lost.clear();
+      discardNeedlessMends(plan);
       return;
     }
     cell.wakeAtNextTick(plan);
     plan.needsReview = true;
     noteLost(plan);
+    discardNeedlessMends(plan);
     restore(plan);
     for (Waiting change : plan.state.waiting()) {
       if (!(change instanceof Waiting.Seal)
@@ -80,9 +82,20 @@ final class Losses {
     for (StoredObject object : plan.lost.keySet()) {
       for (Holder holder : plan.holders.values()) {
         if (holder.holds(object) && !holder.troubledBy(List.of(object))) {
-          holder.node.restore.add(object);
-          plan.lostInputs.remove(object);
+          // A job stops at its first lost input, and the rest of that file is probably gone too.
+          holder.node.restore.addAll(
+              plan.lostInputs.remove(object) ? holder.heldOf(object.file()) : List.of(object));
         }
+      }
+    }
+  }
+
+  /** An index that turns up again needs the room that its replacement was given. */
+  private void discardNeedlessMends(Plan plan) {
+    for (Waiting change : plan.state.waiting()) {
+      StoredObject replaced = plan.ticket(change).inRoomOf;
+      if (replaced != null && !plan.lost.containsKey(replaced)) {
+        discard(plan, change);
       }
     }
   }

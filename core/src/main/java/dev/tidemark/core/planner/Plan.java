@@ -37,6 +37,9 @@ final class Plan {
     /** Whether it was in a next that was abandoned, and so is loaded although not staged yet. */
     boolean abandoned;
 
+    /** The lost index that this swap replaces, if it was given that index's room. */
+    @Nullable StoredObject inRoomOf;
+
     /** When it first found no room, as a number that orders all such changes, or 0. */
     long turn;
 

@@ -4,14 +4,17 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which waiting changes may be loaded. A change is reserved on all its nodes or on none, so
@@ -171,13 +174,33 @@ final class Reservations {
       if (!fitsSettled(plan, change, needs, !largerIndex)) {
         continue;
       }
-      if (fitsNow(plan, change, needs, need -> keptFree(need, ticket))) {
+      StoredObject lost = lostIndex(plan, change);
+      if (lost != null) {
+        // No version can load until all lost indexes are replaced, so they cannot go a few at a
+        // time.
+        ticket.inRoomOf = lost;
+      }
+      if (lost != null || fitsNow(plan, change, needs, need -> keptFree(need, ticket))) {
         grant(plan, change, needs);
         withStaged = null;
       } else {
         claim(plan, ticket, needs);
       }
     }
+  }
+
+  /** The index that {@code change} replaces, if the store has lost it. */
+  private static @Nullable StoredObject lostIndex(Plan plan, Waiting change) {
+    if (plan.lost.isEmpty() || !(change instanceof Waiting.Swap swap)) {
+      return null;
+    }
+    return plan.state
+        .current()
+        .piece(swap.segment())
+        .flatMap(piece -> piece.content().index(swap.index().field()))
+        .map(Index::object)
+        .filter(plan.lost::containsKey)
+        .orElse(null);
   }
 
   private boolean resting(Plan plan, Waiting change) {

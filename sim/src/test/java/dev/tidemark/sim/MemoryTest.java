@@ -1,0 +1,153 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.status.Wait;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With memory tight, nothing is freed too early and nothing waits for ever. */
+class MemoryTest extends Script {
+  private static final long BUDGET = 32 * GB;
+
+  /** Fills six nodes with twelve collections of two copies, and returns their names. */
+  private String[] fillTo(int percent) {
+    cluster(6, BUDGET);
+    String[] names = IntStream.range(0, 12).mapToObj(i -> "shop" + i).toArray(String[]::new);
+    long shardBytes = 6 * BUDGET * percent / 100 / (12 * 2 * 16);
+    for (String name : names) {
+      collection(name, 16, 2, shardBytes);
+    }
+    assertThat(sim.tally.refusedWrites).isZero();
+    return names;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {85, 95})
+  void aCompactionWaveOfManyTimesTheFreeMemoryPassesThrough(int percent) {
+    String[] names = fillTo(percent);
+    Tally wave = sim.resetTally();
+    keepSearching(50, names).stalls = 0.02;
+    keepWriting(500, names);
+
+    for (String name : names) {
+      sim.call(new Call.CompactAll(name));
+    }
+    long ms = until(600 * SECOND, "the wave", () -> Stream.of(names).allMatch(this::isRewritten));
+
+    figure("ms at " + percent + "%, and worst freshness", List.of(ms, wave.freshnessMs(1)));
+    assertThat(wave.loadedBytes).isGreaterThan(4 * 6 * BUDGET * (100 - percent) / 100);
+    assertThat(wave.refusedWrites).isZero();
+    settle();
+    assertNoSearchWasRefused();
+  }
+
+  private boolean isRewritten(String name) {
+    long ordered = sim.state(name).counters().rewrite();
+    return current(name).pieces().stream().allMatch(piece -> piece.segment().change() > ordered);
+  }
+
+  @Test
+  void aSealThatFitsNowhereIsRefusedUntilANodeIsAdded() {
+    cluster(2, GB);
+    collection("other", 4, 1, MB);
+    collection(SHOP, 100, 1, 15 * MB);
+    keepSearching(50, SHOP, "other");
+
+    Client.Write tooLarge = write(SHOP, IntStream.range(100, 200), 8 * MB);
+    until(SECOND, "a refusal", tooLarge::ended);
+    assertThat(tooLarge.refusal.code()).isEqualTo(ErrorCode.NO_ROOM);
+    served("other", seal("other"), 100);
+
+    sim.addNode(GB);
+    run(SECOND);
+    saved(write(SHOP, IntStream.range(100, 200), 8 * MB));
+    settle();
+    assertNoSearchWasRefused();
+  }
+
+  /** Has a seal saved while a second node offers room, and then takes that node away. */
+  private void blockOnMemory() {
+    cluster(1, GB);
+    collection("other", 4, 1, MB);
+    collection(SHOP, 50, 1, 12 * MB);
+    long before = current(SHOP).through();
+    keepSearching(50, SHOP, "other");
+    SimNode spare = sim.addNode(GB);
+    until(SECOND, "the node to join", spare.keeper()::caughtUp);
+    spare.hangsOn = _ -> true;
+    saved(write(SHOP, IntStream.range(50, 100), 10 * MB));
+    sim.call(new Call.Drain(spare.name, true));
+
+    run(5 * SECOND);
+    Wait blocked = status(SHOP).blocked();
+    assertThat(blocked.cause()).isEqualTo(Wait.Cause.MEMORY);
+    assertThat(blocked.node()).isEqualTo("n1");
+    assertThat(blocked.bytes()).isPositive();
+    assertThat(current(SHOP).through()).isEqualTo(before);
+    served("other", seal("other"), 100);
+  }
+
+  @Test
+  void aSavedSealThatCannotFitIsReportedAndClearsWhenANodeIsAdded() {
+    blockOnMemory();
+
+    sim.addNode(GB);
+
+    settle();
+    assertNoSearchWasRefused();
+  }
+
+  @Test
+  void aSavedSealThatCannotFitClearsWhenItsRowsAreDeleted() {
+    blockOnMemory();
+
+    saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(50, 100), 10 * MB, true)));
+
+    settle();
+    assertNoSearchWasRefused();
+  }
+
+  @Test
+  void deletingRowsOnAFullNodeMakesRoomForNewOnes() {
+    cluster(1, GB);
+    collection(SHOP, 10, 1, 0);
+    int next = 0;
+    Client.Write write;
+    do {
+      write = write(SHOP, IntStream.of(next++), 10 * MB);
+      until(SECOND, "an answer", write::ended);
+    } while (write.refusal == null);
+    settle();
+    assertThat(holderOf(0).memory().bytes()).isGreaterThan(GB * 94 / 100);
+
+    saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(0, 20), 10 * MB, true)));
+    settle();
+
+    saved(write(SHOP, IntStream.range(next, next + 15), 10 * MB));
+    settle();
+  }
+
+  @Test
+  void theStoreEndsUpWithOnlyTheFilesInUse() {
+    cluster(2, GB);
+    collection(SHOP, 4, 2, MB);
+    keepWriting(200, SHOP);
+    run(5 * SECOND);
+    failOver();
+    run(5 * SECOND);
+    settle();
+
+    until(
+        20 * settings().epochMs(),
+        "the sweep",
+        () -> Set.copyOf(sim.store.files()).equals(sim.state(SHOP).files()));
+  }
+}

@@ -1,0 +1,147 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Shows that the simulator catches the removal of each rule of the barrier, and that each naive
+ * policy fails a scenario that Tidemark passes. A change to a line named here needs the same change
+ * in its test.
+ */
+class MutantsTest {
+  private static final String BARRIER = "planner/Barrier.java";
+  private static final String PROMOTION = "planner/Promotion.java";
+  private static final String COLLECT_PINS =
+      "plan.holders.values().forEach(entry -> pins.addAll(pinsOf(entry)));";
+
+  @TempDir Path folder;
+  private String test;
+
+  @BeforeEach
+  void name(TestInfo info) {
+    test = info.getDisplayName();
+  }
+
+  private void assertFails(String outcome, String how) {
+    if (Boolean.getBoolean("sim.figures")) {
+      System.out.println(test + ": " + outcome);
+    }
+    assertThat(outcome).contains(how);
+  }
+
+  @Test
+  void promotingBeforeEveryShardHasNext() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            PROMOTION,
+            "!plan.missingFrom(plan.copiesWhere(ready)).isEmpty()",
+            "plan.copiesWhere(ready).isEmpty()");
+    assertFails(mutant.run(Trials.RandomSeeds.class), "EARLY_PROMOTION");
+  }
+
+  @Test
+  void notRetainingWhatEntriesPin() throws Exception {
+    var mutant = new Mutant(folder, BARRIER, "holding.pins();", "List.of();");
+    assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
+  }
+
+  @Test
+  void notRetainingAnOfferThatIsNotYetAcknowledged() throws Exception {
+    var mutant =
+        new Mutant(
+            folder, BARRIER, "pins.add(new Pin(entry.offered.id(), entry.offered.version()));", "");
+    assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
+  }
+
+  @Test
+  void retiringAfterAFailoverBeforeEntriesHaveReported() throws Exception {
+    var mutant =
+        new Mutant(
+            folder, BARRIER, "version.number() <= entry.plan.state.current().number()", "false");
+    assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
+  }
+
+  @Test
+  void obeyingAnEarlierTerm() throws Exception {
+    String hear = "leading(from, command.session().term());";
+    var mutant =
+        new Mutant(
+            folder,
+            "keeper/Conversation.java",
+            hear,
+            hear + "if (command.session().term() < term) return true;");
+    assertFails(mutant.run(Trials.LateOffer.class), "BARRIER");
+  }
+
+  @Test
+  void replacingNextByTimer() throws Exception {
+    String start = "void promote(Plan plan) {";
+    var mutant =
+        new Mutant(
+            folder,
+            PROMOTION,
+            start,
+            start + "if (cell.now - plan.nextChosenAt >= 60_000) abandon(plan);");
+    assertFails(mutant.run(Trials.Churn.class), "to be less than: 100000");
+  }
+
+  @Test
+  void freeingWhatIsInNeitherTarget() throws Exception {
+    var mutant = new Mutant(folder, BARRIER, COLLECT_PINS, "");
+    assertFails(mutant.run(Trials.Wave.class), "BARRIER");
+  }
+
+  @Test
+  void freeingOnCommandWithoutCountingSearches() throws Exception {
+    var mutant = new Mutant(folder, "keeper/Shelf.java", "slice.release();", "dispose(slice);");
+    assertFails(mutant.run(Trials.RandomSeeds.class), "FREED_IN_USE");
+  }
+
+  @Test
+  void retainingEverything() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            BARRIER,
+            COLLECT_PINS,
+            COLLECT_PINS
+                + "if (plan.state.counters().rewrite() > 0) plan.state.superseded().forEach(old -> pins.add(new Pin(0, old.number())));");
+    assertFails(mutant.run(Trials.Wave.class), "DEADLINE: waited 600000 ms for the wave");
+  }
+
+  @Test
+  void takingAFailedFreeForDone() throws Exception {
+    var mutant =
+        new Mutant(
+            folder,
+            "keeper/ViewKeeper.java",
+            "ledger.freeFailed(object);",
+            "ledger.freed(object);");
+    assertFails(mutant.run(Trials.FailingFrees.class), "BUDGET");
+  }
+
+  /** The drop of a segment's old index has the slot, so its new index cannot load until then. */
+  @Test
+  void oneTaskSlotASegment() {
+    var script =
+        new IndexSwapTest() {
+          @Override
+          void cluster(int nodes, long budgetBytes) {
+            super.cluster(nodes, budgetBytes);
+            for (SimNode node : sim.nodes) {
+              node.hangsOn = object -> object.offset() == 0 && sim.engine.indexedBy(object) != null;
+            }
+          }
+        };
+    assertFails(
+        Trials.of(
+            script, IndexSwapTest::fiveThousandSegmentsSwapDuringIngestWhileAFifthOfFreesFail),
+        "DEADLINE: waited 180000 ms for the swaps");
+  }
+}

@@ -1,0 +1,50 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+  @Test
+  void randomSeedsKeepEveryPromise() {
+    var failures = new TreeMap<Long, Throwable>();
+    Seeds.run(
+        Long.getLong("sim.first", 0),
+        Long.getLong("sim.seeds", 100),
+        Runtime.getRuntime().availableProcessors(),
+        outcome -> {
+          if (outcome.failure() != null) {
+            failures.put(outcome.seed(), outcome.failure());
+          }
+        });
+
+    assertThat(failures).as("replay one with: tidemark simulate --trace --seed SEED").isEmpty();
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 0; seed < 10; seed++) {
+      var first = new ArrayList<Integer>();
+      var second = new ArrayList<Integer>();
+
+      Seeds.Outcome outcome = Seeds.run(seed, line -> first.add(line.hashCode()));
+
+      assertThat(Seeds.run(seed, line -> second.add(line.hashCode()))).isEqualTo(outcome);
+      assertThat(second).isEqualTo(first).isNotEmpty();
+      assertThat(Seeds.run(seed, null)).as("without a trace").isEqualTo(outcome);
+    }
+  }
+
+  /** The full sizes run under {@code tidemark simulate --cluster}. */
+  @Test
+  void aSmallTidewellStaysFresh() {
+    Tidewell.Result result = new Tidewell(12, 48, 16).run(1, 20);
+
+    assertThat(result.fill()).isBetween(0.84, 0.86);
+    assertThat(result.refusals() + result.refusedSeals()).isZero();
+    assertThat(result.p99Ms()).isLessThanOrEqualTo(500);
+    assertThat(result.failoverMs()).isLessThanOrEqualTo(3_000);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tidemark.sim;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What a {@link Mutant} is put through. Each trial gives its first failure, or "passed". */
+final class Trials {
+  private Trials() {}
+
+  static <S extends Script> String of(S script, Consumer<S> steps) {
+    try {
+      steps.accept(script);
+      return "passed";
+    } catch (Violation | AssertionError e) {
+      return e.getMessage().strip().replaceAll("\\s+", " ") + "; " + script;
+    }
+  }
+
+  static final class RandomSeeds implements Supplier<String> {
+    @Override
+    public String get() {
+      for (int seed = 0; seed < 1_000; seed++) {
+        if (Seeds.run(seed, null).failure() instanceof Throwable failure) {
+          return failure.getMessage() + "; seed " + seed;
+        }
+      }
+      return "passed";
+    }
+  }
+
+  static final class LateOffer implements Supplier<String> {
+    @Override
+    public String get() {
+      return of(new VersionFailuresTest(), VersionFailuresTest::anOfferFromAnEarlierTermIsIgnored);
+    }
+  }
+
+  static final class Churn implements Supplier<String> {
+    @Override
+    public String get() {
+      return of(new ChurnTest(), ChurnTest::aNinetySecondLoadFinishesWhileAnotherComesEverySixty);
+    }
+  }
+
+  static final class Wave implements Supplier<String> {
+    @Override
+    public String get() {
+      return of(new MemoryTest(), t -> t.aCompactionWaveOfManyTimesTheFreeMemoryPassesThrough(85));
+    }
+  }
+
+  static final class FailingFrees implements Supplier<String> {
+    @Override
+    public String get() {
+      return of(
+          new IndexSwapTest(),
+          IndexSwapTest::fiveThousandSegmentsSwapDuringIngestWhileAFifthOfFreesFail);
+    }
+  }
+}
