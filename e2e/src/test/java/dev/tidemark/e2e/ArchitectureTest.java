@@ -98,7 +98,7 @@ class ArchitectureTest {
 
   @ParameterizedTest(name = "{0} stays inside {1}")
   @CsvSource({
-    "org.apache.lucene, engine.lucene bench.engine",
+    "org.apache.lucene, engine bench.engine",
     "org.apache.ratis,  coordinator",
     "software.amazon,   store",
     "picocli,           cli",
