@@ -77,6 +77,7 @@ final class Lifecycle {
     }
     if (copies != plan.state.spec().copies()) {
       plan.extraCopies = 0;
+      plan.unrepairable = false;
       redefine(plan, plan.state.spec().withCopies(copies));
     }
     return plan;

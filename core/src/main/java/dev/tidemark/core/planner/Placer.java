@@ -119,11 +119,13 @@ final class Placer {
     for (int left = Math.min(misplaced.size(), REPAIRS_PER_ROUND); left > 0; left--) {
       Plan plan = misplaced.removeFirst();
       if (!plan.dropped) {
+        Placement before = plan.state.placement();
         trim(plan);
         plan.state.placement().serving().forEach(copy -> evacuateIfNeeded(plan, copy));
         boolean homeless = !plan.missingFrom(plan.state.placement().serving()).isEmpty();
         double margin = homeless ? 0 : plan.extraCopies > 0 ? SPARE_MARGIN / 2 : SPARE_MARGIN;
         fill(plan, !homeless, node -> Homes.room(node, margin));
+        plan.unrepairable = plan.state.placement().equals(before);
         if (isMisplaced(plan)) {
           misplaced.add(plan);
         }

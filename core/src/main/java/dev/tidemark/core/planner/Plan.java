@@ -109,6 +109,9 @@ final class Plan {
   /** Small segments from changes up to this one are being merged into their shards' own. */
   long drainThrough;
 
+  /** Whether the placer's last attempt at the wanted copies found nothing that it could do. */
+  boolean unrepairable;
+
   /** Copies beyond the spec's, for heat. */
   int extraCopies;
 

@@ -38,6 +38,7 @@ final class Waits {
     this.plan = plan;
     this.now = now;
     copies();
+    copyCount();
     objects();
     memory();
     loads();
@@ -124,6 +125,25 @@ final class Waits {
                     0,
                     0));
       }
+    }
+  }
+
+  private void copyCount() {
+    int placed =
+        plan.state.placement().serving().stream().mapToInt(copy -> copy.shards().size()).sum();
+    int wanted = plan.wantedCopies() * plan.state.spec().shards();
+    if (placed != wanted) {
+      (plan.unrepairable ? notes : passing)
+          .add(
+              new Wait(
+                  Cause.MOVING,
+                  "its shards have %d copies in all, and should have %d".formatted(placed, wanted),
+                  plan.unrepairable ? "add a node with room, on another machine" : "nothing",
+                  null,
+                  null,
+                  null,
+                  0,
+                  0));
     }
   }
 
