@@ -13,6 +13,7 @@ import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** Logs to standard error, one event a line. A logback configuration file takes precedence. */
 public final class Logging extends ContextAwareBase implements Configurator {
@@ -29,10 +30,14 @@ public final class Logging extends ContextAwareBase implements Configurator {
   /** A tool shows warnings only. */
   @Override
   public ExecutionStatus configure(LoggerContext context) {
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
     if (hasOwnConfiguration()) {
       return ExecutionStatus.INVOKE_NEXT_IF_ANY;
     }
     apply(context, Format.TEXT, Level.WARN);
+    // Tools run without the Vector API on purpose, and Lucene would warn of it.
+    context.getLogger("org.apache.lucene.internal.vectorization").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

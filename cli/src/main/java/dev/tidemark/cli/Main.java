@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,6 +35,7 @@ public final class Main {
   /** In the order that help lists them. */
   private static final List<Class<?>> COMMANDS =
       List.of(
+          DemoCommand.class,
           UpCommand.class,
           CreateCommand.class,
           ImportCommand.class,
@@ -56,6 +58,8 @@ public final class Main {
           SegmentCommand.class,
           CertsCommand.class,
           TokenCommand.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Main.class);
 
   private Main() {}
 
@@ -107,7 +111,7 @@ public final class Main {
     if (isBug(e)) {
       e.printStackTrace(err);
     } else {
-      LoggerFactory.getLogger(Main.class).debug("the command failed", e);
+      LOG.debug("the command failed", e);
     }
     return CommandLine.ExitCode.SOFTWARE;
   }

@@ -84,7 +84,8 @@ class DayTwoTest {
             shop.write(1);
             List<CollectionStatus.CopyStatus> placed =
                 Eventually.settled(client, "copied").placement();
-            assertThat(placed.stream().mapToInt(copy -> copy.shards().size()).sum()).as("%s", placed)
+            assertThat(placed.stream().mapToInt(copy -> copy.shards().size()).sum())
+                .as("%s", placed)
                 .isEqualTo(8 * copies);
           }
         });
