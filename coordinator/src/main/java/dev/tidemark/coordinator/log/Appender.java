@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.log;
 
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * It differs from Ratis's own appenders in three ways: it believes a follower that says it has lost
  * entries, it cannot miss a wake-up, and it never dies of an error, since Ratis would restart it as
  * a follower that has yet to join.
+ *
+ * <p>It must never wait for the server's lock. A leader that steps down holds that lock while it
+ * waits, for up to 5 s, for this thread to end.
  */
 final class Appender extends LogAppenderBase {
   private static final Logger LOG = LoggerFactory.getLogger(Appender.class);
@@ -131,8 +135,12 @@ final class Appender extends LogAppenderBase {
   }
 
   private void install(SnapshotInfo snapshot) throws IOException {
-    for (InstallSnapshotRequestProto chunk :
-        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+    Iterator<InstallSnapshotRequestProto> chunks =
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot).iterator();
+    while (chunks.hasNext()) {
+      // Making a chunk takes the server's lock, so another thread does it.
+      InstallSnapshotRequestProto chunk =
+          Transport.await(CompletableFuture.supplyAsync(chunks::next, Thread::startVirtualThread));
       getFollower().updateLastRpcSendTime(false);
       InstallSnapshotReplyProto reply = transport.installSnapshot(chunk);
       getFollower().updateLastRpcResponseTime();
@@ -147,7 +155,7 @@ final class Appender extends LogAppenderBase {
   }
 
   private void refusedAsLeader(long followerTerm) throws IOException {
-    onFollowerTerm(followerTerm);
+    getLeaderState().onFollowerTerm(getFollower(), followerTerm);
     throw new IOException("it is in term " + followerTerm);
   }
 

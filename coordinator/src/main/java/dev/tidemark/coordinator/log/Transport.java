@@ -140,7 +140,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return network.ask(to.address(), bytes, timeoutMs);
   }
 
-  static byte[] await(CompletableFuture<byte[]> reply) throws IOException {
+  static <T> T await(CompletableFuture<T> reply) throws IOException {
     try {
       return reply.get();
     } catch (ExecutionException e) {
