@@ -2,6 +2,9 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.bench.Benchmark;
+import dev.tidemark.bench.opensearch.OpenSearch;
+import dev.tidemark.bench.opensearch.PeerRun;
+import dev.tidemark.bench.report.Plot;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.report.Summary;
 import dev.tidemark.bench.run.Plan;
@@ -14,6 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +34,13 @@ import picocli.CommandLine.Parameters;
       "It starts a cluster of its own unless --url names one, where it replaces any collections"
           + " named bench-WORKLOAD-N. It exits with 1 if a guard fails."
     },
-    subcommands = {BenchCommand.Show.class, BenchCommand.Watch.class, BenchCommand.Merge.class})
+    subcommands = {
+      BenchCommand.Show.class,
+      BenchCommand.Watch.class,
+      BenchCommand.Merge.class,
+      BenchCommand.Peer.class,
+      BenchCommand.Draw.class
+    })
 final class BenchCommand implements Callable<Integer> {
   @Mixin BenchOptions options;
   @Mixin Result result;
@@ -120,6 +131,67 @@ final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
       return result.print(options.benchmark(result.output).watch(options.pids));
+    }
+  }
+
+  @Command(name = "opensearch", description = "Offer the text workload to an OpenSearch cluster.")
+  static final class Peer implements Callable<Integer> {
+    @Mixin BenchOptions options;
+    @Mixin Result result;
+
+    @Option(names = "--url", split = ",", required = true, description = "Each of its nodes.")
+    List<String> urls = List.of();
+
+    @Option(names = "--loaded", description = "Use the indexes that a run with this seed left.")
+    boolean loaded;
+
+    @Option(names = "--refresh", description = "Write with refresh=true.")
+    boolean refresh;
+
+    @Option(
+        names = "--probe",
+        description = "Also probe for freshness and partial answers, which costs it CPU.")
+    boolean probe;
+
+    @Override
+    public Integer call() throws IOException {
+      Plan plan = options.benchmark(result.output).plan();
+      try (var peer = new OpenSearch(urls)) {
+        var run = new PeerRun(peer, plan, refresh, probe, result.output::note);
+        if (!loaded) {
+          run.load();
+        }
+        return result.print(run.execute(options.pids));
+      }
+    }
+  }
+
+  @Command(name = "plot", description = "Draw JSON reports as an SVG chart, a point for each.")
+  static final class Draw implements Runnable {
+    @Mixin Output output;
+
+    @Option(names = "-x", description = "${COMPLETION-CANDIDATES}. Default: offered.")
+    Plot.Axis x = Plot.Axis.OFFERED;
+
+    @Option(names = "-y", description = "The same. Default: search_p99.")
+    Plot.Axis y = Plot.Axis.SEARCH_P99;
+
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "REPORT",
+        description = "Those in one folder make a line of that name.")
+    List<Path> files = List.of();
+
+    @Override
+    public void run() {
+      var lines = new LinkedHashMap<String, List<Report>>();
+      for (Path file : files) {
+        Path absolute = file.toAbsolutePath();
+        String folder = absolute.getName(Math.max(0, absolute.getNameCount() - 2)).toString();
+        lines.computeIfAbsent(folder, _ -> new ArrayList<>()).add(Report.read(file));
+      }
+      String svg = Plot.svg(x, y, lines);
+      output.result(svg, () -> svg);
     }
   }
 

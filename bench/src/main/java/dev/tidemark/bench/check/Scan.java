@@ -43,9 +43,11 @@ final class Scan {
         answer.hits().size() < query.limit()
             || (query.kind() == Kind.PAGE && answer.cursor() == null);
     end =
-        saysNoMore
-            ? new Position(Double.POSITIVE_INFINITY, 0)
-            : Position.of(answer.hits().getLast(), query);
+        query.limit() == 0
+            ? start
+            : saysNoMore
+                ? new Position(Double.POSITIVE_INFINITY, 0)
+                : Position.of(answer.hits().getLast(), query);
   }
 
   OptionalDouble run() {

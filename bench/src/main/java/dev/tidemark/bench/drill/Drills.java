@@ -24,6 +24,8 @@ public final class Drills {
             @JsonSubTypes.Type(name = "readers", value = Readers.class),
             @JsonSubTypes.Type(name = "failures", value = Failures.class),
             @JsonSubTypes.Type(name = "restart", value = Restart.class),
+            @JsonSubTypes.Type(name = "kinds", value = Kinds.class),
+            @JsonSubTypes.Type(name = "overload", value = Overload.class),
             @JsonSubTypes.Type(name = "soak", value = Soak.class)
           })
           Drill drill) {}

@@ -35,7 +35,8 @@ record NoRoom(int rows) implements Drill {
     if (offer(run, big, 1).isDone()) {
       var deletes = new StringBuilder();
       IntStream.range(0, rows).forEach(row -> Dataset.appendDelete(deletes, row));
-      awaitServed(run, big, "deleting the rows clears it", save(run, big, deletes), 0);
+      byte[] body = deletes.toString().getBytes(StandardCharsets.UTF_8);
+      awaitServed(run, big, "deleting the rows clears it", save(run, big, body), 0);
       offer(run, big, 2).join();
     }
     for (int added = 0; added < copies; added++) {
@@ -75,13 +76,10 @@ record NoRoom(int rows) implements Drill {
   }
 
   private CompletableFuture<Long> upsertAll(Run run, Dataset big, int rev) {
-    var lines = new StringBuilder();
-    IntStream.range(0, rows).forEach(row -> big.appendUpsert(lines, big.product(row, rev)));
-    return save(run, big, lines);
+    return save(run, big, big.upserts(IntStream.range(0, rows), rev));
   }
 
-  private static CompletableFuture<Long> save(Run run, Dataset big, StringBuilder lines) {
-    byte[] body = lines.toString().getBytes(StandardCharsets.UTF_8);
+  private static CompletableFuture<Long> save(Run run, Dataset big, byte[] body) {
     return Steps.inBackground(
         () -> Writer.save(run.testbed().client(), big, body, run.schedule()::isOver));
   }

@@ -4,7 +4,6 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Sizing;
 import dev.tidemark.model.status.CollectionSummary;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,7 +57,8 @@ public final class Loader {
     return Collections.max(Parallel.map(batches, batches.size(), rows -> write(dataset, rows)));
   }
 
-  private static List<int[]> batches(Dataset dataset) {
+  /** A collection's rows, cut into batches of a few megabytes. */
+  public static List<int[]> batches(Dataset dataset) {
     int rowChars = dataset.json(dataset.product(0, 0)).bytes().length;
     var batches = new ArrayList<int[]>();
     int[][] byShard = dataset.rowsByShard();
@@ -79,11 +79,7 @@ public final class Loader {
   private long write(Dataset dataset, int[] rows) {
     batchRoom.acquireUninterruptibly();
     try {
-      var lines = new StringBuilder();
-      for (int row : rows) {
-        dataset.appendUpsert(lines, dataset.product(row, 0));
-      }
-      byte[] body = lines.toString().getBytes(StandardCharsets.UTF_8);
+      byte[] body = dataset.upserts(Arrays.stream(rows), 0);
       long deadline = Clock.after(BATCH_LIMIT);
       long change = Writer.save(testbed.client(), dataset, body, () -> Clock.isPast(deadline));
       loadedRows.add(rows.length);

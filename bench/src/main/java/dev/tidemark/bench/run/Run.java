@@ -8,11 +8,8 @@ import dev.tidemark.bench.check.Question;
 import dev.tidemark.bench.report.ClusterSample;
 import dev.tidemark.bench.report.ProcessSample;
 import dev.tidemark.bench.report.Report;
-import dev.tidemark.bench.workload.Arrivals;
 import dev.tidemark.bench.workload.Part;
 import dev.tidemark.bench.workload.Query;
-import dev.tidemark.bench.workload.Workload;
-import dev.tidemark.bench.workload.Write;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -21,25 +18,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a workload's load against collections that have been prepared for it. */
 public final class Run {
-  private static final int MAX_SEARCHES_AT_ONCE = 10_000;
-  private static final int MAX_BATCHES_AT_ONCE = 10_000;
-
-  /** A batch's rows are made this long before it is due, as a writer would have them ready. */
-  private static final Duration WRITE_LEAD = Duration.ofMillis(150);
-
   /** Two minutes to reach the newest version, and one more to free what is superseded. */
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(3);
 
@@ -192,47 +179,22 @@ public final class Run {
   }
 
   private void offerSearches() {
-    Arrivals arrivals = Arrivals.ofSearches(plan.workload(), plan.seed());
-    offer(arrivals, Duration.ZERO, MAX_SEARCHES_AT_ONCE, searcher::search, searcher::shed);
+    new OpenLoop(plan, schedule)
+        .searches(
+            (number, due, random) -> guarded(() -> searcher.search(subject(number), due, random)),
+            (number, due) -> searcher.shed(subject(number), due));
   }
 
   private void offerWrites() {
-    Workload.Seals seals = plan.workload().seals();
-    offer(
-        Arrivals.ofSeals(plan.workload(), plan.seed()),
-        WRITE_LEAD,
-        MAX_BATCHES_AT_ONCE,
-        (subject, due, random) ->
-            writer.write(subject, Write.draw(subject.dataset(), seals, random), due),
-        writer::shed);
+    new OpenLoop(plan, schedule)
+        .writes(
+            (number, due, random) ->
+                guarded(() -> writer.drawAndWrite(subject(number), due, random)),
+            (number, due) -> writer.shed(subject(number), due));
   }
 
-  private interface Call {
-    void make(Subject subject, long due, RandomGenerator random);
-  }
-
-  /** Gives each arrival a virtual thread, and returns when the last has finished. */
-  private void offer(
-      Arrivals arrivals, Duration lead, int atOnce, Call call, BiConsumer<Subject, Long> shed) {
-    var room = new Semaphore(atOnce);
-    schedule.pace(
-        arrivals,
-        lead,
-        plan.part(),
-        arrival -> {
-          Subject subject = subjects.get(arrival.collection() / plan.part().count());
-          long due = schedule.start() + arrival.nanos();
-          if (room.tryAcquire()) {
-            Thread.startVirtualThread(
-                () -> {
-                  guarded(() -> call.make(subject, due, new SplittableRandom(arrival.seed())));
-                  room.release();
-                });
-          } else {
-            shed.accept(subject, due);
-          }
-        });
-    room.acquireUninterruptibly(atOnce);
+  private Subject subject(int number) {
+    return subjects.get(number / plan.part().count());
   }
 
   private void showProgress() {

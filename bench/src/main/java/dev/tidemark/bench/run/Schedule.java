@@ -1,13 +1,10 @@
 package dev.tidemark.bench.run;
 
-import dev.tidemark.bench.workload.Arrivals;
-import dev.tidemark.bench.workload.Part;
 import dev.tidemark.bench.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 
 /**
  * When a run's load starts, is timed from and ends. All are on {@link System#nanoTime}.
@@ -73,17 +70,8 @@ public final class Schedule {
     return false;
   }
 
-  /**
-   * Hands over each arrival, {@code lead} before it is due and whatever became of the earlier ones,
-   * until the end.
-   */
-  public void pace(Arrivals arrivals, Duration lead, Part part, Consumer<Arrivals.Arrival> offer) {
-    for (Arrivals.Arrival next = arrivals.next();
-        next.nanos() <= end - start;
-        next = arrivals.next()) {
-      if (part.owns(next.collection()) && reach(start + next.nanos() - lead.toNanos())) {
-        offer.accept(next);
-      }
-    }
+  /** Whether something due this long after the start falls within the run. */
+  boolean includes(long nanosAfterStart) {
+    return nanosAfterStart <= end - start;
   }
 }

@@ -28,7 +28,7 @@ public final class Tally {
   /** Counts a failed call by its code, and shows the first of each. */
   public void failed(String call, TidemarkException failure) {
     String name = call + " failed: " + failure.code().code();
-    if (!counts.containsKey(name)) {
+    if (counts.putIfAbsent(name, new LongAdder()) == null) {
       progress.accept(name + ": " + failure.getMessage());
     }
     count(name);

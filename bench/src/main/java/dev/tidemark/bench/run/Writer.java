@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -64,6 +65,10 @@ public final class Writer {
         Clock.sleep(RETRY_PAUSE);
       }
     }
+  }
+
+  void drawAndWrite(Subject subject, long due, RandomGenerator random) {
+    write(subject, Write.draw(subject.dataset(), run.plan().workload().seals(), random), due);
   }
 
   /** Hands a batch over at {@code due}, and returns whether every entry came to serve it. */
@@ -115,6 +120,7 @@ public final class Writer {
 
   private boolean awaitEntries(Subject subject, int row, long change) {
     var answered = new HashSet<String>();
+    long start = System.nanoTime();
     while (!run.schedule().isGraceOver()) {
       List<String> waiting =
           subject.entries().stream().filter(url -> !answered.contains(url)).toList();
@@ -127,7 +133,8 @@ public final class Writer {
           .filter(results::get)
           .forEach(i -> answered.add(waiting.get(i)));
       if (results.isEmpty() || results.contains(false)) {
-        Clock.sleep(RETRY_PAUSE);
+        // A twentieth of the wait so far, so that probes don't feed an overload.
+        Clock.sleep(RETRY_PAUSE.plusNanos((System.nanoTime() - start) / 20));
         subject.refreshEntries(run.testbed().admin(), RECHECK_ENTRIES);
       }
     }

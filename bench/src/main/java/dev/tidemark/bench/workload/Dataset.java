@@ -115,6 +115,13 @@ public record Dataset(
     return (byte) (((index & 8) == 0 ? low : high) >>> (8 * (index & 7)));
   }
 
+  /** The JSON Lines that write one revision of some rows. */
+  public byte[] upserts(IntStream someRows, int rev) {
+    var lines = new StringBuilder();
+    someRows.forEach(row -> appendUpsert(lines, product(row, rev)));
+    return lines.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
   /** Appends the JSON line that writes {@code product}. */
   public void appendUpsert(StringBuilder out, Product product) {
     out.append("{\"id\":\"").append(Product.id(product.row())).append("\",");

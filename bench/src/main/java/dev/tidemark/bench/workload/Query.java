@@ -80,6 +80,11 @@ public record Query(
     return new Query(Kind.FACETS, List.of(), Conditions.NONE, List.of(), null, Order.PRICE_ASC, 10);
   }
 
+  /** The same search for its total and facets alone. */
+  public Query withoutHits() {
+    return new Query(kind, words, conditions, rows, near, order, 0);
+  }
+
   public SearchRequest.Builder request(Dataset dataset) {
     SearchRequest.Builder request = SearchRequest.builder().limit(limit);
     request.filter(conditions.filters());

@@ -8,10 +8,10 @@ import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.SegmentBuilder;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /** Foretells what collections will count against node budgets, by building a sample segment. */
 public final class Sizing {
@@ -44,12 +44,8 @@ public final class Sizing {
   private static Rate sample(Dataset dataset) {
     CollectionSpec spec = CreateRequest.of(1, 1, dataset.fields()).toSpec(dataset.name());
     int count = SAMPLE_ROWS / (1 + dataset.paddingBytes() / 500);
-    var body = new StringBuilder();
-    for (int row = 0; row < count; row++) {
-      dataset.appendUpsert(body, dataset.product(row, 0));
-    }
-    List<Row> rows =
-        new RowParser(spec).parseLines(body.toString().getBytes(StandardCharsets.UTF_8));
+
+    List<Row> rows = new RowParser(spec).parseLines(dataset.upserts(IntStream.range(0, count), 0));
     var rules = new BuildRules(spec, 0, Long.MAX_VALUE, 0);
     BuiltSegment segment = new SegmentBuilder(Engine.configured(), rules).seal(rows).getFirst();
     return new Rate((double) segment.length() / count, segment.charge() - segment.length());

@@ -12,7 +12,6 @@ import dev.tidemark.bench.workload.Query;
 import dev.tidemark.bench.workload.Write;
 import dev.tidemark.model.Segment;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,11 +38,8 @@ class CheckerTest {
   void load(@TempDir Path dir) throws IOException {
     collection = new EngineCollection(DATASET, dir);
     for (int half = 0; half < 2; half++) {
-      var body = new StringBuilder();
-      for (int row = half; row < DATASET.rows(); row += 2) {
-        DATASET.appendUpsert(body, DATASET.product(row, 0));
-      }
-      segments.add(collection.seal(body.toString().getBytes(StandardCharsets.UTF_8)));
+      IntStream rows = IntStream.iterate(half, row -> row < DATASET.rows(), row -> row + 2);
+      segments.add(collection.seal(DATASET.upserts(rows, 0)));
     }
     write(IntStream.range(0, 100).toArray(), Set.of());
     write(new int[] {DELETED}, Set.of(DELETED));

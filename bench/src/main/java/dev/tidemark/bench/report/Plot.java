@@ -1,0 +1,134 @@
+package dev.tidemark.bench.report;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reports as points on logarithmic axes, in SVG. */
+public final class Plot {
+  private static final int WIDTH = 820;
+  private static final int HEIGHT = 420;
+  private static final int LEFT = 70;
+  private static final int RIGHT = 600;
+  private static final int TOP = 20;
+  private static final int BOTTOM = 370;
+  private static final List<String> COLOURS =
+      List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9");
+
+  /** What an axis shows. */
+  public enum Axis {
+    OFFERED("searches offered a second"),
+    ANSWERED("searches answered a second"),
+    NODES("query nodes"),
+    SEARCH_P50("search p50, ms"),
+    SEARCH_P99("search p99, ms"),
+    FRESHNESS_P99("freshness p99, ms"),
+    COST("searches per CPU-second");
+
+    private final String title;
+
+    Axis(String title) {
+      this.title = title;
+    }
+
+    double of(Report report) {
+      return switch (this) {
+        case OFFERED -> report.workload().searches().rate();
+        case ANSWERED -> report.searches().all().finished() / report.seconds();
+        case NODES -> report.workload().cluster().nodes();
+        case SEARCH_P50 -> report.searches().all().p50Ms();
+        case SEARCH_P99 -> report.searches().all().p99Ms();
+        case FRESHNESS_P99 -> report.freshness().all().p99Ms();
+        case COST -> report.searchesPerCpuSecond();
+      };
+    }
+  }
+
+  /** Whole powers of ten, laid between two pixels. Infinity is drawn at the far end. */
+  private record Scale(Axis axis, int low, int high, int from, int to) {
+    static Scale of(Axis axis, List<Report> reports, int from, int to) {
+      var logs =
+          reports.stream()
+              .mapToDouble(report -> Math.log10(axis.of(report)))
+              .filter(Double::isFinite)
+              .summaryStatistics();
+      int low = logs.getCount() == 0 ? 0 : (int) Math.floor(logs.getMin());
+      return new Scale(axis, low, Math.max(low + 1, (int) Math.ceil(logs.getMax())), from, to);
+    }
+
+    long pixel(double value) {
+      double share = Math.clamp((Math.log10(value) - low) / (high - low), 0, 1);
+      return Math.round(from + share * (to - from));
+    }
+
+    List<Double> ticks() {
+      return IntStream.rangeClosed(low, high)
+          .boxed()
+          .flatMap(power -> Stream.of(1, 2, 5).map(digit -> digit * Math.pow(10, power)))
+          .filter(tick -> tick <= Math.pow(10, high))
+          .toList();
+    }
+  }
+
+  private Plot() {}
+
+  /** One line for each name, through its reports in order of {@code x}. */
+  public static String svg(Axis x, Axis y, Map<String, List<Report>> lines) {
+    List<Report> all = lines.values().stream().flatMap(List::stream).toList();
+    Scale across = Scale.of(x, all, LEFT, RIGHT);
+    Scale up = Scale.of(y, all, BOTTOM, TOP);
+    var svg = new StringJoiner("\n");
+    svg.add(
+        """
+        <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">
+        <rect width="100%%" height="100%%" fill="white"/>"""
+            .formatted(WIDTH, HEIGHT));
+    for (double tick : across.ticks()) {
+      svg.add("<path d=\"M%d %dV%d\" stroke=\"#ddd\"/>".formatted(across.pixel(tick), TOP, BOTTOM));
+      svg.add(text(across.pixel(tick), BOTTOM + 18, "text-anchor=\"middle\"", number(tick)));
+    }
+    for (double tick : up.ticks()) {
+      svg.add("<path d=\"M%d %dH%d\" stroke=\"#ddd\"/>".formatted(LEFT, up.pixel(tick), RIGHT));
+      svg.add(text(LEFT - 6, up.pixel(tick) + 4, "text-anchor=\"end\"", number(tick)));
+    }
+    svg.add(text((LEFT + RIGHT) / 2, HEIGHT - 10, "text-anchor=\"middle\"", x.title));
+    svg.add(
+        text(-(TOP + BOTTOM) / 2, 16, "text-anchor=\"middle\" transform=\"rotate(-90)\"", y.title));
+    int index = 0;
+    for (Map.Entry<String, List<Report>> line : lines.entrySet()) {
+      String colour = COLOURS.get(index % COLOURS.size());
+      svg.add(line(across, up, line.getValue(), colour));
+      svg.add(text(RIGHT + 16, TOP + 14 + 20L * index++, "fill=\"" + colour + "\"", line.getKey()));
+    }
+    return svg.add("</svg>").toString();
+  }
+
+  private static String line(Scale across, Scale up, List<Report> reports, String colour) {
+    var points = new StringJoiner(" ");
+    var dots = new StringBuilder();
+    for (Report report :
+        reports.stream().sorted(Comparator.comparingDouble(across.axis()::of)).toList()) {
+      long x = across.pixel(across.axis().of(report));
+      long y = up.pixel(up.axis().of(report));
+      points.add(x + "," + y);
+      dots.append("<circle cx=\"%d\" cy=\"%d\" r=\"3\" fill=\"%s\"/>".formatted(x, y, colour));
+    }
+    return "<polyline points=\"%s\" fill=\"none\" stroke=\"%s\" stroke-width=\"2\"/>%s"
+        .formatted(points, colour, dots);
+  }
+
+  private static String text(long x, long y, String attributes, String words) {
+    String escaped = words.replace("&", "&amp;").replace("<", "&lt;");
+    return "<text x=\"%d\" y=\"%d\" %s>%s</text>".formatted(x, y, attributes, escaped);
+  }
+
+  private static String number(double tick) {
+    return tick >= 1_000
+        ? Math.round(tick / 1_000) + "k"
+        : String.format(Locale.ROOT, tick < 1 ? "%.1g" : "%.0f", tick);
+  }
+}

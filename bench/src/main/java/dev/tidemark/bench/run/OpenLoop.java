@@ -1,0 +1,70 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.workload.Arrivals;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+
+/**
+ * Offers a plan's arrivals, each on a virtual thread of its own and whatever became of the earlier
+ * ones. Each method returns when the schedule is over and the last call has finished.
+ */
+public record OpenLoop(Plan plan, Schedule schedule) {
+  private static final int MAX_AT_ONCE = 4_000;
+
+  /** A batch's rows are made this long before it is due, as a writer would have them ready. */
+  private static final Duration WRITE_LEAD = Duration.ofMillis(150);
+
+  /** What to do for one arrival. */
+  public interface Call {
+    void make(int collection, long due, RandomGenerator random);
+  }
+
+  /** What to do for one that finds too many under way. */
+  public interface Shed {
+    void count(int collection, long due);
+  }
+
+  public void searches(Call call, Shed shed) {
+    offer(Arrivals.ofSearches(plan.workload(), plan.seed()), Duration.ZERO, call, shed);
+  }
+
+  /** Each call starts early, and is to wait until it is due. */
+  public void writes(Call call, Shed shed) {
+    offer(Arrivals.ofSeals(plan.workload(), plan.seed()), WRITE_LEAD, call, shed);
+  }
+
+  private void offer(Arrivals arrivals, Duration lead, Call call, Shed shed) {
+    var room = new Semaphore(MAX_AT_ONCE);
+    for (var next = arrivals.next(); schedule.includes(next.nanos()); next = arrivals.next()) {
+      int collection = next.collection();
+      long due = schedule.start() + next.nanos();
+      if (!plan.part().owns(collection)
+          || isThinnedOut(next)
+          || !schedule.reach(due - lead.toNanos())) {
+        continue;
+      }
+      if (room.tryAcquire()) {
+        var random = new SplittableRandom(next.seed());
+        Thread.startVirtualThread(
+            () -> {
+              try {
+                call.make(collection, due, random);
+              } finally {
+                room.release();
+              }
+            });
+      } else {
+        shed.count(collection, due);
+      }
+    }
+    room.acquireUninterruptibly(MAX_AT_ONCE);
+  }
+
+  /** The load grows evenly through the warm-up's first two thirds, while code is compiled. */
+  private boolean isThinnedOut(Arrivals.Arrival arrival) {
+    double rampNanos = (schedule.origin() - schedule.start()) * 2.0 / 3;
+    return Math.floorMod(arrival.seed(), 1_000) * rampNanos > 1_000.0 * arrival.nanos();
+  }
+}
