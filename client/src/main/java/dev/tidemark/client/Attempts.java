@@ -120,10 +120,13 @@ final class Attempts {
 
   private long pause(TidemarkException failure) {
     failures++;
-    if (failures <= FAILURES_BEFORE_PAUSING && failure.code().httpStatus() != 429) {
+    boolean overloaded = failure.code().httpStatus() == 429;
+    if (failures <= FAILURES_BEFORE_PAUSING && !overloaded) {
       return 0;
     }
-    long longest = Math.min(FIRST_PAUSE_NANOS << Math.min(failures, 10), LONGEST_PAUSE_NANOS);
+    // One full node may be chance. More of them mean that retries would only add to the load.
+    int doublings = overloaded ? 3 * failures - 2 : failures;
+    long longest = Math.min(FIRST_PAUSE_NANOS << Math.min(doublings, 10), LONGEST_PAUSE_NANOS);
     return ThreadLocalRandom.current().nextLong(longest / 2, longest);
   }
 
