@@ -38,8 +38,10 @@ slowest search took 130 ms.
 heap. We took the cause to be that every node seemed silent, so that each waiting search held up to
 three connections. Now it does not hedge onto a node that also seems silent, and keeps at most 256
 connections to a node. A like run, at a load average of 85, kept within the heap. The cluster itself
-was overloaded there, and 5,836 of 24,000 searches failed before it caught up. Pauses after repeated
-429s have been made longer since, which has not been measured.
+was overloaded there, and 5,836 of 24,000 searches failed before it caught up. The first box-size
+benchmark run showed the same: 10,000 searches in flight had become 20,000 sockets. So hedges also
+have a budget, a burst of 500 and then a tenth of calls, and pauses grow faster after repeated 429s.
+The effect of those two has not been measured.
 
 ## Learning the entries
 

@@ -37,6 +37,7 @@ final class Attempts {
   private record Failed(Node node, TidemarkException failure) implements Outcome {}
 
   private final Nodes nodes;
+  private final HedgeBudget hedges;
   private final List<Node> preferred;
   private final Request request;
   private final Duration timeout;
@@ -50,8 +51,10 @@ final class Attempts {
   private int failures;
   private @Nullable TidemarkException lastFailure;
 
-  Attempts(Nodes nodes, List<Node> preferred, Request request, Duration timeout) {
+  Attempts(
+      Nodes nodes, HedgeBudget hedges, List<Node> preferred, Request request, Duration timeout) {
     this.nodes = nodes;
+    this.hedges = hedges;
     this.preferred = preferred;
     this.request = request;
     this.timeout = timeout;
@@ -90,7 +93,7 @@ final class Attempts {
           wait = pause(failure);
         }
         case null -> {
-          if (wait < left && (retryDue || shouldHedge(patience))) {
+          if (wait < left && (retryDue || (shouldHedge(patience) && canHedge()))) {
             start();
           }
           retryDue = false;
@@ -116,6 +119,12 @@ final class Attempts {
       }
     }
     return now - lastStart >= BUSY_PATIENCE * patience;
+  }
+
+  private boolean canHedge() {
+    return running.size() < MAX_AT_ONCE
+        && nodes.choose(preferred, running.keySet()) != null
+        && hedges.trySpend();
   }
 
   private long pause(TidemarkException failure) {

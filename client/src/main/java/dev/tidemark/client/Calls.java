@@ -21,6 +21,7 @@ final class Calls implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final Nodes nodes;
+  private final HedgeBudget hedges = new HedgeBudget();
   private final Map<String, String> common;
   private final Duration timeout;
   private final Semaphore asyncRoom = new Semaphore(MAX_ASYNC);
@@ -58,7 +59,8 @@ final class Calls implements AutoCloseable {
   }
 
   Reply send(Request request, List<Node> preferred, Duration limit) {
-    return new Attempts(nodes, preferred, request, limit).run();
+    hedges.called();
+    return new Attempts(nodes, hedges, preferred, request, limit).run();
   }
 
   <T> T json(String method, String path, @Nullable Object body, Class<T> type) {
