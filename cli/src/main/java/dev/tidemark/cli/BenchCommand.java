@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       BenchCommand.Show.class,
       BenchCommand.Watch.class,
+      EngineBenchCommand.class,
       BenchCommand.Merge.class,
       BenchCommand.Peer.class,
       BenchCommand.Draw.class
