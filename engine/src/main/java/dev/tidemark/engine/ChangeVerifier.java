@@ -57,7 +57,7 @@ final class ChangeVerifier {
         Index index = swap.index();
         Field field = Checks.field(spec, "index", index.field());
         Content content = segment(current, swap.segment()).content();
-        checkIndex(index, IndexLabel.of(field, index.settings(), content));
+        checkIndex(index, IndexLabel.of(field, index.settings(), content), merge.all(content));
       }
       case Change.Fold _ -> throw Checks.bad("only the cluster itself folds seals");
     }
@@ -91,13 +91,14 @@ final class ChangeVerifier {
   private Map<String, SealedRow> rowsOf(List<Content> segments) throws IOException {
     var byId = new HashMap<String, SealedRow>();
     for (Content content : segments) {
-      for (SealedRow row : checkRows(content)) {
+      List<SealedRow> rows = checkRows(content);
+      for (SealedRow row : rows) {
         if (byId.put(row.row().id(), row) != null) {
           throw new InvalidObjectException("id " + Checks.quote(row.row().id()) + " occurs twice");
         }
       }
       for (var entry : IndexLabel.allOf(spec, content).entrySet()) {
-        checkIndex(entry.getKey(), entry.getValue());
+        checkIndex(entry.getKey(), entry.getValue(), rows);
       }
     }
     return byId;
@@ -143,7 +144,7 @@ final class ChangeVerifier {
     return rows;
   }
 
-  private void checkIndex(Index index, IndexLabel label) throws IOException {
-    engine.checkIndex(label, Checksums.check(index.object(), source.read(index.object())));
+  private void checkIndex(Index index, IndexLabel label, List<SealedRow> rows) throws IOException {
+    engine.checkIndex(label, Checksums.check(index.object(), source.read(index.object())), rows);
   }
 }

@@ -53,8 +53,8 @@ public interface Engine {
   /** An index object over all the rows of one rows object, in their order. */
   byte[] writeIndex(IndexLabel label, List<SealedRow> rows);
 
-  /** Checks that an index object from outside is sound, and was built as {@code label} says. */
-  void checkIndex(IndexLabel label, ByteBuffer object);
+  /** Checks that an index object from outside is one that {@link #writeIndex} could have given. */
+  void checkIndex(IndexLabel label, ByteBuffer object, List<SealedRow> rows);
 
   /** Opens a file that holds just this object's bytes, and checks its length and checksum. */
   OpenObject open(Path file, StoredObject object) throws IOException;

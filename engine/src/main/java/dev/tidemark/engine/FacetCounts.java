@@ -5,14 +5,15 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefHash;
 
 /**
  * The count of every value of one field. No part of a search leaves a value out, which is what
@@ -25,52 +26,69 @@ public final class FacetCounts {
   /** Or if those values take more bytes than this. */
   public static final int MAX_BYTES = 8 << 20;
 
-  private final Map<BytesRef, long[]> counts = new HashMap<>();
+  private final BytesRefHash values = new BytesRefHash();
+
+  /** By each value's number in {@link #values}. */
+  private long[] counts = {};
+
   private int bytes;
 
   public void add(byte[] value, long count) {
-    long[] sum = counts.computeIfAbsent(new BytesRef(value), _ -> new long[1]);
-    bytes += sum[0] == 0 ? value.length : 0;
-    sum[0] += count;
-    if (counts.size() > MAX_VALUES || bytes > MAX_BYTES) {
+    add(new BytesRef(value), count);
+  }
+
+  void addAll(FacetCounts other) {
+    var value = new BytesRef();
+    for (int number = 0; number < other.values.size(); number++) {
+      add(other.values.get(number, value), other.counts[number]);
+    }
+  }
+
+  private void add(BytesRef value, long count) {
+    int number = values.add(value);
+    if (number < 0) {
+      counts[-1 - number] += count;
+      return;
+    }
+    bytes += value.length;
+    if (number >= MAX_VALUES || bytes > MAX_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
           "facets: a field has over %d distinct values, or %d bytes of them, among the matches"
               .formatted(MAX_VALUES, MAX_BYTES));
     }
-  }
-
-  void addAll(FacetCounts other) {
-    other.counts.forEach((value, count) -> add(value.bytes, count[0]));
+    counts = ArrayUtil.grow(counts, number + 1);
+    counts[number] = count;
   }
 
   /** The most frequent values, by falling count and then by value. */
   List<FacetCount> top(FieldType type, int size) {
-    Comparator<Map.Entry<BytesRef, long[]>> order =
-        (a, b) -> {
-          int byCount = Long.compare(b.getValue()[0], a.getValue()[0]);
-          return byCount != 0 ? byCount : a.getKey().compareTo(b.getKey());
-        };
-    var best = new PriorityQueue<>(order.reversed());
-    for (var entry : counts.entrySet()) {
-      if (best.size() < size) {
-        best.add(entry);
-      } else if (order.compare(entry, best.element()) < 0) {
-        best.remove();
-        best.add(entry);
-      }
+    var left = new BytesRef();
+    var right = new BytesRef();
+    Comparator<Integer> order =
+        (a, b) ->
+            counts[a] != counts[b]
+                ? Long.compare(counts[b], counts[a])
+                : values.get(a, left).compareTo(values.get(b, right));
+    var numbers = new Integer[values.size()];
+    Arrays.setAll(numbers, number -> number);
+    int kept = Math.min(size, numbers.length);
+    if (kept < numbers.length) {
+      ArrayUtil.select(numbers, 0, numbers.length, kept, order);
     }
-    return best.stream()
-        .sorted(order)
-        .map(e -> new FacetCount(SortableBytes.value(type, e.getKey().bytes), e.getValue()[0]))
-        .toList();
+    Arrays.sort(numbers, 0, kept, order);
+    var top = new ArrayList<FacetCount>(kept);
+    for (int i = 0; i < kept; i++) {
+      top.add(new FacetCount(SortableBytes.value(type, value(numbers[i])), counts[numbers[i]]));
+    }
+    return top;
   }
 
   void write(DataOutput out) throws IOException {
-    out.writeVInt(counts.size());
-    for (var entry : counts.entrySet()) {
-      Partial.writeBytes(out, entry.getKey().bytes);
-      out.writeVLong(entry.getValue()[0]);
+    out.writeVInt(values.size());
+    for (int number = 0; number < values.size(); number++) {
+      Partial.writeBytes(out, value(number));
+      out.writeVLong(counts[number]);
     }
   }
 
@@ -80,5 +98,9 @@ public final class FacetCounts {
       read.add(Partial.readBytes(in), in.readVLong());
     }
     return read;
+  }
+
+  private byte[] value(int number) {
+    return BytesRef.deepCopyOf(values.get(number, new BytesRef())).bytes;
   }
 }

@@ -9,7 +9,7 @@ public interface RowTable {
 
   byte[] id(int row);
 
-  /** The row of {@code shard} with this id, or else -1 minus where it would go. */
+  /** The row of {@code shard} with this id, or else a negative number. */
   int find(int shard, byte[] id);
 
   /** As {@link SealedRow#seal}. */

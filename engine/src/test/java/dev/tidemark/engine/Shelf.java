@@ -55,6 +55,16 @@ final class Shelf implements AutoCloseable {
     return ByteBuffer.wrap(files.get(object.file()), (int) object.offset(), (int) object.length());
   }
 
+  byte[] bytes(StoredObject object) {
+    var bytes = new byte[(int) object.length()];
+    read(object).get(bytes);
+    return bytes;
+  }
+
+  void put(String file, byte[] bytes) {
+    files.put(file, bytes);
+  }
+
   List<Content> upload(List<BuiltSegment> built) {
     SegmentFile file = SegmentFile.of("file" + files.size(), built);
     files.put(file.name(), file.bytes());
@@ -144,9 +154,9 @@ final class Shelf implements AutoCloseable {
 
   private OpenObject load(StoredObject object) {
     try {
-      var bytes = new byte[(int) object.length()];
-      read(object).get(bytes);
-      return engine.open(Files.write(Files.createTempFile(folder, "object", ""), bytes), object);
+
+      return engine.open(
+          Files.write(Files.createTempFile(folder, "object", ""), bytes(object)), object);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

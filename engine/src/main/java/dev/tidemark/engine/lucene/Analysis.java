@@ -31,7 +31,7 @@ record Analysis(Analyzer analyzer) {
 
   List<String> terms(String text) {
     var terms = new ArrayList<String>();
-    try (TokenStream tokens = analyzer.tokenStream(IndexObject.FIELD, text)) {
+    try (TokenStream tokens = analyzer.tokenStream("", text)) {
       CharTermAttribute term = tokens.addAttribute(CharTermAttribute.class);
       tokens.reset();
       while (tokens.incrementToken()) {

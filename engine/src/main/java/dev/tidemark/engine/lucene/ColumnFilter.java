@@ -1,107 +1,97 @@
 package dev.tidemark.engine.lucene;
 
-import dev.tidemark.api.Filter;
-import dev.tidemark.engine.SortableBytes;
 import java.util.BitSet;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One filter, which each segment turns into a range of ordinals, and for a list into a set. */
+/**
+ * One {@link Condition} in one segment. It tests a few rows by their values. For more, it first
+ * <em>resolves</em> the condition into the ordinals that pass, which takes a search of the column
+ * for each value that the condition names.
+ */
 final class ColumnFilter {
-  private final int field;
-  private final @Nullable Boolean exists;
-  private final boolean needsValue;
-  private final byte @Nullable [] gt;
-  private final byte @Nullable [] gte;
-  private final byte @Nullable [] lt;
-  private final byte @Nullable [] lte;
-  private final byte @Nullable [] eq;
-  private final @Nullable List<byte[]> in;
+  private static final int FEW_ROWS = 16;
 
-  private @Nullable Column column;
+  private final Condition condition;
+  private final Column column;
+  private boolean resolved;
   private int lowest;
   private int highest;
-  private final BitSet listed = new BitSet(0);
 
-  ColumnFilter(int field, Filter filter) {
-    this.field = field;
-    exists = filter.exists();
-    gt = bytes(filter.gt());
-    gte = bytes(filter.gte());
-    lt = bytes(filter.lt());
-    lte = bytes(filter.lte());
-    eq = bytes(filter.eq());
-    in = filter.in() == null ? null : filter.in().stream().map(SortableBytes::of).toList();
-    needsValue =
-        Boolean.TRUE.equals(exists)
-            || gt != null
-            || gte != null
-            || lt != null
-            || lte != null
-            || eq != null
-            || in != null;
+  /** The ordinals of the condition's list, if it has one. */
+  private @Nullable BitSet listed;
+
+  ColumnFilter(Condition condition, Column column) {
+    this.condition = condition;
+    this.column = column;
   }
 
-  /** Moves to a segment, and returns false if none of its rows can pass. */
-  boolean enter(RowsObject rows) {
-    Column values = rows.column(field);
-    column = values;
-    lowest = needsValue ? 1 : Column.MISSING;
-    highest = Boolean.FALSE.equals(exists) ? Column.MISSING : values.distinct();
-    if (gt != null) {
-      fromPlace(values.place(gt) + 1);
+  /** How many of the segment's rows pass, live or not. */
+  int count() {
+    resolve();
+    if (listed == null) {
+      return lowest > highest ? 0 : column.start(highest + 1) - column.start(lowest);
     }
-    if (gte != null) {
-      fromPlace(values.place(gte));
-    }
-    if (lt != null) {
-      toPlace(values.place(lt) - 1);
-    }
-    if (lte != null) {
-      toPlace(values.place(lte));
-    }
-    if (eq != null) {
-      int place = values.place(eq);
-      fromPlace(place);
-      toPlace(place);
-    }
-    if (in != null) {
-      listed.clear();
-      for (byte[] value : in) {
-        int place = values.place(value);
-        if (place % 2 == 0) {
-          listed.set(place / 2);
-        }
-      }
-      highest = Math.min(highest, listed.length() - 1);
-    }
-    return lowest <= highest;
+    return listed.stream().map(ordinal -> column.start(ordinal + 1) - column.start(ordinal)).sum();
   }
 
-  /**
-   * Drops the rows that fail. Whether a row passes is hard to predict, so nothing branches on it.
-   */
+  /** Marks the rows that pass, at a cost set by their number. */
+  void mark(BitSet rows) {
+    resolve();
+    if (listed != null) {
+      listed.stream().forEach(ordinal -> mark(rows, ordinal, ordinal));
+    } else if (lowest <= highest) {
+      mark(rows, lowest, highest);
+    }
+  }
+
+  /** Drops the rows that fail. */
   void apply(Block block) {
-    int[] ordinals = Objects.requireNonNull(column).ordinals(block);
+    int[] ordinals = column.ordinals(block);
     int kept = 0;
-    for (int i = 0; i < block.size; i++) {
-      int ordinal = in == null || listed.get(ordinals[i]) ? ordinals[i] : -1;
-      block.move(i, kept);
-      kept += ~((ordinal - lowest) | (highest - ordinal)) >>> 31;
+    if (!resolved && block.size <= FEW_ROWS) {
+      for (int i = 0; i < block.size; i++) {
+        block.move(i, kept);
+        kept += condition.holds(column, ordinals[i]) ? 1 : 0;
+      }
+    } else {
+      resolve();
+      for (int i = 0; i < block.size; i++) {
+        // Whether a row is in range is hard to predict, so nothing branches on it.
+        int ordinal = listed == null || listed.get(ordinals[i]) ? ordinals[i] : -1;
+        block.move(i, kept);
+        kept += ~((ordinal - lowest) | (highest - ordinal)) >>> 31;
+      }
     }
     block.size = kept;
   }
 
-  private void fromPlace(int place) {
-    lowest = Math.max(lowest, (place + 1) / 2);
+  private void mark(BitSet rows, int from, int to) {
+    for (int i = column.start(from), end = column.start(to + 1); i < end; i++) {
+      rows.set(column.listed(i));
+    }
   }
 
-  private void toPlace(int place) {
-    highest = Math.min(highest, place / 2);
-  }
-
-  private static byte @Nullable [] bytes(@Nullable Object value) {
-    return value == null ? null : SortableBytes.of(value);
+  private void resolve() {
+    if (resolved) {
+      return;
+    }
+    resolved = true;
+    lowest = condition.takesMissing ? Column.MISSING : 1;
+    highest = condition.takesValues ? column.distinct() : Column.MISSING;
+    for (Condition.Bound bound : condition.lower) {
+      lowest = Math.max(lowest, (column.place(bound.value()) + (bound.included() ? 1 : 2)) / 2);
+    }
+    for (Condition.Bound bound : condition.upper) {
+      highest = Math.min(highest, (column.place(bound.value()) - (bound.included() ? 0 : 1)) / 2);
+    }
+    if (condition.listed != null) {
+      listed = new BitSet();
+      for (byte[] value : condition.listed) {
+        int place = column.place(value);
+        if (place % 2 == 0 && place / 2 >= lowest && place / 2 <= highest) {
+          listed.set(place / 2);
+        }
+      }
+    }
   }
 }

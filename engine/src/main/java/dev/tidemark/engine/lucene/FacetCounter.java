@@ -1,15 +1,13 @@
 package dev.tidemark.engine.lucene;
 
 import dev.tidemark.engine.FacetCounts;
-import java.util.Objects;
+import java.util.BitSet;
 import org.apache.lucene.util.ArrayUtil;
-import org.jspecify.annotations.Nullable;
 
 /** Counts one field by ordinal, and looks up only the values that occurred in each segment. */
 final class FacetCounter {
   private final int field;
   private final FacetCounts counts = new FacetCounts();
-  private @Nullable Column column;
 
   /** All zero between segments. */
   private int[] byOrdinal = {};
@@ -21,13 +19,10 @@ final class FacetCounter {
     this.field = field;
   }
 
-  void enter(RowsObject rows) {
-    column = rows.column(field);
+  void count(RowsObject rows, Block block) {
+    Column column = rows.column(field);
+    int[] ordinals = column.ordinals(block);
     byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
-  }
-
-  void count(Block block) {
-    int[] ordinals = Objects.requireNonNull(column).ordinals(block);
     seen = ArrayUtil.grow(seen, seenCount + block.size);
     for (int i = 0; i < block.size; i++) {
       if (byOrdinal[ordinals[i]]++ == 0) {
@@ -36,18 +31,34 @@ final class FacetCounter {
     }
   }
 
-  void leave() {
+  /** Adds up what has been counted of one segment. */
+  void leave(RowsObject rows) {
+    Column column = rows.column(field);
     for (int i = 0; i < seenCount; i++) {
-      byte[] value = Objects.requireNonNull(column).value(seen[i]);
-      if (value != null) {
-        counts.add(value, byOrdinal[seen[i]]);
-      }
+      add(column, seen[i], byOrdinal[seen[i]]);
       byOrdinal[seen[i]] = 0;
     }
     seenCount = 0;
   }
 
+  /** Counts all live rows of a segment, reading only those that are dead. */
+  void countAll(RowsObject rows, BitSet dead) {
+    Column column = rows.column(field);
+    var uncounted = new int[column.distinct() + 1];
+    dead.stream().forEach(row -> uncounted[column.ordinal(row)]++);
+    for (int ordinal = 1; ordinal <= column.distinct(); ordinal++) {
+      add(column, ordinal, column.start(ordinal + 1) - column.start(ordinal) - uncounted[ordinal]);
+    }
+  }
+
   FacetCounts counts() {
     return counts;
+  }
+
+  private void add(Column column, int ordinal, int count) {
+    byte[] value = column.value(ordinal);
+    if (value != null && count > 0) {
+      counts.add(value, count);
+    }
   }
 }

@@ -11,68 +11,41 @@ import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.apache.lucene.index.CheckIndex;
-import org.apache.lucene.index.CodecReader;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.NoMergePolicy;
-import org.apache.lucene.index.NoMergeScheduler;
-import org.apache.lucene.index.Terms;
+import java.util.Objects;
 import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexInput;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One field's index: its label, and a Lucene index of one segment with one field, whose document
- * numbers are the row numbers.
- */
-record IndexObject(IndexLabel label, CodecReader reader, @Nullable Terms terms) {
-  /** The name of the one Lucene field. */
-  static final String FIELD = "f";
+/** One field's index: a format number, its label, and then a body of its own kind. */
+sealed interface IndexObject permits TextIndex, VectorIndex {
+  int MAGIC = 'T' | 'D' << 8 | 'M' << 16 | 'I' << 24;
+  int FORMAT = 2;
 
-  private static final int MAGIC = 'T' | 'D' << 8 | 'M' << 16 | 'I' << 24;
-  private static final int FORMAT = 1;
+  IndexLabel label();
+
+  default void checkLabel(IndexLabel wanted) {
+    if (!label().equals(wanted)) {
+      throw new InvalidObjectException(
+          "an index was built for other rows or settings: for %s, not %s"
+              .formatted(label(), wanted));
+    }
+  }
 
   static byte[] write(IndexLabel label, List<SealedRow> rows) throws IOException {
-    IndexWriterConfig config =
-        new IndexWriterConfig(null)
-            .setUseCompoundFile(false)
-            .setMergePolicy(NoMergePolicy.INSTANCE)
-            .setMergeScheduler(NoMergeScheduler.INSTANCE)
-            // Either limit would split the rows over several Lucene segments.
-            .setMaxBufferedDocs(Integer.MAX_VALUE)
-            .setRAMBufferSizeMB(IndexWriterConfig.DISABLE_AUTO_FLUSH);
-    Function<Object, IndexableField> fieldOf =
-        switch (label.settings()) {
-          case IndexSettings.Text text -> new WeightedTerms(text.analyzer())::field;
-          case IndexSettings.Vector vector -> {
-            config.setCodec(Vectors.codec(vector, label.spansShards()));
-            yield Vectors::field;
-          }
-        };
-    try (var directory = new ByteBuffersDirectory()) {
-      try (var writer = new IndexWriter(directory, config)) {
-        for (SealedRow row : rows) {
-          Object value = row.row().values().get(label.field().name());
-          writer.addDocument(value == null ? List.of() : List.of(fieldOf.apply(value)));
-        }
-        if (writer.getDocStats().maxDoc != rows.size() || writer.numRamDocs() != rows.size()) {
-          throw new IllegalStateException("an index no longer lines up with its rows");
-        }
-      }
-      var out = new ByteBuffersDataOutput();
-      out.writeInt(MAGIC);
-      out.writeInt(FORMAT);
-      writeLabel(out, label);
-      PackedDirectory.write(out, directory);
-      return out.toArrayCopy();
+    var out = new ByteBuffersDataOutput();
+    out.writeInt(MAGIC);
+    out.writeInt(FORMAT);
+    writeLabel(out, label);
+    List<@Nullable Object> values = valuesOf(label, rows);
+    switch (label.settings()) {
+      case IndexSettings.Text text -> TextIndex.write(out, text, values);
+      case IndexSettings.Vector vector ->
+          VectorIndex.write(out, vector, label.spansShards(), values);
     }
+    return out.toArrayCopy();
   }
 
   static IndexObject read(ByteBuffer object) {
@@ -87,12 +60,10 @@ record IndexObject(IndexLabel label, CodecReader reader, @Nullable Terms terms) 
           format,
           FORMAT);
       IndexLabel label = readLabel(in);
-      var index = DirectoryReader.open(new PackedDirectory(in));
-      require(
-          index.leaves().size() == 1 && index.maxDoc() == label.rowCount() && !index.hasDeletions(),
-          "an index object does not have one document for each row");
-      var reader = (CodecReader) index.leaves().getFirst().reader();
-      return new IndexObject(label, reader, reader.terms(FIELD));
+      return switch (label.settings()) {
+        case IndexSettings.Text _ -> new TextIndex(label, bytes, (int) in.getFilePointer());
+        case IndexSettings.Vector _ -> new VectorIndex(label, in);
+      };
     } catch (InvalidObjectException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
@@ -100,28 +71,11 @@ record IndexObject(IndexLabel label, CodecReader reader, @Nullable Terms terms) 
     }
   }
 
-  void checkLabel(IndexLabel wanted) {
-    if (!label.equals(wanted)) {
-      throw new InvalidObjectException(
-          "an index was built for other rows or settings: for %s, not %s".formatted(label, wanted));
-    }
-  }
-
-  /** Has Lucene read all of it. */
-  void checkStructure() {
-    try {
-      reader.checkIntegrity();
-      CheckIndex.testPostings(
-          reader, null, false, CheckIndex.Level.MIN_LEVEL_FOR_INTEGRITY_CHECKS, true);
-      CheckIndex.testVectors(reader, null, true);
-      if (label.settings() instanceof IndexSettings.Text text) {
-        Analysis.named(text.analyzer());
-      } else {
-        Vectors.check(reader, label.field().dimensions());
-      }
-    } catch (IOException | RuntimeException e) {
-      throw new InvalidObjectException("an index object is malformed", e);
-    }
+  /** The label's field of each row. */
+  static List<@Nullable Object> valuesOf(IndexLabel label, List<SealedRow> rows) {
+    var values = new ArrayList<@Nullable Object>(rows.size());
+    rows.forEach(row -> values.add(row.row().values().get(label.field().name())));
+    return values;
   }
 
   private static void writeLabel(DataOutput out, IndexLabel label) throws IOException {
@@ -152,6 +106,6 @@ record IndexObject(IndexLabel label, CodecReader reader, @Nullable Terms terms) 
         in.readVLong(),
         in.readInt(),
         in.readVInt(),
-        in.readByte() != 0);
+        Objects.checkIndex(in.readByte(), 2) == 1);
   }
 }

@@ -63,10 +63,14 @@ public final class LuceneEngine implements Engine {
   }
 
   @Override
-  public void checkIndex(IndexLabel label, ByteBuffer object) {
+  public void checkIndex(IndexLabel label, ByteBuffer object, List<SealedRow> rows) {
     IndexObject index = IndexObject.read(object);
     index.checkLabel(label);
-    index.checkStructure();
+    if (index instanceof VectorIndex vectors) {
+      vectors.check(IndexObject.valuesOf(label, rows));
+    } else if (!ByteBuffer.wrap(writeIndex(label, rows)).equals(object)) {
+      throw new InvalidObjectException("a text index does not suit its rows");
+    }
   }
 
   @Override

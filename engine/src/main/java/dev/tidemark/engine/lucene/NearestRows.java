@@ -1,11 +1,9 @@
 package dev.tidemark.engine.lucene;
 
 import dev.tidemark.api.VectorQuery;
-import dev.tidemark.engine.InvalidObjectException;
 import java.io.IOException;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.KnnVectorValues;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.AcceptDocs;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.ScoreDoc;
@@ -41,7 +39,7 @@ final class NearestRows {
 
   NearestRows(VectorQuery query, int limit, TopHits top, Runnable checkDeadline) {
     this.field = query.field();
-    this.target = Vectors.unit(query.values());
+    this.target = VectorIndex.unit(query.values());
     this.limit = limit;
     this.candidates =
         Math.max(limit, query.candidates() == 0 ? DEFAULT_CANDIDATES : query.candidates());
@@ -63,21 +61,21 @@ final class NearestRows {
   /** Offers the nearest of the noted matches to the top hits, through an empty block. */
   void rank(OpenSegment segment, Block block) throws IOException {
     if (count > 0 && limit > 0) {
-      IndexObject index = segment.index(field);
+      VectorIndex index = segment.vectors(field);
       if (!index.label().spansShards() && count > candidates * VISITS_PER_CANDIDATE) {
-        narrow(index.reader());
+        narrow(index);
       }
-      score(index.reader().getFloatVectorValues(IndexObject.FIELD), block);
+      score(index.vectors(), top.enter(segment.rows), block);
     }
     matches.clear();
     count = 0;
   }
 
   /** Keeps only the graph's candidates, unless finding them costs more than a scan of all. */
-  private void narrow(LeafReader reader) throws IOException {
-    matches = FixedBitSet.ensureCapacity(matches, reader.maxDoc());
+  private void narrow(VectorIndex index) throws IOException {
+    matches = FixedBitSet.ensureCapacity(matches, index.label().rowCount());
     var collector = new TopKnnCollector(candidates, count, KnnSearchStrategy.Hnsw.DEFAULT);
-    reader.searchNearestVectors(IndexObject.FIELD, target, collector, new Matches());
+    index.searchGraph(target, collector, new Matches());
     if (!collector.earlyTerminated() && collector.numCollected() >= limit) {
       matches.clear();
       for (ScoreDoc found : collector.topDocs().scoreDocs) {
@@ -86,18 +84,17 @@ final class NearestRows {
     }
   }
 
-  private void score(FloatVectorValues vectors, Block block) throws IOException {
+  private void score(FloatVectorValues vectors, TopHits.InSegment ranking, Block block)
+      throws IOException {
     KnnVectorValues.DocIndexIterator stored = vectors.iterator();
     var rows = new BitSetIterator(matches, count);
     int scored = 0;
     for (int row = rows.nextDoc(); row != DocIdSetIterator.NO_MORE_DOCS; row = rows.nextDoc()) {
-      if (stored.advance(row) != row) {
-        throw new InvalidObjectException("the index of " + field + " lacks a row's vector");
-      }
+      stored.advance(row);
       float[] vector = vectors.vectorValue(stored.index());
       if (VectorUtil.dotProduct(target, vector) + ROUNDING >= top.scoreToBeat()) {
-        block.add(row, (float) Vectors.dot(target, vector));
-        top.offer(block);
+        block.add(row, (float) VectorIndex.dot(target, vector));
+        ranking.offer(block);
         block.size = 0;
       }
       if (++scored % Block.CAPACITY == 0) {

@@ -4,33 +4,50 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 
-/** An array of numbers from 0 up, read in place: a width of 0, 1, 2, 4 or 8 bytes, then each. */
+/** An array of numbers from 0 up, each 0, 1, 2, 4 or 8 bytes wide, read in place. */
 final class Numbers {
   private final ByteBuffer bytes;
   private final int width;
   private final int start;
 
-  Numbers(ByteBuffer bytes, int at) {
+  Numbers(ByteBuffer bytes, int start, int width) {
     this.bytes = bytes;
-    this.width = bytes.get(at);
-    this.start = at + 1;
+    this.start = start;
+    this.width = width;
   }
 
-  static void write(ByteBuffersDataOutput out, long[] values) {
-    long all = 0;
-    for (long value : values) {
-      all |= value;
-    }
-    int width = all == 0 ? 0 : all >>> 8 == 0 ? 1 : all >>> 16 == 0 ? 2 : all >>> 31 == 0 ? 4 : 8;
+  /** An array that {@link #writeWithWidth} wrote. */
+  static Numbers readWithWidth(ByteBuffer bytes, int at) {
+    return new Numbers(bytes, at + 1, bytes.get(at));
+  }
+
+  static int widthOf(long highest) {
+    return highest == 0
+        ? 0
+        : highest >>> 8 == 0 ? 1 : highest >>> 16 == 0 ? 2 : highest >>> 31 == 0 ? 4 : 8;
+  }
+
+  static void writeWithWidth(ByteBuffersDataOutput out, long[] values) {
+    int width = widthOf(Arrays.stream(values).reduce(0, (a, b) -> a | b));
     out.writeByte((byte) width);
     for (long value : values) {
-      switch (width) {
-        case 0 -> {}
-        case 1 -> out.writeByte((byte) value);
-        case 2 -> out.writeShort((short) value);
-        case 4 -> out.writeInt((int) value);
-        default -> out.writeLong(value);
-      }
+      writeOne(out, value, width);
+    }
+  }
+
+  static void write(ByteBuffersDataOutput out, int[] values, int width) {
+    for (int value : values) {
+      writeOne(out, value, width);
+    }
+  }
+
+  static void writeOne(ByteBuffersDataOutput out, long value, int width) {
+    switch (width) {
+      case 0 -> {}
+      case 1 -> out.writeByte((byte) value);
+      case 2 -> out.writeShort((short) value);
+      case 4 -> out.writeInt((int) value);
+      default -> out.writeLong(value);
     }
   }
 

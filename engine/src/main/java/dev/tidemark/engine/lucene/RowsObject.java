@@ -10,6 +10,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -21,11 +22,12 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 /** A segment's rows, read in place. {@code docs/engines.md} gives the format. */
 final class RowsObject implements RowTable {
   private static final byte[] MAGIC = "TDMR".getBytes(StandardCharsets.US_ASCII);
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final byte[] DELETE = {};
 
   private final ByteBuffer bytes;
   private final int layout;
+  private final int size;
   private final long newestSeal;
   private final int[] starts;
   private final int[] columns;
@@ -46,13 +48,14 @@ final class RowsObject implements RowTable {
       layout = bytes.getInt();
       newestSeal = bytes.getLong();
       starts = readInts(bytes);
+      size = starts[starts.length - 1];
       columns = readInts(bytes);
       int base = bytes.position();
       Arrays.setAll(columns, field -> base + columns[field]);
-      seals = new Numbers(bytes, base);
-      ids = new Strings(bytes, seals.end(starts[starts.length - 1]));
+      seals = Numbers.readWithWidth(bytes, base);
+      ids = new Strings(bytes, seals.end(size));
       json = new Strings(bytes, columns[columns.length - 1]);
-    } catch (IndexOutOfBoundsException | java.nio.BufferUnderflowException e) {
+    } catch (IndexOutOfBoundsException | BufferUnderflowException e) {
       throw new InvalidObjectException("a rows object is malformed", e);
     }
   }
@@ -69,7 +72,7 @@ final class RowsObject implements RowTable {
     long[] seals = rows.stream().mapToLong(SealedRow::seal).toArray();
 
     var body = new ByteBuffersDataOutput();
-    Numbers.write(body, seals);
+    Numbers.writeWithWidth(body, seals);
     Strings.write(body, rows.stream().map(SealedRow::id).toList());
     List<Field> fields = spec.fields();
     var columns = new int[fields.size() + 1];
@@ -127,9 +130,18 @@ final class RowsObject implements RowTable {
     }
   }
 
-  /** The column of the field at that place among the collection's fields. */
+  /** A field's place among the collection's fields. */
+  static int placeOf(CollectionSpec spec, String field) {
+    int place = 0;
+    while (!spec.fields().get(place).name().equals(field)) {
+      place++;
+    }
+    return place;
+  }
+
+  /** The column of the field with that {@link #placeOf place}. */
   Column column(int field) {
-    return new Column(bytes, columns[field]);
+    return new Column(bytes, columns[field], size);
   }
 
   int compareId(int row, byte[] id) {
@@ -152,13 +164,13 @@ final class RowsObject implements RowTable {
 
   /** The first row of {@code shard} whose id is greater than {@code id}, or else its end. */
   int firstAfter(int shard, byte[] id) {
-    int found = find(shard, id);
+    int found = ids.find(start(shard), start(shard + 1), id);
     return found >= 0 ? found + 1 : -1 - found;
   }
 
   @Override
   public int size() {
-    return starts[starts.length - 1];
+    return size;
   }
 
   @Override

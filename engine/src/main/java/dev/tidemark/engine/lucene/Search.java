@@ -8,7 +8,6 @@ import dev.tidemark.engine.FacetCounts;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
@@ -17,91 +16,85 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One search of one slice. For each segment it finds the live rows that have the ids and the text,
- * and passes them in blocks through the filters to the count, the facets and the top hits.
+ * One search of one slice. In each segment it takes candidates from the narrowest source there is:
+ * the ids, the text, or the rarest filter. They pass in blocks through the filters to the count,
+ * the facets and the top hits.
  */
 final class Search {
+  /** A filter supplies the candidates if it passes under one row in this many. */
+  private static final int SELECTIVE = 3;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record WantedId(int shard, byte[] id) {}
+
+  private record FieldCondition(int field, Condition condition) {}
+
   private final Query query;
   private final long deadlineNanos;
   private final @Nullable List<WantedId> ids;
   private final @Nullable TextPlans text;
-  private final List<ColumnFilter> filters = new ArrayList<>();
+  private final List<FieldCondition> conditions = new ArrayList<>();
   private final List<FacetCounter> facets = new ArrayList<>();
   private final TopHits top;
   private final @Nullable NearestRows nearest;
   private final Block block = new Block();
+  private final BitSet marked = new BitSet(0);
   private long total;
-
-  @SuppressWarnings("ArrayRecordComponent")
-  private record WantedId(int shard, byte[] id) {}
 
   Search(Query query, long deadlineNanos) {
     this.query = query;
     this.deadlineNanos = deadlineNanos;
     SearchRequest request = query.request();
-    CollectionSpec spec = query.spec();
     ids =
         request.ids() == null ? null : request.ids().stream().distinct().map(this::locate).toList();
     text = query.words().isEmpty() ? null : new TextPlans(query.words());
-    request.filter().forEach(f -> filters.add(new ColumnFilter(column(spec, f.field()), f)));
-    query.facets().forEach(field -> facets.add(new FacetCounter(column(spec, field.name()))));
+    request.filter().forEach(this::require);
+    query
+        .facets()
+        .forEach(f -> facets.add(new FacetCounter(RowsObject.placeOf(query.spec(), f.name()))));
     top = new TopHits(query);
     VectorQuery vector = request.vector();
     nearest =
         vector == null ? null : new NearestRows(vector, request.limit(), top, this::checkDeadline);
     if (vector != null) {
-      filters.add(
-          new ColumnFilter(column(spec, vector.field()), Filter.exists(vector.field(), true)));
+      require(Filter.exists(vector.field(), true));
     }
-  }
-
-  /** The place of a field's column in a rows object. */
-  static int column(CollectionSpec spec, String field) {
-    int place = 0;
-    while (!spec.fields().get(place).name().equals(field)) {
-      place++;
-    }
-    return place;
   }
 
   void visit(OpenSegment segment, ShardSet shards, BitSet dead) throws IOException {
     checkDeadline();
     RowsObject rows = segment.rows;
+    if (ids == null
+        && text == null
+        && conditions.isEmpty()
+        && (facets.isEmpty() || segment.isAllIn(shards))) {
+      total += new AllRows(query, rows, shards, dead).offerTo(top.enter(rows), block);
+      facets.forEach(facet -> facet.countAll(rows, dead));
+      return;
+    }
     int[] found = ids == null ? null : lookUp(ids, rows, shards);
     if (found != null && found.length == 0) {
       return;
     }
-    TextMatcher matcher = text == null ? null : text.matcher(segment);
-    if (text != null && matcher == null) {
+    RowSource source = text == null ? RowSource.ALL : text.matcher(segment);
+    if (source == null) {
       return;
     }
-    for (ColumnFilter filter : filters) {
-      if (!filter.enter(rows)) {
-        return;
-      }
-    }
-    facets.forEach(facet -> facet.enter(rows));
-    top.enter(rows);
+    var pass = new Pass(rows, dead);
     if (found != null) {
       for (int row : found) {
-        scan(row, row + 1, matcher, dead);
+        pass.scan(source, row, row + 1);
       }
-    } else if (filters.isEmpty() && facets.isEmpty() && query.ordering().keys().isEmpty()) {
-      listById(rows, shards, dead);
     } else {
-      for (int first = shards.first(), end; first >= 0; first = shards.next(end)) {
-        for (end = first + 1; shards.contains(end); ) {
-          end++;
-        }
-        scan(rows.start(first), rows.start(end), matcher, dead);
-      }
+      pass.scan(text == null ? pass.narrowest() : source, shards, segment.isAllIn(shards));
     }
-    flush();
-    facets.forEach(FacetCounter::leave);
+    pass.flush();
+    facets.forEach(facet -> facet.leave(rows));
     if (nearest != null) {
       nearest.rank(segment, block);
     }
@@ -112,49 +105,10 @@ final class Search {
     return new Partial(shards, total, top.fetch(), counts, explain);
   }
 
-  private void scan(int from, int to, @Nullable TextMatcher matcher, BitSet dead)
-      throws IOException {
-    for (int row = from; row < to; ) {
-      row = matcher == null ? block.addLive(row, to, dead) : matcher.fill(block, row, to, dead);
-      if (block.isFull()) {
-        flush();
-      }
-    }
-  }
-
-  private void flush() {
-    checkDeadline();
-    for (ColumnFilter filter : filters) {
-      filter.apply(block);
-    }
-    total += block.size;
-    for (FacetCounter facet : facets) {
-      facet.count(block);
-    }
-    if (nearest == null) {
-      top.offer(block);
-    } else {
-      nearest.admit(block);
-    }
-    block.size = 0;
-  }
-
-  /**
-   * Every row matches and the order is by id, as each shard's rows are stored. So a page reads only
-   * the few rows of each shard after the cursor, and a whole collection pages in linear time.
-   */
-  private void listById(RowsObject rows, ShardSet shards, BitSet dead) {
-    byte[] after = query.after();
-    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
-      int row = after == null ? rows.start(shard) : rows.firstAfter(shard, after);
-      int end = rows.start(shard + 1);
-      total += end - rows.start(shard) - dead.get(rows.start(shard), end).cardinality();
-      while (row < end && top.wantsId(row)) {
-        row = block.addLive(row, Math.min(end, row + query.request().limit()), dead);
-        top.offer(block);
-        block.size = 0;
-      }
-    }
+  private void require(Filter filter) {
+    conditions.add(
+        new FieldCondition(
+            RowsObject.placeOf(query.spec(), filter.field()), new Condition(filter)));
   }
 
   private WantedId locate(String id) {
@@ -178,6 +132,80 @@ final class Search {
   private void checkDeadline() {
     if (System.nanoTime() - deadlineNanos > 0) {
       throw new TidemarkException(ErrorCode.TIMEOUT, "the search ran past its deadline");
+    }
+  }
+
+  /** The way of one segment's candidates. It touches no column until there is a candidate. */
+  private final class Pass {
+    private final RowsObject rows;
+    private final BitSet dead;
+    private @Nullable List<ColumnFilter> filters;
+    private TopHits.@Nullable InSegment ranking;
+
+    Pass(RowsObject rows, BitSet dead) {
+      this.rows = rows;
+      this.dead = dead;
+    }
+
+    /** Puts the filters in order of rarity, and lets the rarest supply the rows if that pays. */
+    RowSource narrowest() {
+      List<ColumnFilter> all = filters();
+      all.removeIf(filter -> filter.count() == rows.size());
+      all.sort(Comparator.comparingInt(ColumnFilter::count));
+      if (all.isEmpty() || all.getFirst().count() > rows.size() / SELECTIVE) {
+        return RowSource.ALL;
+      }
+      marked.clear();
+      all.removeFirst().mark(marked);
+      return RowSource.of(marked);
+    }
+
+    void scan(RowSource source, ShardSet shards, boolean whole) {
+      if (whole) {
+        scan(source, 0, rows.size());
+      } else {
+        shards.stream().forEach(shard -> scan(source, rows.start(shard), rows.start(shard + 1)));
+      }
+    }
+
+    void scan(RowSource source, int from, int to) {
+      for (int row = from; row < to; ) {
+        row = source.fill(block, row, to, dead);
+        if (block.isFull()) {
+          flush();
+          checkDeadline();
+        }
+      }
+    }
+
+    void flush() {
+      for (int f = 0; block.size > 0 && f < filters().size(); f++) {
+        filters().get(f).apply(block);
+      }
+      if (block.size == 0) {
+        return;
+      }
+      total += block.size;
+      for (FacetCounter facet : facets) {
+        facet.count(rows, block);
+      }
+      if (nearest != null) {
+        nearest.admit(block);
+      } else {
+        ranking = ranking == null ? top.enter(rows) : ranking;
+        ranking.offer(block);
+      }
+      block.size = 0;
+    }
+
+    private List<ColumnFilter> filters() {
+      if (filters == null) {
+        filters = new ArrayList<>(conditions.size());
+        for (FieldCondition each : conditions) {
+          filters.add(new ColumnFilter(each.condition, rows.column(each.field)));
+        }
+      }
+      return filters;
     }
   }
 }

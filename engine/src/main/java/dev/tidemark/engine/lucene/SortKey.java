@@ -5,6 +5,7 @@ import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.util.Objects;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ final class SortKey {
 
   SortKey(Ordering.Key key, CollectionSpec spec, RowsObject rows) {
     Field field = key.field();
-    column = field == null ? null : rows.column(Search.column(spec, field.name()));
+    column = field == null ? null : rows.column(RowsObject.placeOf(spec, field.name()));
     sign = key.descending() ? -1 : 1;
   }
 
@@ -52,7 +53,26 @@ final class SortKey {
     return column == null ? SortableBytes.of((double) score) : column.value(column.ordinal(row));
   }
 
-  private int ofOrdinal(int ordinal) {
+  Column column() {
+    return Objects.requireNonNull(column);
+  }
+
+  /**
+   * The ordinal that comes at {@code step} of this order, counted from 0. The last is the missing.
+   */
+  int ordinalAt(int step) {
+    int distinct = column().distinct();
+    return step == distinct ? Column.MISSING : sign > 0 ? step + 1 : distinct - step;
+  }
+
+  /** The first step whose rank is at least {@code rank}. */
+  int firstStep(int rank) {
+    int distinct = column().distinct();
+    long ordinal = Math.ceilDiv((long) rank, 2);
+    return Math.clamp(sign > 0 ? ordinal - 1 : ordinal + distinct, 0, distinct);
+  }
+
+  int ofOrdinal(int ordinal) {
     return ordinal == Column.MISSING ? MISSING : sign * 2 * ordinal;
   }
 

@@ -1,11 +1,13 @@
 package dev.tidemark.engine.lucene;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Strings {
   private static final int UNEVEN = -1;
+  private static final VarHandle BIG_ENDIAN =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final ByteBuffer bytes;
   private final int count;
@@ -25,7 +29,7 @@ final class Strings {
     this.bytes = bytes;
     count = bytes.getInt(at);
     length = bytes.getInt(at + 4);
-    offsets = length == UNEVEN ? new Numbers(bytes, at + 8) : null;
+    offsets = length == UNEVEN ? Numbers.readWithWidth(bytes, at + 8) : null;
     start = offsets == null ? at + 8 : offsets.end(count + 1);
   }
 
@@ -39,7 +43,7 @@ final class Strings {
     out.writeInt(strings.size());
     out.writeInt(common);
     if (common == UNEVEN) {
-      Numbers.write(out, offsets);
+      Numbers.writeWithWidth(out, offsets);
     }
     strings.forEach(out::writeBytes);
   }
@@ -68,12 +72,15 @@ final class Strings {
   /** Compares a string with {@code other}, as unsigned bytes. */
   int compare(int index, byte[] other) {
     int from = offset(index);
-    int own = offset(index + 1) - from;
+    return compare(bytes, from, offset(index + 1) - from, other);
+  }
+
+  static int compare(ByteBuffer bytes, int from, int own, byte[] other) {
     int shared = Math.min(own, other.length);
     int at = 0;
     for (; at + Long.BYTES <= shared; at += Long.BYTES) {
       long a = Long.reverseBytes(bytes.getLong(from + at));
-      long b = (long) BitUtil.VH_BE_LONG.get(other, at);
+      long b = (long) BIG_ENDIAN.get(other, at);
       if (a != b) {
         return Long.compareUnsigned(a, b);
       }

@@ -1,22 +1,19 @@
 package dev.tidemark.engine.lucene;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
 
 /** Walks forward through the rows of one segment that match some terms. */
-abstract sealed class TextMatcher {
-  private static final int END = DocIdSetIterator.NO_MORE_DOCS;
+abstract sealed class TextMatcher implements RowSource {
+  private static final int END = Integer.MAX_VALUE;
 
   /** The match that it is on. */
   private int row = -1;
 
-  static TextMatcher of(PostingsEnum postings) {
-    return new Term(postings);
+  static TextMatcher of(int count, Numbers rows, Numbers weights) {
+    return new Term(count, rows, weights);
   }
 
   static TextMatcher allOf(List<TextMatcher> parts) {
@@ -28,8 +25,8 @@ abstract sealed class TextMatcher {
     return parts.size() == 1 ? parts.getFirst() : new Any(parts.toArray(new TextMatcher[0]));
   }
 
-  /** Adds the live matches in a range until the block is full, and returns where to go on from. */
-  final int fill(Block block, int from, int to, BitSet dead) throws IOException {
+  @Override
+  public final int fill(Block block, int from, int to, BitSet dead) {
     int next = from;
     while (!block.isFull()) {
       int match = seek(next);
@@ -37,7 +34,7 @@ abstract sealed class TextMatcher {
         return to;
       }
       if (!dead.get(match)) {
-        block.add(match, WeightedTerms.score(weight()));
+        block.add(match, TextIndex.score(weight()));
       }
       next = match + 1;
     }
@@ -45,41 +42,57 @@ abstract sealed class TextMatcher {
   }
 
   /** The first match at or after {@code target}. */
-  final int seek(int target) throws IOException {
+  final int seek(int target) {
     if (row < target) {
-      row = advance(row, target);
+      row = advance(target);
     }
     return row;
   }
 
-  abstract int advance(int from, int target) throws IOException;
+  abstract int advance(int target);
 
   /** The sum of the weights of the terms that match this row. */
-  abstract int weight() throws IOException;
+  abstract int weight();
 
   /** About how many rows match. */
   abstract long cost();
 
   private static final class Term extends TextMatcher {
-    private final PostingsEnum postings;
+    private final int count;
+    private final Numbers rows;
+    private final Numbers weights;
+    private int index = -1;
 
-    Term(PostingsEnum postings) {
-      this.postings = postings;
+    Term(int count, Numbers rows, Numbers weights) {
+      this.count = count;
+      this.rows = rows;
+      this.weights = weights;
+    }
+
+    /** Gallops: doubles its step until it is past the target, and then halves it. */
+    @Override
+    int advance(int target) {
+      int step = 1;
+      while (index + step < count && rows.get(index + step) < target) {
+        index += step;
+        step *= 2;
+      }
+      for (step /= 2; step > 0; step /= 2) {
+        if (index + step < count && rows.get(index + step) < target) {
+          index += step;
+        }
+      }
+      return ++index < count ? rows.get(index) : END;
     }
 
     @Override
-    int advance(int from, int target) throws IOException {
-      return target == from + 1 ? postings.nextDoc() : postings.advance(target);
-    }
-
-    @Override
-    int weight() throws IOException {
-      return postings.freq();
+    int weight() {
+      return weights.get(index);
     }
 
     @Override
     long cost() {
-      return postings.cost();
+      return count;
     }
   }
 
@@ -92,7 +105,7 @@ abstract sealed class TextMatcher {
     }
 
     @Override
-    int advance(int from, int target) throws IOException {
+    int advance(int target) {
       int candidate = parts[0].seek(target);
       for (int part = 1; part < parts.length && candidate != END; ) {
         int found = parts[part].seek(candidate);
@@ -107,7 +120,7 @@ abstract sealed class TextMatcher {
     }
 
     @Override
-    int weight() throws IOException {
+    int weight() {
       int sum = 0;
       for (TextMatcher part : parts) {
         sum += part.weight();
@@ -129,7 +142,7 @@ abstract sealed class TextMatcher {
     }
 
     @Override
-    int advance(int from, int target) throws IOException {
+    int advance(int target) {
       int first = END;
       for (TextMatcher part : parts) {
         first = Math.min(first, part.seek(target));
@@ -138,7 +151,7 @@ abstract sealed class TextMatcher {
     }
 
     @Override
-    int weight() throws IOException {
+    int weight() {
       int sum = 0;
       for (TextMatcher part : parts) {
         sum += part.row == super.row ? part.weight() : 0;

@@ -1,16 +1,12 @@
 package dev.tidemark.engine.lucene;
 
-import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,26 +20,30 @@ import org.jspecify.annotations.Nullable;
 final class TextPlans {
   private sealed interface Plan {}
 
-  private record Term(int field, BytesRef term) implements Plan {}
+  @SuppressWarnings(
+      "ArrayRecordComponent") // A plan has one array for each term, so equal terms are equal.
+  private record Term(int field, byte[] term) implements Plan {}
 
   private record All(List<Plan> parts) implements Plan {}
 
   private record Any(List<Plan> parts) implements Plan {}
 
   private final List<String> words;
-  private final Map<List<String>, Plan> plans = new HashMap<>();
+  private final Map<String, Plan> plans = new HashMap<>();
+  private final Map<String, byte[]> encoded = new HashMap<>();
 
   TextPlans(List<String> words) {
     this.words = words;
   }
 
   /** The rows of a segment that match, or null if it is plain that none does. */
-  @Nullable TextMatcher matcher(OpenSegment segment) throws IOException {
+  @Nullable TextMatcher matcher(OpenSegment segment) {
     Plan plan = plans.computeIfAbsent(segment.analyzers, this::plan);
-    return open(plan, segment, new TermsEnum[segment.texts.size()]);
+    return open(plan, segment);
   }
 
-  private Plan plan(List<String> analyzers) {
+  private Plan plan(String names) {
+    List<String> analyzers = names.isEmpty() ? List.of() : List.of(names.split(",", -1));
     var required = new LinkedHashSet<Plan>();
     var stopWords = new LinkedHashSet<Plan>();
     Set<String> distinct = new LinkedHashSet<>(analyzers);
@@ -68,8 +68,8 @@ final class TextPlans {
     return parts.isEmpty() ? any(List.of()) : all(List.copyOf(parts));
   }
 
-  private static Plan inAnyField(String term, String analyzer, List<String> analyzers) {
-    var bytes = new BytesRef(term);
+  private Plan inAnyField(String term, String analyzer, List<String> analyzers) {
+    byte[] bytes = encoded.computeIfAbsent(term, t -> t.getBytes(StandardCharsets.UTF_8));
     var fields = new ArrayList<Plan>();
     for (int field = 0; field < analyzers.size(); field++) {
       if (analyzers.get(field).equals(analyzer)) {
@@ -87,23 +87,13 @@ final class TextPlans {
     return parts.size() == 1 ? parts.getFirst() : new Any(parts);
   }
 
-  private static @Nullable TextMatcher open(Plan plan, OpenSegment segment, TermsEnum[] seekers)
-      throws IOException {
+  private static @Nullable TextMatcher open(Plan plan, OpenSegment segment) {
     return switch (plan) {
-      case Term(int field, BytesRef term) -> {
-        if (seekers[field] == null) {
-          Terms terms = segment.texts.get(field).terms();
-          seekers[field] = terms == null ? TermsEnum.EMPTY : terms.iterator();
-        }
-        TermsEnum seeker = seekers[field];
-        yield seeker.seekExact(term)
-            ? TextMatcher.of(seeker.postings(null, PostingsEnum.FREQS))
-            : null;
-      }
+      case Term(int field, byte[] term) -> segment.texts[field].rowsOf(term);
       case All(List<Plan> parts) -> {
         var matchers = new ArrayList<TextMatcher>(parts.size());
         for (Plan part : parts) {
-          TextMatcher matcher = open(part, segment, seekers);
+          TextMatcher matcher = open(part, segment);
           if (matcher == null) {
             yield null;
           }
@@ -114,7 +104,7 @@ final class TextPlans {
       case Any(List<Plan> parts) -> {
         var matchers = new ArrayList<TextMatcher>(parts.size());
         for (Plan part : parts) {
-          TextMatcher matcher = open(part, segment, seekers);
+          TextMatcher matcher = open(part, segment);
           if (matcher != null) {
             matchers.add(matcher);
           }

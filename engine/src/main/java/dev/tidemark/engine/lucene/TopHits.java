@@ -10,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +32,6 @@ final class TopHits {
   private final PriorityQueue<Candidate> best =
       new PriorityQueue<>((a, b) -> Arrays.compareUnsigned(b.position, a.position));
 
-  private @Nullable InSegment segment;
-
   TopHits(Query query) {
     this.query = query;
     limit = query.request().limit();
@@ -42,21 +39,8 @@ final class TopHits {
     after = position == null ? null : query.ordering().parts(position);
   }
 
-  void enter(RowsObject rows) {
-    segment = new InSegment(rows);
-  }
-
-  void offer(Block block) {
-    if (limit > 0 && block.size > 0) {
-      Objects.requireNonNull(segment).offer(block);
-    }
-  }
-
-  /** Whether a row could enter, in a search that is ordered by id alone. */
-  boolean wantsId(int row) {
-    return best.size() < limit
-        || (limit > 0
-            && Objects.requireNonNull(segment).rows.compareId(row, best.element().parts.id()) < 0);
+  InSegment enter(RowsObject rows) {
+    return new InSegment(rows);
   }
 
   /** The score that a row needs at least, in a search that is ordered by score. */
@@ -85,40 +69,66 @@ final class TopHits {
     return hits;
   }
 
-  /** The cursor and the worst hit so far, in terms of one segment's ranks. */
-  private final class InSegment {
+  /** Takes one segment's rows. It knows the cursor and the worst hit in that segment's ranks. */
+  final class InSegment {
     private final RowsObject rows;
     private final SortKey[] keys;
     private final @Nullable Edge cursor;
+
+    /** A hit that was the worst. A stale one only lets more rows through to {@link #insert}. */
     private @Nullable Edge worst;
 
-    InSegment(RowsObject rows) {
+    private InSegment(RowsObject rows) {
       this.rows = rows;
       keys = new SortKey[query.ordering().keys().size()];
       Arrays.setAll(keys, k -> new SortKey(query.ordering().keys().get(k), query.spec(), rows));
-      cursor = after == null ? null : new Edge(after);
-      worst = limit > 0 && best.size() == limit ? new Edge(best.element().parts) : null;
+      cursor = after == null ? null : new Edge(rows, keys, after);
+      findWorst();
+    }
+
+    SortKey firstKey() {
+      return keys[0];
+    }
+
+    /** The best first rank that a row after the cursor can have. */
+    int floor() {
+      return cursor == null ? Integer.MIN_VALUE : cursor.firstRank();
+    }
+
+    /** Whether a row with this first rank could enter. */
+    boolean wantsRank(int rank) {
+      return limit > 0 && (worst == null || rank <= worst.firstRank());
+    }
+
+    /** Whether a row could enter, in a search that is ordered by id alone. */
+    boolean wantsId(int row) {
+      return limit > 0 && (worst == null || !worst.precedes(row, 0, 0));
     }
 
     void offer(Block block) {
+      if (limit == 0 || block.size == 0) {
+        return;
+      }
       int[] ranks = block.scratch;
       if (keys.length == 0) {
         Arrays.fill(ranks, 0, block.size, 0);
       } else {
         keys[0].ranks(block);
       }
-      int floor = cursor == null ? Integer.MIN_VALUE : cursor.firstRank();
+      int floor = floor();
       int ceiling = ceiling(ranks, block.size, floor);
       for (int i = 0; i < block.size; i++) {
-        if (ranks[i] >= floor && ranks[i] <= ceiling) {
+        int rank = ranks[i];
+        if (rank <= ceiling && rank >= floor) {
           int row = block.rows[i];
           float score = block.scores[i];
-          if ((worst == null || !worst.precedes(row, score))
-              && (cursor == null || cursor.precedes(row, score))) {
+          if ((worst == null || !worst.precedes(row, rank, score))
+              && (cursor == null || cursor.precedes(row, rank, score))) {
             insert(row, score);
           }
         }
       }
+      findWorst();
     }
 
     /**
@@ -129,14 +139,14 @@ final class TopHits {
       int ceiling = worst == null ? Integer.MAX_VALUE : worst.firstRank();
       int contenders = 0;
       for (int i = 0; i < count; i++) {
-        contenders += ranks[i] > floor && ranks[i] < ceiling ? 1 : 0;
+        contenders += ranks[i] < ceiling && ranks[i] > floor ? 1 : 0;
       }
       if (contenders <= limit) {
         return ceiling;
       }
       var heap = new LongHeap(limit);
       for (int i = 0; i < count; i++) {
-        if (ranks[i] > floor && ranks[i] < ceiling) {
+        if (ranks[i] < ceiling && ranks[i] > floor) {
           heap.insertWithOverflow(~ranks[i]);
         }
       }
@@ -149,53 +159,22 @@ final class TopHits {
         values.add(key.value(row, score));
       }
       var parts = new Ordering.Parts(values, rows.id(row));
+      byte[] position = query.ordering().position(parts);
       if (best.size() == limit) {
+        if (Arrays.compareUnsigned(position, best.element().position) > 0) {
+          findWorst();
+          return;
+        }
         best.remove();
       }
-      best.add(new Candidate(query.ordering().position(parts), parts, rows, row, score));
-      if (best.size() == limit) {
-        worst = new Edge(best.element().parts);
-      }
+      best.add(new Candidate(position, parts, rows, row, score));
     }
 
-    /** A position that rows are compared with, in rising order of row. */
-    private final class Edge {
-      private final int[] ranks = new int[keys.length];
-      private final byte[] id;
-
-      /** Within a shard ids rise with rows: from here to its end, they are greater than the id. */
-      private int greaterFrom;
-
-      private int shardEnd;
-
-      Edge(Ordering.Parts parts) {
-        id = parts.id();
-        for (int k = 0; k < keys.length; k++) {
-          ranks[k] = keys[k].rankOf(parts.values().get(k));
-        }
-      }
-
-      int firstRank() {
-        return ranks.length == 0 ? 0 : ranks[0];
-      }
-
-      /** Whether this position comes before that of the row. */
-      boolean precedes(int row, float score) {
-        for (int k = 0; k < keys.length; k++) {
-          int rank = keys[k].rank(row, score);
-          if (rank != ranks[k]) {
-            return rank > ranks[k];
-          }
-        }
-        if (row >= greaterFrom && row < shardEnd) {
-          return true;
-        }
-        if (rows.compareId(row, id) <= 0) {
-          return false;
-        }
-        greaterFrom = row;
-        shardEnd = rows.start(rows.shard(row) + 1);
-        return true;
+    private void findWorst() {
+      if (limit > 0
+          && best.size() == limit
+          && (worst == null || !worst.isAt(best.element().parts))) {
+        worst = new Edge(rows, keys, best.element().parts);
       }
     }
   }

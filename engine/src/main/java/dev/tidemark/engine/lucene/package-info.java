@@ -1,5 +1,6 @@
 /**
- * The default engine. Text and vector indexes are one-segment Lucene indexes; rows are flat columns
- * in the same order. A search drives them directly, a block of matches at a time.
+ * The default engine. Lucene analyses text and builds and searches vector graphs. Columns and term
+ * lists are flat arrays read in place, because a search visits many small segments and can afford
+ * almost no set-up in each.
  */
 package dev.tidemark.engine.lucene;

@@ -1,0 +1,156 @@
+package dev.tidemark.engine.lucene;
+
+import static dev.tidemark.engine.InvalidObjectException.require;
+
+import dev.tidemark.engine.IndexLabel;
+import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.model.IndexSettings;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.codecs.Codec;
+import org.apache.lucene.codecs.KnnVectorsFormat;
+import org.apache.lucene.codecs.lucene104.Lucene104Codec;
+import org.apache.lucene.codecs.lucene99.Lucene99HnswVectorsFormat;
+import org.apache.lucene.document.KnnFloatVectorField;
+import org.apache.lucene.index.CheckIndex;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.FloatVectorValues;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.KnnVectorValues;
+import org.apache.lucene.index.NoMergePolicy;
+import org.apache.lucene.index.NoMergeScheduler;
+import org.apache.lucene.index.VectorSimilarityFunction;
+import org.apache.lucene.search.AcceptDocs;
+import org.apache.lucene.search.KnnCollector;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One field's vectors and their graph: a Lucene index of one segment, whose document numbers are
+ * the row numbers. Vectors are kept at unit length, so that a dot product is their cosine.
+ */
+final class VectorIndex implements IndexObject {
+  private static final String FIELD = "vector";
+
+  private final IndexLabel label;
+  private final CodecReader reader;
+
+  VectorIndex(IndexLabel label, BufferInput in) throws IOException {
+    this.label = label;
+    var index = DirectoryReader.open(new PackedDirectory(in));
+    require(
+        index.leaves().size() == 1 && index.maxDoc() == label.rowCount() && !index.hasDeletions(),
+        "a vector index does not have one document for each row");
+    reader = (CodecReader) index.leaves().getFirst().reader();
+  }
+
+  static void write(
+      DataOutput out,
+      IndexSettings.Vector settings,
+      boolean spansShards,
+      List<@Nullable Object> vectors)
+      throws IOException {
+    IndexWriterConfig config =
+        new IndexWriterConfig(null)
+            .setCodec(codec(settings, spansShards))
+            .setUseCompoundFile(false)
+            .setMergePolicy(NoMergePolicy.INSTANCE)
+            .setMergeScheduler(NoMergeScheduler.INSTANCE)
+            // Either limit would split the rows over several Lucene segments.
+            .setMaxBufferedDocs(Integer.MAX_VALUE)
+            .setRAMBufferSizeMB(IndexWriterConfig.DISABLE_AUTO_FLUSH);
+    try (var directory = new ByteBuffersDirectory()) {
+      try (var writer = new IndexWriter(directory, config)) {
+        for (Object value : vectors) {
+          writer.addDocument(
+              value instanceof float[] vector
+                  ? List.of(
+                      new KnnFloatVectorField(
+                          FIELD, unit(vector), VectorSimilarityFunction.DOT_PRODUCT))
+                  : List.of());
+        }
+        if (writer.numRamDocs() != vectors.size()) {
+          throw new IllegalStateException(
+              "Lucene split a vector index of " + vectors.size() + " rows");
+        }
+      }
+      PackedDirectory.write(out, directory);
+    }
+  }
+
+  static float[] unit(float[] vector) {
+    double length = Math.sqrt(dot(vector, vector));
+    var unit = new float[vector.length];
+    for (int i = 0; i < unit.length; i++) {
+      unit[i] = (float) (vector[i] / length);
+    }
+    return unit;
+  }
+
+  /** The same on every machine, which Lucene's SIMD sums are not. */
+  static double dot(float[] a, float[] b) {
+    double sum = 0;
+    for (int i = 0; i < a.length; i++) {
+      sum += (double) a[i] * b[i];
+    }
+    return sum;
+  }
+
+  @Override
+  public IndexLabel label() {
+    return label;
+  }
+
+  /** A new reader of the vectors, which is null if no row has one. */
+  FloatVectorValues vectors() throws IOException {
+    return reader.getFloatVectorValues(FIELD);
+  }
+
+  void searchGraph(float[] target, KnnCollector collector, AcceptDocs among) throws IOException {
+    reader.searchNearestVectors(FIELD, target, collector, among);
+  }
+
+  /** Checks that it has these vectors, and that Lucene can search its graph. */
+  void check(List<@Nullable Object> expected) {
+    try {
+      reader.checkIntegrity();
+      CheckIndex.testVectors(reader, null, true);
+
+      FloatVectorValues vectors = vectors();
+      long count = expected.stream().filter(Objects::nonNull).count();
+      require(count == (vectors == null ? 0 : vectors.size()), "it has another number of vectors");
+      if (vectors != null) {
+        KnnVectorValues.DocIndexIterator stored = vectors.iterator();
+        for (int row = 0; row < expected.size(); row++) {
+          require(
+              !(expected.get(row) instanceof float[] vector)
+                  || (stored.nextDoc() == row
+                      && Arrays.equals(vectors.vectorValue(stored.index()), unit(vector))),
+              "it has other vectors");
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      throw new InvalidObjectException("a vector index does not suit its rows", e);
+    }
+  }
+
+  /** A segment that spans shards gets no graph, because {@link NearestRows} would not use it. */
+  private static Codec codec(IndexSettings.Vector settings, boolean spansShards) {
+    var format =
+        new Lucene99HnswVectorsFormat(
+            settings.m(),
+            settings.efConstruction(),
+            spansShards ? Integer.MAX_VALUE : Lucene99HnswVectorsFormat.HNSW_GRAPH_THRESHOLD);
+    return new Lucene104Codec() {
+      @Override
+      public KnnVectorsFormat getKnnVectorsFormatForField(String field) {
+        return format;
+      }
+    };
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tidemark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
+import dev.tidemark.api.VectorQuery;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Files that format 2 wrote, which every later release must read. They are never written again: a
+ * new format adds a folder of its own.
+ */
+class FormatSamplesTest extends ShelfTest {
+  private static final SearchRequest FIRST_PAGE =
+      SearchRequest.builder()
+          .sort(List.of(Sort.desc("brand"), Sort.asc("price")))
+          .facets(List.of("in_stock"))
+          .limit(1)
+          .build();
+
+  @BeforeEach
+  void addTheSampleSegment() throws IOException {
+    Content content = Json.read(sample("content.json"), Content.class);
+    shelf.put(content.rows().file(), sample("segment.bin"));
+    shelf.add(List.of(content), Segment.Origin.SEAL);
+  }
+
+  @Test
+  void theSegmentIsSearchedCompactedAndRebuilt() throws IOException {
+    checkAnswers();
+    shelf.swap(0, "title");
+    checkAnswers();
+    shelf.compact(_ -> true, ShardSet.all(4), true);
+    checkAnswers();
+  }
+
+  @Test
+  void aPartAndItsCursorAreRead() throws IOException {
+    Query query = Query.compile(shelf.spec(), FIRST_PAGE);
+    SearchResponse merged = query.merge(1, 1, List.of(Partial.fromBytes(sample("partial.bin"))));
+    assertThat(merged).isEqualTo(shelf.search(shelf.slice(), FIRST_PAGE));
+    assertThat(merged.facets().get("in_stock"))
+        .containsExactly(new FacetCount(true, 2), new FacetCount(false, 1));
+    assertThat(ids(FIRST_PAGE.toBuilder().cursor("AeUQprAAuZKR_wDAOQAAAAAAAGNoYWly")))
+        .containsExactly("table");
+  }
+
+  private void checkAnswers() {
+    assertThat(find("oak")).containsExactly("lamp", "table");
+    assertThat(find("")).containsExactly("chair", "lamp", "table");
+    assertThat(ids(SearchRequest.builder().filter(List.of(Filter.gt("price", 10)))))
+        .containsExactly("chair", "table");
+    assertThat(
+            ids(
+                SearchRequest.builder()
+                    .vector(new VectorQuery("look", new float[] {0, 1, 0, 0}, 0))))
+        .containsExactly("chair", "table");
+  }
+
+  private List<String> ids(SearchRequest.Builder search) {
+    return shelf.search(shelf.slice(), search.build()).hits().stream().map(Hit::id).toList();
+  }
+
+  private static byte[] sample(String name) throws IOException {
+    try (InputStream in = FormatSamplesTest.class.getResourceAsStream("/format-2/" + name)) {
+      return in.readAllBytes();
+    }
+  }
+}

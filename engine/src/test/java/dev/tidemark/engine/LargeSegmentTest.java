@@ -1,0 +1,89 @@
+package dev.tidemark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.api.Sort;
+import dev.tidemark.api.VectorQuery;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What only happens in a segment with many rows: wider numbers, and a graph. */
+class LargeSegmentTest extends ShelfTest {
+  private final Model model = new Model();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void rowNumbersPastSixteenBitsFromManyThreads() {
+    shelf.rules = Samples.rules(1);
+    seal(
+        66_000, n -> Map.of("title", "oak n" + n % 1000, "rev", (long) -n, "in_stock", n % 2 == 0));
+    assertThat(shelf.pieces).hasSize(1);
+    Slice slice = shelf.slice();
+    Stream.of(
+            SearchRequest.builder().text("n999 oak").limit(100),
+            SearchRequest.builder().sort(List.of(Sort.asc("rev"))).facets(List.of("rev")),
+            SearchRequest.builder().sort(List.of(Sort.desc("in_stock"), Sort.asc("rev"))),
+            SearchRequest.builder().filter(List.of(Filter.lt("rev", -65_990L))))
+        .map(SearchRequest.Builder::build)
+        .parallel()
+        .forEach(
+            request -> {
+              Model.Answer expected = model.search(request);
+              SearchResponse answer = shelf.search(slice, request);
+              assertThat(answer.total()).isEqualTo(expected.all().size());
+              assertThat(answer.hits())
+                  .isNotEmpty()
+                  .isEqualTo(expected.all().stream().limit(request.limit()).toList());
+              assertThat(answer.facets()).isEqualTo(expected.facets());
+            });
+  }
+
+  @Test
+  void theGraphFindsNearlyAllNeighboursAndOnlyLiveOnesThatPassTheFilter() {
+    shelf.rules = Samples.rules(1);
+    seal(4_000, n -> n % 10 == 0 ? Map.of() : Map.of("look", vector(), "rev", (long) n));
+    seal(500, n -> Map.of("rev", (long) n));
+    Slice slice = shelf.slice();
+    int found = 0;
+    for (int i = 0; i < 20; i++) {
+      SearchRequest request =
+          SearchRequest.builder()
+              .vector(new VectorQuery("look", vector(), 20))
+              .filter(List.of(Filter.lt("rev", 4_000L - 170L * i)))
+              .build();
+      List<Hit> all = model.search(request).all();
+      SearchResponse answer = shelf.search(slice, request);
+      assertThat(answer.total()).isEqualTo(all.size());
+      assertThat(answer.hits()).hasSize(10).isSubsetOf(all);
+      found += (int) answer.hits().stream().filter(all.subList(0, 10)::contains).count();
+    }
+    assertThat(found).isGreaterThanOrEqualTo(190);
+  }
+
+  private void seal(int count, Function<Integer, Map<String, Object>> values) {
+    var parser = new RowParser(shelf.spec());
+    List<Row> rows =
+        IntStream.range(0, count).mapToObj(n -> parser.row("r" + n, values.apply(n))).toList();
+    model.apply(rows);
+    shelf.seal(rows);
+  }
+
+  private float[] vector() {
+    var vector = new float[4];
+    for (int i = 0; i < vector.length; i++) {
+      vector[i] = (float) random.nextGaussian();
+    }
+    return vector;
+  }
+}
