@@ -15,6 +15,7 @@ import dev.tidemark.node.search.ShardServer;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.wire.Addresses;
+import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Handlers;
@@ -79,6 +80,7 @@ public final class NodeProcess implements AutoCloseable {
         wire.listen(
             config.listen(),
             new Handlers()
+                .receive(Delivery.TOPIC, (_, delivery) -> loader.receive(delivery))
                 .serve(ShardServer.SEARCH, (_, request) -> shards.serve(request))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);

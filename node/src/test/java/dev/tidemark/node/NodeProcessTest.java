@@ -11,6 +11,7 @@ import dev.tidemark.api.ShardView;
 import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.wire.FaultPlan;
@@ -78,6 +79,22 @@ class NodeProcessTest {
     try (Stream<Path> files = Files.list(dir.resolve(node).resolve("cache"))) {
       return files.sorted().toList();
     }
+  }
+
+  @Test
+  void aDeliveryStandsInForTheStoreUnlessItIsDamaged() throws Exception {
+    rig.start("n1");
+    List<StoredObject> sound = rig.seal(0, 10).pieces().getLast().content().objects();
+    for (StoredObject object : sound) {
+      rig.deliver("n1", object, rig.store.read(object));
+    }
+    rig.store.delete(List.of(sound.getFirst().file()));
+    StoredObject damaged = rig.seal(10, 20).pieces().getLast().content().rows();
+    rig.deliver("n1", damaged, new byte[(int) damaged.length()]);
+
+    rig.serve(List.of(WHOLE));
+    assertThat(total("n1")).isEqualTo(20);
+    assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
   }
 
   @Test

@@ -32,6 +32,10 @@ import dev.tidemark.model.status.Memory;
 import dev.tidemark.node.http.HttpConfig;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
+import dev.tidemark.wire.Codec;
+import dev.tidemark.wire.Connection;
+import dev.tidemark.wire.Delivery;
+import dev.tidemark.wire.Method;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -134,6 +138,17 @@ final class Rig implements PeerServer.Events, AutoCloseable {
         Piece.whole(new Segment(number, number, Segment.Origin.SEAL, file.contents().getFirst())));
     current = new Version(number, number, List.of(number, number), pieces);
     return current;
+  }
+
+  /** Sends a node an object as a worker would, and returns once the node has it. */
+  void deliver(String id, StoredObject object, byte[] bytes) {
+    Connection connection = wire.connection(sessions.get(id).hello.node().address());
+    connection.send(Delivery.TOPIC, new Delivery(List.of(new Delivery.Parcel(object, bytes))));
+    // Frames are handled in order, so the refusal of an unknown method comes after it.
+    connection
+        .call(new Method<>(79, Codec.BYTES, Codec.BYTES), new byte[0], 30_000)
+        .exceptionally(_ -> null)
+        .join();
   }
 
   /** Has the next version leave out every segment so far. */

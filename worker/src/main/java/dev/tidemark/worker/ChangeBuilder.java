@@ -11,6 +11,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,8 +36,8 @@ final class ChangeBuilder implements AutoCloseable {
    * @param refresh gives rules with the present upload epoch, after a build that may have been long
    */
   ChangeBuilder(
-      ObjectStore store, Path scratch, long cacheBytes, UnaryOperator<BuildRules> refresh) {
-    var recent = new RecentObjects(cacheBytes);
+      ObjectStore store, Path scratch, RecentObjects recent, UnaryOperator<BuildRules> refresh) {
+
     this.uploader = new Uploader(store, threads, recent);
     this.fetcher = new Fetcher(store, threads, recent, scratch);
     this.uncachedFetcher = new Fetcher(store, threads, new RecentObjects(0), scratch);

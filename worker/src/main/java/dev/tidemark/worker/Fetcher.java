@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;

@@ -19,6 +19,7 @@ final class JobRunner {
   private static final int SWEEP_PAGE = 1_000;
 
   private final CatalogClient catalog;
+  private final Courier courier;
   private final ChangeBuilder builder;
   private final ObjectStore store;
   private final Hedger hedger;
@@ -26,11 +27,13 @@ final class JobRunner {
 
   JobRunner(
       CatalogClient catalog,
+      Courier courier,
       ChangeBuilder builder,
       ObjectStore store,
       Hedger hedger,
       BuildMemory longJobMemory) {
     this.catalog = catalog;
+    this.courier = courier;
     this.builder = builder;
     this.store = store;
     this.hedger = hedger;
@@ -66,11 +69,14 @@ final class JobRunner {
 
   private void build(Job job, BuildRules rules, List<Piece> inputs, BuildMemory.Work<Change> work)
       throws IOException {
+    CollectionSpec spec = rules.spec();
+    courier.prepare(spec.name());
     long bytes = inputs.stream().mapToLong(JobRunner::rowBytes).sum();
     Change change = job.quick() ? work.run() : longJobMemory.with(bytes, work);
+    courier.deliver(spec.name(), change);
     // A change's first file is its key, and a compaction may leave nothing.
     String key = change.objects().isEmpty() ? UUID.randomUUID().toString() : null;
-    CollectionSpec spec = rules.spec();
+
     catalog.submit(
         new Call.Submit(spec.name(), spec.id(), key, 0, change, false),
         () -> builder.discard(change));

@@ -17,10 +17,12 @@ final class Sealer {
   private static final int MAX_TRIES = 3;
 
   private final CatalogClient catalog;
+  private final Courier courier;
   private final ChangeBuilder builder;
 
-  Sealer(CatalogClient catalog, ChangeBuilder builder) {
+  Sealer(CatalogClient catalog, Courier courier, ChangeBuilder builder) {
     this.catalog = catalog;
+    this.courier = courier;
     this.builder = builder;
   }
 
@@ -50,7 +52,9 @@ final class Sealer {
 
   private Call.Saved seal(BuildRules rules, String key, byte[] body) throws IOException {
     CollectionSpec spec = rules.spec();
+    courier.prepare(spec.name());
     Change change = builder.seal(rules, new RowParser(spec).parseLines(body));
+    courier.deliver(spec.name(), change);
     var submit = new Call.Submit(spec.name(), spec.id(), key, Digests.of(body), change, false);
     return catalog.submit(submit, () -> builder.discard(change));
   }

@@ -8,6 +8,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +37,10 @@ public final class SegmentPipeline implements AutoCloseable {
     Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
     this.builder =
         new ChangeBuilder(
-            this.store, scratch, 0, used -> CatalogClient.sameCollection(used, rules.get()));
+            this.store,
+            scratch,
+            new RecentObjects(0),
+            used -> CatalogClient.sameCollection(used, rules.get()));
   }
 
   /** Seals rows and deletes, given as JSON Lines. */

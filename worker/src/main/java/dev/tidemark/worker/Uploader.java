@@ -12,6 +12,8 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Checksums;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
+import dev.tidemark.wire.Delivery;
+import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -77,7 +79,9 @@ final class Uploader {
   }
 
   Index uploadIndex(BuildRules rules, BuiltIndex index) throws IOException {
-    return index.at(put(rules, index.bytes()), 0);
+    Index uploaded = index.at(put(rules, index.bytes()), 0);
+    remember(uploaded, index);
+    return uploaded;
   }
 
   /** Deletes the files of a change that can never be saved. The sweep gets any that this misses. */
@@ -118,7 +122,17 @@ final class Uploader {
 
   private Content uploaded(BuiltSegment segment, StoredObject rows, List<Index> indexes) {
     recent.put(rows, segment.rows());
+    for (int i = 0; i < indexes.size(); i++) {
+      remember(indexes.get(i), segment.indexes().get(i));
+    }
     return new Content(segment.shards(), segment.rowCount(), segment.deleteCount(), rows, indexes);
+  }
+
+  /** Builds read only rows, so an index is kept only if it may be delivered. */
+  private void remember(Index index, BuiltIndex built) {
+    if (built.bytes().length <= Delivery.MAX_BYTES) {
+      recent.put(index.object(), built.bytes());
+    }
   }
 
   /** Returns the name of the attempt that won. */

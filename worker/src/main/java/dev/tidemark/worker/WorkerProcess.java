@@ -7,6 +7,7 @@ import dev.tidemark.store.StoreConditions;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.DirectoryLock;
+import dev.tidemark.wire.RecentObjects;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -76,17 +77,25 @@ public final class WorkerProcess implements AutoCloseable {
 
     WarmUp.run();
     var metrics = new WorkerMetrics();
+    var recent = new RecentObjects(heap / 8);
+    var courier = new Courier(wire, link, recent);
     var catalog = new CatalogClient(link, wire::nowMs);
     ChangeBuilder builder =
-        own(new ChangeBuilder(store, emptyScratch(config.dir()), heap / 8, catalog::forUpload));
+        own(new ChangeBuilder(store, emptyScratch(config.dir()), recent, catalog::forUpload));
     var runner =
         new JobRunner(
-            catalog, builder, store, new Hedger(own(new Threads())), new BuildMemory(heap / 3));
+            catalog,
+            courier,
+            builder,
+            store,
+            new Hedger(own(new Threads())),
+            new BuildMemory(heap / 3));
     jobs = own(new JobLanes(runner, config.slots(), link::send, metrics));
     metrics.gauge("tidemark_worker_jobs", "Jobs running or queued.", jobs::running);
     String bound =
         wire.listen(
-            config.listen(), own(new Writes(catalog, builder, metrics, heap / 2)).handlers());
+            config.listen(),
+            own(new Writes(catalog, courier, builder, metrics, heap / 2)).handlers());
     address = Objects.requireNonNullElse(config.advertise(), bound);
     if (config.admin() != null) {
       own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));
@@ -97,6 +106,7 @@ public final class WorkerProcess implements AutoCloseable {
         control.scheduleWithFixedDelay(
             () -> jobs.beat(address), 0, Timing.HEARTBEAT_MS, TimeUnit.MILLISECONDS);
     var _ = control.scheduleWithFixedDelay(catalog::forgetOldRules, 1, 1, TimeUnit.MINUTES);
+    var _ = control.scheduleWithFixedDelay(courier::forgetOldNodes, 1, 1, TimeUnit.MINUTES);
     LOG.info("Worker {} listens on {}", config.id(), bound);
   }
 

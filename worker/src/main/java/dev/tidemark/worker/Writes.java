@@ -19,8 +19,13 @@ final class Writes implements AutoCloseable {
   private final WriteLane small;
   private final WriteLane large;
 
-  Writes(CatalogClient catalog, ChangeBuilder builder, WorkerMetrics metrics, long heapBytes) {
-    this.sealer = new Sealer(catalog, builder);
+  Writes(
+      CatalogClient catalog,
+      Courier courier,
+      ChangeBuilder builder,
+      WorkerMetrics metrics,
+      long heapBytes) {
+    this.sealer = new Sealer(catalog, courier, builder);
     this.external = new ExternalChanges(catalog, builder, heapBytes / 8);
     this.metrics = metrics;
     this.small = new WriteLane("seal", MAX_SMALL_WRITES, heapBytes / 4);

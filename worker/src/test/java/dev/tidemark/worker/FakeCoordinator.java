@@ -10,10 +10,12 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -36,13 +38,19 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   final BlockingQueue<FromPeer.JobEnded> ended = new LinkedBlockingQueue<>();
   final BlockingQueue<FromPeer.WorkerBeat> beats = new LinkedBlockingQueue<>();
 
+  /** It also poses as the collection's one node. */
+  final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
+
   /** Each stands in for one Submit. */
   final BlockingQueue<Function<Call.Submit, CompletableFuture<Object>>> overrides =
       new LinkedBlockingQueue<>();
 
   final Wire wire = new Wire("c1", 1, WireOptions.DEFAULT);
   final PeerServer server = new PeerServer(this);
-  final String address = wire.listen("127.0.0.1:0", server.handlers());
+  final String address =
+      wire.listen(
+          "127.0.0.1:0",
+          server.handlers().receive(Delivery.TOPIC, (_, delivery) -> deliveries.add(delivery)));
   volatile BuildRules rules = rules(1, 1);
   private final Map<Long, Segment> segments = new TreeMap<>();
 
@@ -93,6 +101,8 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
     Object reply =
         switch (call) {
           case Call.Describe _ -> rules;
+          case Call.Locate _ ->
+              new Call.Located(List.of(new NodeInfo("n2", address, "", "", "", 1, 1)));
           case Call.Submit submit -> save(submit);
           case Call.Unused unused ->
               new Call.FileList(

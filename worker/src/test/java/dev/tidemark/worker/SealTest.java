@@ -7,6 +7,8 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Delivery;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,19 @@ class SealTest extends WorkerFixture {
         .isEqualTo(30_000);
     assertThat(coordinator.files()).hasSizeGreaterThan(1);
     assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void onlySmallSealsAreDeliveredToTheNodes() throws Exception {
+    seal(null, rows(0, 30_000));
+    seal(null, rows(0, 3));
+    List<Delivery.Parcel> parcels = next(coordinator.deliveries).parcels();
+    assertThat(parcels)
+        .extracting(Delivery.Parcel::object)
+        .isEqualTo(coordinator.saved.getLast().change().objects());
+    for (Delivery.Parcel parcel : parcels) {
+      assertThat(parcel.bytes()).isEqualTo(store.read(parcel.object()));
+    }
   }
 
   @Test

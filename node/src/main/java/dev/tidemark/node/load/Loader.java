@@ -6,14 +6,18 @@ import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.node.load.EventLog.Kind;
+import dev.tidemark.store.Checksums;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Faults;
+import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -33,6 +37,9 @@ public final class Loader implements AutoCloseable {
 
   static final String DISK_FULL = "disk_full";
 
+  /** Room for deliveries that no load has asked for yet. It is part of the fixed allowance. */
+  private static final int DELIVERED_BYTES = 4 * Delivery.MAX_BYTES;
+
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
 
   private final Engine engine;
@@ -40,6 +47,7 @@ public final class Loader implements AutoCloseable {
   private final DiskCache cache;
   private final Faults faults;
   private final EventLog events;
+  private final RecentObjects delivered = new RecentObjects(DELIVERED_BYTES);
   private final Download.Pace pace = new Download.Pace();
   private final Map<Load, Download> downloads = new ConcurrentHashMap<>();
   private final Map<StoredObject, OpenObject> resident = new ConcurrentHashMap<>();
@@ -97,13 +105,37 @@ public final class Loader implements AutoCloseable {
     }
     Path file;
     try {
-      file = cache.keep(object, download.await(loads));
+      file = cache.keep(object, fetch(object, download));
     } catch (IOException e) {
       cache.makeRoomFor(object);
       throw e;
     }
     load.fetched();
     return openOrDelete(file, object);
+  }
+
+  /** A damaged delivery says nothing about the store, so it is passed over. */
+  private Path fetch(StoredObject object, Download download)
+      throws IOException, InterruptedException {
+    Optional<byte[]> bytes =
+        delivered
+            .take(object)
+            .filter(sent -> Checksums.crc32c(sent, 0, sent.length) == object.crc32c());
+    if (bytes.isEmpty()) {
+      return download.await(loads);
+    }
+    Path file = cache.newPartial();
+    try {
+      return Files.write(file, bytes.get());
+    } catch (IOException e) {
+      DiskCache.delete(file);
+      throw e;
+    }
+  }
+
+  /** Keeps what a worker sent ahead, for a load that is likely to follow. */
+  public void receive(Delivery delivery) {
+    delivery.parcels().forEach(parcel -> delivered.put(parcel.object(), parcel.bytes()));
   }
 
   private OpenObject openOrDelete(Path file, StoredObject object) throws IOException {
