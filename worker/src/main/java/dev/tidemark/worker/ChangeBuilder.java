@@ -44,8 +44,16 @@ final class ChangeBuilder implements AutoCloseable {
     this.refresh = refresh;
   }
 
+  Change.Seal seal(BuildRules rules, byte[] jsonLines) throws IOException {
+    return seal(rules, Batches.parse(rules.spec(), jsonLines, threads));
+  }
+
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
-    List<BuiltSegment> built = new SegmentBuilder(engine, rules).seal(rows);
+    var builder = new SegmentBuilder(engine, rules);
+    List<BuiltSegment> built =
+        threads.map(Batches.byShards(rules.spec(), rows), builder::seal).stream()
+            .flatMap(List::stream)
+            .toList();
     return new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built));
   }
 

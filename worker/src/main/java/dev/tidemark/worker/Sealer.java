@@ -1,6 +1,5 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.api.RowParser;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -53,7 +52,7 @@ final class Sealer {
   private Call.Saved seal(BuildRules rules, String key, byte[] body) throws IOException {
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
-    Change change = builder.seal(rules, new RowParser(spec).parseLines(body));
+    Change change = builder.seal(rules, body);
     courier.deliver(spec.name(), change);
     var submit = new Call.Submit(spec.name(), spec.id(), key, Digests.of(body), change, false);
     return catalog.submit(submit, () -> builder.discard(change));

@@ -46,7 +46,7 @@ public final class SegmentPipeline implements AutoCloseable {
   /** Seals rows and deletes, given as JSON Lines. */
   public ChangeRequest seal(byte[] jsonLines) throws IOException {
     BuildRules now = rules.get();
-    return request(now, builder.seal(now, new RowParser(now.spec()).parseLines(jsonLines)));
+    return request(now, builder.seal(now, jsonLines));
   }
 
   /** Seals rows that a {@link RowParser} has checked. */

@@ -1,0 +1,74 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.engine.ShardHash;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.TidemarkException;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Cuts a large batch into parts, so that several cores parse it and build it. */
+final class Batches {
+  private static final int MAX_PARTS = 8;
+  private static final int PART_BYTES = 256 << 10;
+  private static final int PART_ROWS = 2_500;
+
+  private Batches() {}
+
+  /** Parses JSON Lines. An id may occur again, and then its last row counts. */
+  static List<Row> parse(CollectionSpec spec, byte[] body, Threads threads) throws IOException {
+    var parser = new RowParser(spec);
+    int parts = Math.min(MAX_PARTS, body.length / PART_BYTES);
+    if (parts > 1) {
+      try {
+        List<Row> rows =
+            threads
+                .map(
+                    IntStream.range(0, parts).boxed().toList(),
+                    part ->
+                        parser.parseLines(
+                            Arrays.copyOfRange(
+                                body, cut(body, part, parts), cut(body, part + 1, parts))))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+        if (rows.size() <= Limits.MAX_BATCH_ROWS) {
+          return rows;
+        }
+      } catch (TidemarkException _) {
+        // Only the whole body can say which line is the first bad one, or that it has no rows.
+      }
+    }
+    return parser.parseLines(body);
+  }
+
+  /** Where a part starts: the first line break at or after its even share of the bytes. */
+  private static int cut(byte[] body, int part, int parts) {
+    int at = (int) ((long) body.length * part / parts);
+    while (at > 0 && at < body.length && body[at] != '\n') {
+      at++;
+    }
+    return at;
+  }
+
+  /** Groups rows by runs of neighbouring shards, keeping their order within each group. */
+  static List<List<Row>> byShards(CollectionSpec spec, List<Row> rows) {
+    int parts = Math.min(MAX_PARTS, rows.size() / PART_ROWS);
+    if (parts <= 1) {
+      return List.of(rows);
+    }
+    Function<Row, Integer> partOf =
+        row -> ShardHash.shard(row.id(), spec.shards()) * parts / spec.shards();
+    return List.copyOf(
+        rows.stream()
+            .collect(Collectors.groupingBy(partOf, TreeMap::new, Collectors.toList()))
+            .values());
+  }
+}
