@@ -120,7 +120,7 @@ final class ImportCommand implements Callable<Integer> {
       return;
     }
     if (existing.isEmpty()) {
-      client.admin().create(collection, request);
+      client.admin().create(collection, request.withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
     }
     job.run(source, spec);

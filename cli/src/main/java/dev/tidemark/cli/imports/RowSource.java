@@ -1,4 +1,5 @@
 package dev.tidemark.cli.imports;
+import java.util.concurrent.atomic.AtomicLong;
 
 import dev.tidemark.api.Row;
 import dev.tidemark.model.CollectionSpec;
@@ -71,18 +72,20 @@ public final class RowSource implements Closeable {
   /**
    * What a check found.
    *
-   * @param unfilled the fields that have no column
+   * @param bytes of those rows as JSON, which is close to what they will take on a node
+ * @param unfilled the fields that have no column
    */
-  public record Checked(long rows, Set<String> unfilled) {}
+  public record Checked(long rows, long bytes, Set<String> unfilled) {}
 
   /** Throws for the first row that does not suit {@code spec}. */
   public Checked check(CollectionSpec spec) throws IOException {
     var converter = new RowConverter(spec, options);
-    long rows = look("Checking", converter::convert);
+    var bytes = new AtomicLong();
+long rows = look("Checking", raw -> bytes.addAndGet(converter.convert(raw).json().bytes().length));
     if (rows == 0) {
       throw new ImportException("the input has no rows");
     }
-    return new Checked(rows, converter.unfilled());
+    return new Checked(rows, bytes.get(), converter.unfilled());
   }
 
   /** Hands over every row with its line. A stream allows this once. */
