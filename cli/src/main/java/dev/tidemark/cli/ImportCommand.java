@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,10 +109,7 @@ final class ImportCommand implements Callable<Integer> {
     CollectionSpec spec = request.toSpec(collection);
     RowSource.Checked checked = source.check(spec);
     bar.clear();
-    if (!checked.unfilled().isEmpty()) {
-      output.note(
-          "No column fills " + checked.unfilled() + ". A row replaces the whole earlier row.");
-    }
+    checked.doubts().forEach(output::note);
     String flags = Definition.format(fields);
     if (dryRun) {
       output.result(
@@ -123,7 +121,14 @@ final class ImportCommand implements Callable<Integer> {
       client.admin().create(collection, request.withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
     }
-    job.run(source, spec);
+    Consumer<String> note =
+        text -> {
+          bar.clear();
+          output.note(text);
+        };
+    try (var _ = new BlockageWatch(client.admin(), collection, note)) {
+      job.run(source, spec);
+    }
     bar.clear();
     Saved saved = job.halt();
     output.result(saved, saved::describe);

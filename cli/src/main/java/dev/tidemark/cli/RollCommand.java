@@ -4,9 +4,7 @@ import dev.tidemark.client.Admin;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.State;
-import dev.tidemark.model.status.Wait;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -30,18 +28,13 @@ abstract class RollCommand extends ClientCommand {
   }
 
   private CollectionStatus awaitSettled(Admin admin) throws InterruptedException {
-    Wait.@Nullable Cause reported = null;
-    while (true) {
+    try (var _ = new BlockageWatch(admin, collection, output::note)) {
       CollectionStatus status = admin.status(collection);
-      if (status.state() == State.SETTLED) {
-        return status;
+      while (status.state() != State.SETTLED) {
+        Thread.sleep(POLL);
+        status = admin.status(collection);
       }
-      Wait blocked = status.blocked();
-      if (blocked != null && blocked.cause() != reported) {
-        output.note("Blocked: " + StatusText.of(blocked));
-        reported = blocked.cause();
-      }
-      Thread.sleep(POLL);
+      return status;
     }
   }
 }

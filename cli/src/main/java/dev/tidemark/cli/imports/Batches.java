@@ -95,18 +95,17 @@ final class Batches {
     long newest = 0;
     var saved = new ArrayList<Saved.Lines>();
     var unsure = new ArrayList<Saved.Lines>();
-    boolean previousSaved = false;
+    List<Saved.Lines> previous = null;
     for (Sent batch : sent) {
-      boolean isSaved = batch.change().state() == Future.State.SUCCESS;
-      if (isSaved) {
+      List<Saved.Lines> runs = wasRefused(batch.change()) ? new ArrayList<>() : unsure;
+      if (batch.change().state() == Future.State.SUCCESS) {
         savedRows += batch.rows();
         newest = Math.max(newest, batch.change().resultNow());
-        long first = previousSaved ? saved.removeLast().first() : batch.lines().first();
-        saved.add(new Saved.Lines(first, batch.lines().last()));
-      } else if (!wasRefused(batch.change())) {
-        unsure.add(batch.lines());
+        runs = saved;
       }
-      previousSaved = isSaved;
+      long first = runs.equals(previous) ? runs.removeLast().first() : batch.lines().first();
+      runs.add(new Saved.Lines(first, batch.lines().last()));
+      previous = runs;
     }
     return new Saved(savedRows, newest, saved, unsure);
   }

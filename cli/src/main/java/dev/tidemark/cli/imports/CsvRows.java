@@ -94,8 +94,7 @@ final class CsvRows implements RowReader {
       if (named ? i >= cells.size() : i >= names.size() && !cells.get(i).isEmpty()) {
         throw new ImportException(
             line,
-            "it has %d values, and the header has %d columns"
-                .formatted(cells.size(), names.size()));
+            "the header has %d columns, and this row has %d".formatted(names.size(), cells.size()));
       } else if (named) {
         values.put(names.get(i), cell(cells.get(i)));
       } else if (i < cells.size() && !cells.get(i).isEmpty()) {

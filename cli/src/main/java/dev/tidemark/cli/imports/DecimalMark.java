@@ -21,7 +21,7 @@ enum DecimalMark {
     this.grouping = Pattern.compile("[ '\u2019" + group + "]");
     this.form =
         Pattern.compile(
-            "[-+]?(?=[%1$s]?\\d)(\\d*|[1-9]\\d{0,2}(%2$s\\d{3})+)([%1$s]\\d*)?([eE][-+]?\\d{1,3})?"
+            "[-+]?(?=[%1$s]?\\d)(\\d*|[1-9]\\d{0,2}(?<by>%2$s)\\d{3}(\\k<by>\\d{3})*)([%1$s]\\d*)?([eE][-+]?\\d{1,3})?"
                 .formatted(mark, grouping));
   }
 

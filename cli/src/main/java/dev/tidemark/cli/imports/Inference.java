@@ -58,6 +58,9 @@ final class Inference {
     /** Postal codes, bar codes and telephone numbers, which would lose digits as numbers. */
     private static final Pattern CODE = Pattern.compile("[0+]\\d+|\\d{19,}");
 
+    private static final Pattern MONEY =
+        Pattern.compile("-?\\p{Sc}\\h?[-\\d.,]+|[-\\d.,]+\\h?\\p{Sc}");
+
     private static final int MANY_VALUES = 1_000;
 
     private final String column;
@@ -98,7 +101,7 @@ final class Inference {
     private void add(Cell cell) {
       if (CODE.matcher(cell.text()).matches()) {
         codes++;
-      } else if (cell.isNumber()) {
+      } else if (cell.isNumber() || MONEY.matcher(cell.text()).matches()) {
         numbers++;
         fractions += isFraction(cell) ? 1 : 0;
       } else if (cell.truth() != null) {

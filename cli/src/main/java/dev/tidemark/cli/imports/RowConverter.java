@@ -7,23 +7,34 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 
 /** Gives a file's rows their fields' types, and checks them as the cluster will. */
 final class RowConverter {
+  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
+
+  /** How a spreadsheet saves a long number, which makes different ids the same. */
+  private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
+
   private final ReadOptions options;
   private final Columns columns;
   private final RowParser parser;
   private final Map<String, Field> fields = new LinkedHashMap<>();
   private final Set<String> unfilled = new LinkedHashSet<>();
+
+  private long totalLine;
 
   RowConverter(CollectionSpec spec, ReadOptions options) {
     this.options = options;
@@ -36,6 +47,9 @@ final class RowConverter {
   Row convert(RawRow raw) {
     try {
       String id = idOf(raw);
+      if (TOTAL.matcher(id).matches()) {
+        totalLine = raw.line();
+      }
       Row row = parser.row(id, valuesOf(raw));
       // The rest of the line is {"id":"…",}, where each character of the id may need an escape.
       if (row.json().bytes().length + 6L * id.length() + 9 > Limits.MAX_ROW_BYTES) {
@@ -47,9 +61,16 @@ final class RowConverter {
     }
   }
 
-  /** The fields that no row so far has had a column for. */
-  Set<String> unfilled() {
-    return unfilled;
+  /** What is valid about the rows so far, but may not be meant. */
+  List<String> doubts() {
+    var doubts = new ArrayList<String>();
+    if (!unfilled.isEmpty()) {
+      doubts.add("No column fills " + unfilled + ". A row replaces the whole earlier row.");
+    }
+    if (totalLine > 0) {
+      doubts.add("Line " + totalLine + " looks like a sum of the others, and counts as a row.");
+    }
+    return doubts;
   }
 
   private String idOf(RawRow raw) {
@@ -61,6 +82,9 @@ final class RowConverter {
     Object id = raw.values().get(column);
     return switch (id) {
       case null -> throw Checks.bad("it has no id: " + Checks.quote(column) + " is empty");
+      case Cell cell when ROUNDED.matcher(cell.text()).matches() ->
+          throw Checks.bad(
+              "a spreadsheet has rounded the id " + cell.text() + ": save that column as text");
       case Cell cell -> cell.text();
       case String _, Integer _, Long _, BigInteger _ -> id.toString();
       default -> throw Checks.bad("the id must be a string or a whole number");
@@ -100,8 +124,14 @@ final class RowConverter {
     return values;
   }
 
-  /** A value that does not suit its field is left as it is, for the parser to refuse. */
-  private static Object typed(Field field, Object value) {
+  /**
+   * A value that does not suit its field is left as it is, for the parser to refuse. A JSON string
+   * may hold a number.
+   */
+  private Object typed(Field field, Object value) {
+    if (value instanceof String text && field.type() != FieldType.VECTOR) {
+      return typed(field, new Cell(text, options.decimal, false));
+    }
     if (!(value instanceof Cell cell)) {
       return value;
     }

@@ -1,5 +1,4 @@
 package dev.tidemark.cli.imports;
-import java.util.concurrent.atomic.AtomicLong;
 
 import dev.tidemark.api.Row;
 import dev.tidemark.model.CollectionSpec;
@@ -12,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -73,19 +72,20 @@ public final class RowSource implements Closeable {
    * What a check found.
    *
    * @param bytes of those rows as JSON, which is close to what they will take on a node
- * @param unfilled the fields that have no column
+   * @param doubts about what is valid, but may not be meant
    */
-  public record Checked(long rows, long bytes, Set<String> unfilled) {}
+  public record Checked(long rows, long bytes, List<String> doubts) {}
 
   /** Throws for the first row that does not suit {@code spec}. */
   public Checked check(CollectionSpec spec) throws IOException {
     var converter = new RowConverter(spec, options);
     var bytes = new AtomicLong();
-long rows = look("Checking", raw -> bytes.addAndGet(converter.convert(raw).json().bytes().length));
+    long rows =
+        look("Checking", raw -> bytes.addAndGet(converter.convert(raw).json().bytes().length));
     if (rows == 0) {
       throw new ImportException("the input has no rows");
     }
-    return new Checked(rows, bytes.get(), converter.unfilled());
+    return new Checked(rows, bytes.get(), converter.doubts());
   }
 
   /** Hands over every row with its line. A stream allows this once. */

@@ -43,11 +43,11 @@ class RowSourceTest {
         "\uFEFFid,title,unit_price\r\n7,Café table,1234.5\r\n8,Lamp,",
         "id,title,unit_price\r7,Café table,1234.5\r8,Lamp,\r",
         "sep=;\nid;title;unit_price\n7;Café table;1.234,5\n8;Lamp;\n",
-        "id\ttitle\tunit_price\n7\tCafé table\t1 234,50\n8\tLamp\t\n",
+        "id\ttitle\tunit_price\n7\tCafé table\t1 234,500\n8\tLamp\t\n",
         "Prices, \"spring\n\n,ID,Title,Unit Price,\n,7,Café table,\"1,234.5\",\n,,,,\n,8,Lamp,,\n",
         "id, title, unit_price\n7, \"Café table\" , 1.2345E3\nid, title, unit_price\n8, Lamp , \n \n",
         "{\"id\":\"7\",\"title\":\"Café table\",\"unit_price\":1234.5}\n\n{\"id\":8,\"title\":\"Lamp\"}",
-        "[\n{\"id\":7,\n\"title\":\"Café table\",\"unit_price\":1234.5},{\"id\":8,\"title\":\"Lamp\",\"unit_price\":null}]"
+        "[\n{\"id\":7,\n\"title\":\"Café table\",\"unit_price\":\"1234.5\"},{\"id\":8,\"title\":\"Lamp\",\"unit_price\":null}]"
       })
   void readsTheSameRowsHoweverTheyWereSaved(String text) throws IOException {
     assertThat(read(text.getBytes(UTF_8))).isEqualTo(ROWS);
@@ -66,14 +66,16 @@ class RowSourceTest {
             header + "1,\"a\nb\",2\n2,c,n/a\n", "line 4: field \"unit_price\" must be a number"),
         arguments(header + "1,a,\"1,234\"\n", "line 2: \"1,234\" is 1234 with --decimal point"),
         arguments("id;unit_price\n1;1.234\n", "line 2: \"1.234\" is 1.234 with --decimal point"),
-        arguments(header + "1,a,2\n2,b,1,5\n", "line 3: it has 4 values, and the header has 3"),
-        arguments(header + "1,a,2\n2,b", "line 3: it has 2 values, and the header has 3"),
+        arguments(
+            header + "1,a,2\n2,b,1,5\n", "line 3: the header has 3 columns, and this row has 4"),
+        arguments(header + "1,a,2\n2,b", "line 3: the header has 3 columns, and this row has 2"),
         arguments(header + "1,a,2\n\n,Total,2\n", "line 4: it has no id"),
         arguments("id,title\n1,a\n2,\"b\n3,c\n", "line 3: a quoted value does not end"),
         arguments("id,title\n1,\"" + "a\n".repeat(3 << 20), "line 2: the row is too long"),
         arguments("{\"id\":\"1\"}\n{\"id\":\"2\",}\n", "line 2: bad JSON"),
         arguments("{\"id\":\"1\"}\n{\"id\":1.5}\n", "line 2: the id must be a string"),
         arguments("{\"id\":\"1\"}\n7\n", "line 2: expected a JSON object"),
+        arguments("id,title\n4.00638E+12,a\n", "line 2: a spreadsheet has rounded the id"),
         arguments("PK\u0003\u0004", "this is a workbook"));
   }
 
