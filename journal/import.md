@@ -1,0 +1,36 @@
+# Importing files
+
+## The problem
+
+An import must be parallel to be fast, keep "the last line for an id wins", and say exactly what was saved when it stops. Files come from spreadsheets, so the same table has many spellings, and some are ambiguous.
+
+## Order under parallel batches
+
+- **Lanes by a hash of the id**, each with one batch in flight. Order holds, but after a failure the saved rows are scattered through the file, and nothing short can describe them.
+- **Batches of neighbouring lines, where one waits for any earlier batch in flight that shares an id.** Chosen. What is saved is a few ranges of lines. A file that repeats ids everywhere goes one batch at a time, which is the price.
+
+Only the second was built: the first cannot meet the requirement at any speed.
+
+## Checking before saving
+
+A file is read up to three times: to infer fields, to check, and to send. Inference from a sample fails late, as when the first fraction or leading zero is on line 20,002, and fields cannot be changed afterwards. With a whole pass first, a bad file leaves neither rows nor a wrongly typed collection. A stream cannot be read twice, so it is sampled.
+
+## The CSV library
+
+FastCSV was the first choice, for speed. Its builder in 4.1 and 4.2 has no setting that refuses a quote which is never closed, and such a quote in the last column can swallow the rest of a file as one value. Commons CSV reports it, so it was taken; neither was timed. It still buffers until the end of the file, hence the bound on a row's length.
+
+The header is found as the first line that names the id column under some separator. That one rule replaced three guesses: the separator, Excel's `sep=` line, and title rows.
+
+## What variants of a sample found
+
+A five-row catalogue was rewritten in 79 ways as CSV and 55 as JSON Lines, and imported into a cluster. The faults of ours were:
+
+| variant | what happened | now |
+| --- | --- | --- |
+| prices as `$1299.5` | the column silently became a keyword | an error that names the line |
+| a total row with the id `Total` | saved as a product | still saved, since it may be one, with a warning |
+| `2 100,125` | called ambiguous, as the pattern let one number group by both space and comma | read as 2100.125 |
+
+`1,500` stays an error without `--decimal`. Guessing from the rest of the column would be right nearly always, and wrong by a factor of a thousand otherwise.
+
+An import into nodes that were too small waited in silence for its whole timeout, since a refusal for lack of room is retryable. It now prints why the collection is blocked.

@@ -1,0 +1,34 @@
+# The launcher, local clusters and start-up time
+
+## Builds that never change
+
+A JVM opens jars lazily, so rebuilding in place breaks running processes minutes later, and a restarted process would join its cluster with other code. Each build therefore goes to a new folder, named by a checksum of the sources. Comparing modification times was the other option. It misses a deleted file, and rebuilds after every change of branch and back.
+
+## Finding a process that someone else restarted
+
+`up` must stop a process that a user started again from its `command`. A pid file leaves a gap between the start and the write, goes with a wiped disk, and can name a reused pid. Instead the first JVM argument names the process's directory, and `up` looks for that among the machine's processes. Java reads only a page of another process's command line on Linux, so the class path is in an argument file.
+
+Ports are drawn from below the kernel's ephemeral range. Otherwise an outgoing connection can take a coordinator's port while it is down, and a coordinator cannot move.
+
+## Class archives
+
+Medians on a 32-core machine at a load average of 50 to 80, alternating, so the ratios say more than the times.
+
+| `tidemark search`, 7 runs | wall, s | CPU, s |
+| --- | --- | --- |
+| default flags | 1.74 | 3.37 |
+| first compiler only, serial collector | 1.53 | 2.02 |
+| that, with a dynamic CDS archive (15 MB, made in a 2.6 s run) | 1.18 | 1.57 |
+| that, with an AOT cache (32 MB, made in a 6.7 s run) | 1.20 | 1.70 |
+
+| a node, from its start to its first answer on 92,331 rows, 5 runs | wall, s | CPU, s |
+| --- | --- | --- |
+| no archive | 2.21 | 6.31 |
+| dynamic CDS archive (34 MB, 2.8 s at exit to write) | 1.36 | 4.16 |
+| AOT cache (49 MB, 7.7 s at exit to write) | 1.39 | 4.44 |
+
+We expected the AOT cache to win clearly, and it only matched CDS. An archive fits one build of both the jars and the JDK, so a release cannot ship one, and a checkout would pay to make it after every edit. So:
+
+- Brief commands use the first compiler and the serial collector, which costs nothing.
+- The systemd example has each server keep a CDS archive, which the JVM writes and renews itself.
+- `up` uses none. Every process would write one at once when told to stop.
