@@ -100,7 +100,7 @@ public final class SegmentBuilder {
     long limit = Math.min(rules.maxSpanningBytes(), rules.maxSegmentBytes());
     if (!rows.isEmpty()
         && rows.getFirst().shard() != rows.getLast().shard()
-        && leadingWithin(rows, limit) == rows.size()) {
+        && rawBytes(rows) <= limit) {
       BuiltSegment spanning = build(rows);
       if (spanning.charge() <= limit) {
         return List.of(spanning);
@@ -109,45 +109,45 @@ public final class SegmentBuilder {
     return byShard(rows);
   }
 
-  private List<BuiltSegment> byShard(List<SealedRow> rows) {
-    var segments = new ArrayList<BuiltSegment>();
-    for (int from = 0, to = 0; from < rows.size(); from = to) {
-      while (to < rows.size() && rows.get(to).shard() == rows.get(from).shard()) {
-        to++;
-      }
-      for (int at = from; at < to; at += segments.getLast().rowCount()) {
-        segments.add(largestWithinLimit(rows.subList(at, to)));
-      }
-    }
-    return segments;
-  }
-
-  /** A segment of as many leading rows as fit, and of at least one. */
-  private BuiltSegment largestWithinLimit(List<SealedRow> rows) {
-    long limit = rules.maxSegmentBytes();
-    int count = Math.max(1, leadingWithin(rows, limit));
-    while (true) {
-      BuiltSegment segment = build(rows.subList(0, count));
-      if (segment.charge() <= limit || count == 1) {
-        return segment;
-      }
-      count = Math.max(1, (int) (0.95 * count * limit / segment.charge()));
+  /**
+ * Each shard's rows, cut to fit. A charge is known only once it is built, so a segment that comes
+ * out too large is built again from fewer rows, and so are all after it.
+ */
+private List<BuiltSegment> byShard(List<SealedRow> rows) {
+  var segments = new ArrayList<BuiltSegment>();
+  long limit = rules.maxSegmentBytes();
+  long allowance = limit;
+  for (int from = 0; from < rows.size(); ) {
+    List<SealedRow> taken = leading(rows.subList(from, rows.size()), allowance);
+    BuiltSegment segment = build(taken);
+    if (segment.charge() <= limit || taken.size() == 1) {
+      segments.add(segment);
+      from += taken.size();
+    } else {
+      allowance = (long) (0.95 * rawBytes(taken) * limit / segment.charge());
     }
   }
+  return segments;
+}
 
-  /** How many leading rows can fit in {@code limit} at best: a segment holds their ids and JSON. */
-  private static int leadingWithin(List<SealedRow> rows, long limit) {
-    int count = 0;
-    for (long bytes = 0; count < rows.size(); count++) {
-      bytes += rows.get(count).id().length + rows.get(count).row().json().bytes().length;
-      if (bytes > limit) {
-        break;
-      }
+/** The first row, and those after it that share its shard and stay within {@code allowance}. */
+private static List<SealedRow> leading(List<SealedRow> rows, long allowance) {
+  int count = 1;
+  for (long bytes = rawBytes(rows.getFirst()); count < rows.size(); count++) {
+    bytes += rawBytes(rows.get(count));
+    if (bytes > allowance || rows.get(count).shard() != rows.getFirst().shard()) {
+      break;
     }
-    return count;
   }
+  return rows.subList(0, count);
+}
 
-  private BuiltSegment build(List<SealedRow> rows) {
+private static long rawBytes(List<SealedRow> rows) { return rows.stream().mapToLong(SegmentBuilder::rawBytes).sum(); }
+
+/** The least that a row adds to a segment. */
+private static long rawBytes(SealedRow row) { return (long) row.id().length + row.row().json().bytes().length; }
+
+private BuiltSegment build(List<SealedRow> rows) {
     ShardSet shards = shardsOf(rows);
     byte[] object = engine.writeRows(spec, rows);
     int crc32c = Checksums.crc32c(ByteBuffer.wrap(object));
