@@ -19,6 +19,7 @@ import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,14 +77,11 @@ final class ChangeVerifier {
       throws IOException {
     List<SealedRow> expected = merge.survivors(inputs, null);
     for (SealedRow row : expected) {
-      SealedRow kept = outputs.get(row.row().id());
+      SealedRow kept = outputs.get(row.idText());
       require(
-          kept != null
-              && kept.seal() == row.seal()
-              && kept.row().delete() == row.row().delete()
-              && kept.row().json().equals(row.row().json()),
+          kept != null && kept.seal() == row.seal() && Arrays.equals(kept.json(), row.json()),
           "the outputs lose or change id %s",
-          Checks.quote(row.row().id()));
+          Checks.quote(row.idText()));
     }
     require(outputs.size() == expected.size(), "the outputs have rows that the inputs lack");
   }
@@ -93,8 +91,8 @@ final class ChangeVerifier {
     for (Content content : segments) {
       List<SealedRow> rows = checkRows(content);
       for (SealedRow row : rows) {
-        if (byId.put(row.row().id(), row) != null) {
-          throw new InvalidObjectException("id " + Checks.quote(row.row().id()) + " occurs twice");
+        if (byId.put(row.idText(), row) != null) {
+          throw new InvalidObjectException("id " + Checks.quote(row.idText()) + " occurs twice");
         }
       }
       for (var entry : IndexLabel.allOf(spec, content).entrySet()) {
@@ -111,11 +109,12 @@ final class ChangeVerifier {
     var rows = new ArrayList<SealedRow>();
     try {
       for (SealedRow read : merge.all(content)) {
-        Row checked = parser.row(read.row().id(), read.row().values());
-        rows.add(
-            read.row().delete()
-                ? read
-                : new SealedRow(read.shard(), read.id(), read.seal(), checked));
+        String id = read.idText();
+        Row checked =
+            read.isDelete()
+                ? Row.deleteOf(id)
+                : parser.row(id, parser.stored(id, read.json()).values());
+        rows.add(SealedRow.of(spec, checked, read.seal()));
       }
     } catch (TidemarkException e) {
       if (e.code().retryable()) {
@@ -145,6 +144,9 @@ final class ChangeVerifier {
   }
 
   private void checkIndex(Index index, IndexLabel label, List<SealedRow> rows) throws IOException {
-    engine.checkIndex(label, Checksums.check(index.object(), source.read(index.object())), rows);
+    engine.checkIndex(
+        label,
+        Checksums.check(index.object(), source.read(index.object())),
+        SealedRow.valuesOf(spec, label.field(), rows));
   }
 }

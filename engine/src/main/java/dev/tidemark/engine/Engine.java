@@ -50,11 +50,11 @@ public interface Engine {
   /** Reads a rows object in place. */
   RowTable readRows(CollectionSpec spec, ByteBuffer object);
 
-  /** An index object over all the rows of one rows object, in their order. */
-  byte[] writeIndex(IndexLabel label, List<SealedRow> rows);
+  /** An index object, given its field of each row of one rows object, or null where missing. */
+  byte[] writeIndex(IndexLabel label, List<@Nullable Object> values);
 
   /** Checks that an index object from outside is one that {@link #writeIndex} could have given. */
-  void checkIndex(IndexLabel label, ByteBuffer object, List<SealedRow> rows);
+  void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values);
 
   /** Opens a file that holds just this object's bytes, and checks its length and checksum. */
   OpenObject open(Path file, StoredObject object) throws IOException;

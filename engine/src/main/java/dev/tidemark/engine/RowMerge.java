@@ -99,6 +99,6 @@ final class RowMerge {
   private SealedRow read(RowTable table, int row, long seal) {
     String id = new String(table.id(row), StandardCharsets.UTF_8);
     Row read = table.isDelete(row) ? Row.deleteOf(id) : parser.stored(id, table.json(row));
-    return SealedRow.of(read, seal, spec.shards());
+    return SealedRow.of(spec, read, seal);
   }
 }

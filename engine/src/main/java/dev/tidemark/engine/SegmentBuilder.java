@@ -44,9 +44,7 @@ public final class SegmentBuilder {
     Map<String, Row> latest = HashMap.newHashMap(batch.size());
     batch.forEach(row -> latest.put(row.id(), row));
     var rows = new ArrayList<SealedRow>(latest.size());
-    latest
-        .values()
-        .forEach(row -> rows.add(SealedRow.of(row, SealedRow.UNNUMBERED, spec.shards())));
+    latest.values().forEach(row -> rows.add(SealedRow.of(spec, row, SealedRow.UNNUMBERED)));
     rows.sort(SealedRow.ORDER);
     return spanningIfSmall(rows);
   }
@@ -78,7 +76,7 @@ public final class SegmentBuilder {
     }
     List<SealedRow> rows = new RowMerge(engine, spec, source).all(content);
     var label = IndexLabel.of(Checks.field(spec, "index", field), settings, content);
-    return new BuiltIndex(field, settings, engine.writeIndex(label, rows));
+    return index(label, rows);
   }
 
   /**
@@ -110,44 +108,48 @@ public final class SegmentBuilder {
   }
 
   /**
- * Each shard's rows, cut to fit. A charge is known only once it is built, so a segment that comes
- * out too large is built again from fewer rows, and so are all after it.
- */
-private List<BuiltSegment> byShard(List<SealedRow> rows) {
-  var segments = new ArrayList<BuiltSegment>();
-  long limit = rules.maxSegmentBytes();
-  long allowance = limit;
-  for (int from = 0; from < rows.size(); ) {
-    List<SealedRow> taken = leading(rows.subList(from, rows.size()), allowance);
-    BuiltSegment segment = build(taken);
-    if (segment.charge() <= limit || taken.size() == 1) {
-      segments.add(segment);
-      from += taken.size();
-    } else {
-      allowance = (long) (0.95 * rawBytes(taken) * limit / segment.charge());
+   * Each shard's rows, cut to fit. A charge is known only once it is built, so a segment that comes
+   * out too large is built again from fewer rows, and so are all after it.
+   */
+  private List<BuiltSegment> byShard(List<SealedRow> rows) {
+    var segments = new ArrayList<BuiltSegment>();
+    long limit = rules.maxSegmentBytes();
+    long allowance = limit;
+    for (int from = 0; from < rows.size(); ) {
+      List<SealedRow> taken = leading(rows.subList(from, rows.size()), allowance);
+      BuiltSegment segment = build(taken);
+      if (segment.charge() <= limit || taken.size() == 1) {
+        segments.add(segment);
+        from += taken.size();
+      } else {
+        allowance = (long) (0.95 * rawBytes(taken) * limit / segment.charge());
+      }
     }
+    return segments;
   }
-  return segments;
-}
 
-/** The first row, and those after it that share its shard and stay within {@code allowance}. */
-private static List<SealedRow> leading(List<SealedRow> rows, long allowance) {
-  int count = 1;
-  for (long bytes = rawBytes(rows.getFirst()); count < rows.size(); count++) {
-    bytes += rawBytes(rows.get(count));
-    if (bytes > allowance || rows.get(count).shard() != rows.getFirst().shard()) {
-      break;
+  /** The first row, and those after it that share its shard and stay within {@code allowance}. */
+  private static List<SealedRow> leading(List<SealedRow> rows, long allowance) {
+    int count = 1;
+    for (long bytes = rawBytes(rows.getFirst()); count < rows.size(); count++) {
+      bytes += rawBytes(rows.get(count));
+      if (bytes > allowance || rows.get(count).shard() != rows.getFirst().shard()) {
+        break;
+      }
     }
+    return rows.subList(0, count);
   }
-  return rows.subList(0, count);
-}
 
-private static long rawBytes(List<SealedRow> rows) { return rows.stream().mapToLong(SegmentBuilder::rawBytes).sum(); }
+  private static long rawBytes(List<SealedRow> rows) {
+    return rows.stream().mapToLong(SegmentBuilder::rawBytes).sum();
+  }
 
-/** The least that a row adds to a segment. */
-private static long rawBytes(SealedRow row) { return (long) row.id().length + row.row().json().bytes().length; }
+  /** The least that a row adds to a segment. */
+  private static long rawBytes(SealedRow row) {
+    return (long) row.id().length + row.json().length;
+  }
 
-private BuiltSegment build(List<SealedRow> rows) {
+  private BuiltSegment build(List<SealedRow> rows) {
     ShardSet shards = shardsOf(rows);
     byte[] object = engine.writeRows(spec, rows);
     int crc32c = Checksums.crc32c(ByteBuffer.wrap(object));
@@ -157,10 +159,15 @@ private BuiltSegment build(List<SealedRow> rows) {
       if (settings != null) {
         var label =
             new IndexLabel(field, settings, object.length, crc32c, rows.size(), shards.size() > 1);
-        indexes.add(new BuiltIndex(field.name(), settings, engine.writeIndex(label, rows)));
+        indexes.add(index(label, rows));
       }
     }
     return new BuiltSegment(shards, rows.size(), deletesOf(rows), object, List.copyOf(indexes));
+  }
+
+  private BuiltIndex index(IndexLabel label, List<SealedRow> rows) {
+    byte[] bytes = engine.writeIndex(label, SealedRow.valuesOf(spec, label.field(), rows));
+    return new BuiltIndex(label.field().name(), label.settings(), bytes);
   }
 
   static ShardSet shardsOf(List<SealedRow> rows) {
@@ -172,6 +179,6 @@ private BuiltSegment build(List<SealedRow> rows) {
   }
 
   static int deletesOf(List<SealedRow> rows) {
-    return (int) rows.stream().filter(row -> row.row().delete()).count();
+    return (int) rows.stream().filter(SealedRow::isDelete).count();
   }
 }

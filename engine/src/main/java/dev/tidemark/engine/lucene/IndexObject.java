@@ -4,14 +4,12 @@ import static dev.tidemark.engine.InvalidObjectException.require;
 
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
-import dev.tidemark.engine.SealedRow;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -34,12 +32,12 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     }
   }
 
-  static byte[] write(IndexLabel label, List<SealedRow> rows) throws IOException {
+  static byte[] write(IndexLabel label, List<@Nullable Object> values) throws IOException {
     var out = new ByteBuffersDataOutput();
     out.writeInt(MAGIC);
     out.writeInt(FORMAT);
     writeLabel(out, label);
-    List<@Nullable Object> values = valuesOf(label, rows);
+
     switch (label.settings()) {
       case IndexSettings.Text text -> TextIndex.write(out, text, values);
       case IndexSettings.Vector vector ->
@@ -69,13 +67,6 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     } catch (IOException | RuntimeException e) {
       throw new InvalidObjectException("an index object is malformed", e);
     }
-  }
-
-  /** The label's field of each row. */
-  static List<@Nullable Object> valuesOf(IndexLabel label, List<SealedRow> rows) {
-    var values = new ArrayList<@Nullable Object>(rows.size());
-    rows.forEach(row -> values.add(row.row().values().get(label.field().name())));
-    return values;
   }
 
   private static void writeLabel(DataOutput out, IndexLabel label) throws IOException {

@@ -54,21 +54,21 @@ public final class LuceneEngine implements Engine {
   }
 
   @Override
-  public byte[] writeIndex(IndexLabel label, List<SealedRow> rows) {
+  public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values) {
     try {
-      return IndexObject.write(label, rows);
+      return IndexObject.write(label, values);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   @Override
-  public void checkIndex(IndexLabel label, ByteBuffer object, List<SealedRow> rows) {
+  public void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values) {
     IndexObject index = IndexObject.read(object);
     index.checkLabel(label);
     if (index instanceof VectorIndex vectors) {
-      vectors.check(IndexObject.valuesOf(label, rows));
-    } else if (!ByteBuffer.wrap(writeIndex(label, rows)).equals(object)) {
+      vectors.check(values);
+    } else if (!ByteBuffer.wrap(writeIndex(label, values)).equals(object)) {
       throw new InvalidObjectException("a text index does not suit its rows");
     }
   }

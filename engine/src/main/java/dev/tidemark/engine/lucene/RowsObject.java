@@ -17,13 +17,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 
 /** A segment's rows, read in place. {@code docs/engines.md} gives the format. */
 final class RowsObject implements RowTable {
   private static final byte[] MAGIC = "TDMR".getBytes(StandardCharsets.US_ASCII);
   private static final int FORMAT = 2;
-  private static final byte[] DELETE = {};
 
   private final ByteBuffer bytes;
   private final int layout;
@@ -68,23 +68,16 @@ final class RowsObject implements RowTable {
   static byte[] write(CollectionSpec spec, List<SealedRow> rows) {
     var starts = new int[spec.shards() + 1];
     rows.forEach(row -> starts[row.shard() + 1]++);
-    Arrays.parallelPrefix(starts, Integer::sum);
+    for (int shard = 1; shard < starts.length; shard++) {
+      starts[shard] += starts[shard - 1];
+    }
     long[] seals = rows.stream().mapToLong(SealedRow::seal).toArray();
 
     var body = new ByteBuffersDataOutput();
     Numbers.writeWithWidth(body, seals);
     Strings.write(body, rows.stream().map(SealedRow::id).toList());
-    List<Field> fields = spec.fields();
-    var columns = new int[fields.size() + 1];
-    for (int f = 0; f < fields.size(); f++) {
-      columns[f] = Math.toIntExact(body.size());
-      if (fields.get(f).type() != FieldType.TEXT) {
-        Column.write(body, fields.get(f), rows);
-      }
-    }
-    columns[fields.size()] = Math.toIntExact(body.size());
-    Strings.write(
-        body, rows.stream().map(r -> r.row().delete() ? DELETE : r.row().json().bytes()).toList());
+    int[] columns = writeColumns(body, spec.fields(), rows);
+    Strings.write(body, rows.stream().map(SealedRow::json).toList());
 
     int header = MAGIC.length + 16 + 4 * (2 + starts.length + columns.length);
     var out =
@@ -97,6 +90,31 @@ final class RowsObject implements RowTable {
     writeInts(out, columns);
     body.toBufferList().forEach(out::put);
     return out.array();
+  }
+
+  /** Returns where each field's column starts, and where the last ends. A text field's is empty. */
+  private static int[] writeColumns(
+      ByteBuffersDataOutput out, List<Field> fields, List<SealedRow> rows) {
+    int[] places =
+        IntStream.range(0, fields.size())
+            .filter(f -> fields.get(f).type() != FieldType.TEXT)
+            .toArray();
+    var writers = new ColumnWriter[fields.size()];
+    Arrays.stream(places).forEach(place -> writers[place] = new ColumnWriter(rows.size()));
+    for (int row = 0; row < rows.size(); row++) {
+      for (int place : places) {
+        writers[place].set(row, rows.get(row).values()[place]);
+      }
+    }
+    var offsets = new int[fields.size() + 1];
+    for (int place = 0; place < fields.size(); place++) {
+      offsets[place] = Math.toIntExact(out.size());
+      if (writers[place] != null) {
+        writers[place].write(out);
+      }
+    }
+    offsets[fields.size()] = Math.toIntExact(out.size());
+    return offsets;
   }
 
   /** A checksum of what decides the place and meaning of each row and column. */

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The smallest useful engine: rows are a JSON array, and the only search is a look-up by id. */
 public final class KeyValueEngine implements Engine {
-  private record Stored(int shard, String id, long seal, boolean delete, RawJson json) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Stored(int shard, String id, long seal, byte[] json) {}
 
   /** It lives on the heap, so there is nothing to close. */
   private record Table(List<Stored> rows) implements RowTable, OpenObject {
@@ -77,12 +78,12 @@ public final class KeyValueEngine implements Engine {
 
     @Override
     public boolean isDelete(int row) {
-      return rows.get(row).delete;
+      return json(row).length == 0;
     }
 
     @Override
     public byte[] json(int row) {
-      return rows.get(row).json.bytes();
+      return rows.get(row).json;
     }
 
     @Override
@@ -128,11 +129,7 @@ public final class KeyValueEngine implements Engine {
   @Override
   public byte[] writeRows(CollectionSpec spec, List<SealedRow> rows) {
     return Json.write(
-        rows.stream()
-            .map(
-                r ->
-                    new Stored(r.shard(), r.row().id(), r.seal(), r.row().delete(), r.row().json()))
-            .toList());
+        rows.stream().map(r -> new Stored(r.shard(), r.idText(), r.seal(), r.json())).toList());
   }
 
   @Override
@@ -142,14 +139,14 @@ public final class KeyValueEngine implements Engine {
 
   /** It searches no index, so each is an empty table. */
   @Override
-  public byte[] writeIndex(IndexLabel label, List<SealedRow> rows) {
+  public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values) {
     return Json.write(List.of());
   }
 
   @Override
-  public void checkIndex(IndexLabel label, ByteBuffer object, List<SealedRow> rows) {
+  public void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values) {
     InvalidObjectException.require(
-        object.equals(ByteBuffer.wrap(writeIndex(label, rows))), "not an index");
+        object.equals(ByteBuffer.wrap(writeIndex(label, values))), "not an index");
   }
 
   @Override
