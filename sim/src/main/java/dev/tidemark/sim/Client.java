@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
@@ -94,6 +95,26 @@ final class Client extends Peer {
     return write;
   }
 
+  /** A batch that was built for index settings that have since changed is built again. */
+  private void rebuildIfRedefined(
+      Write write, CollectionSpec old, List<Row> rows, TidemarkException why) {
+    call(
+        new Call.Describe(old.name()),
+        rules -> {
+          if (rules.spec().id() == old.id() && !rules.spec().equals(old)) {
+            submit(write, rules, rows);
+          } else {
+            refuse(write, why);
+          }
+        },
+        _ -> refuse(write, why));
+  }
+
+  private void refuse(Write write, TidemarkException why) {
+    sim.tally.refusedWrites++;
+    write.refusal = why;
+  }
+
   private void submit(Write write, BuildRules rules, List<Row> rows) {
     CollectionSpec spec = rules.spec();
     long id = rows.getFirst().write();
@@ -112,8 +133,11 @@ final class Client extends Peer {
               },
               why -> {
                 described.remove(spec.name());
-                sim.tally.refusedWrites++;
-                write.refusal = why;
+                if (why.code() == ErrorCode.CONFLICT) {
+                  rebuildIfRedefined(write, spec, rows, why);
+                } else {
+                  refuse(write, why);
+                }
               });
         });
   }

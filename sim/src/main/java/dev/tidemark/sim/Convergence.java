@@ -4,12 +4,14 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.entry.Read;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.status.State;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,7 +36,12 @@ final class Convergence {
   /** Requires every seal in service within two minutes, and all else done within one more. */
   void require() {
     sim.await(SERVE_MS, this::unserved);
-    sim.await(FREE_MS, this::unsettled);
+    sim.await(
+        FREE_MS,
+        () -> {
+          String reason = unsettled();
+          return reason != null ? reason : unsettledByStatus();
+        });
     var searches = new ArrayList<SimSearch>();
     for (CollectionState state : sim.log.catalog.collections()) {
       var newest = new Read.Current(null, state.counters().seal(), false);
@@ -50,6 +57,15 @@ final class Convergence {
                 .map(s -> s.entry + " to answer for " + s.collection + ": " + s.refusal)
                 .findFirst()
                 .orElse(null));
+  }
+
+  /** Only the planner knows of the jobs that are running or still to come. */
+  private @Nullable String unsettledByStatus() {
+    return sim.call(new Call.ListCollections()).collections().stream()
+        .filter(collection -> collection.state() != State.SETTLED)
+        .map(collection -> collection.name() + " to be reported as settled")
+        .findFirst()
+        .orElse(null);
   }
 
   @Nullable String unserved() {

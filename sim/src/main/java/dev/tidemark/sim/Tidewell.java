@@ -12,8 +12,6 @@ import java.util.stream.IntStream;
  * Every check of a random seed applies.
  */
 public record Tidewell(int nodes, int collections, int sealsPerSecond) {
-  public static final Tidewell TODAY = new Tidewell(300, 1_200, 400);
-  public static final Tidewell GROWTH = new Tidewell(1_000, 12_000, 4_000);
 
   private static final long BUDGET_BYTES = 64L << 30;
   private static final double FILL = 0.85;

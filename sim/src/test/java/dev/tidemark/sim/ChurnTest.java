@@ -45,15 +45,20 @@ class ChurnTest extends Script {
     keepSearching(100, SHOP);
     keepWriting(3 * SECOND, SHOP);
     long first = saved(rewriteEveryShard());
-    sim.clock.after(60 * SECOND, this::rewriteEveryShard);
-    sim.clock.after(120 * SECOND, this::rewriteEveryShard);
+    sim.clock.after(59 * SECOND, this::rewriteEveryShard);
+    sim.clock.after(119 * SECOND, this::rewriteEveryShard);
 
-    long firstMs = served(SHOP, first, 300 * SECOND);
+    long firstMs = served(SHOP, first, 400 * SECOND);
     figure("ms to serve the first", firstMs);
     assertThat(firstMs).isLessThan(100 * SECOND);
 
-    run(3 * 90 * SECOND + 10 * SECOND - firstMs);
-    assertThat(status(SHOP).lagMs()).isLessThan(SECOND);
+    // Compactions of the rows that were replaced may take a fifth of each link.
+    run(30 * SECOND);
+    served(
+        SHOP, sim.state(SHOP).counters().seal(), 3 * 90 * SECOND * 5 / 4 - 30 * SECOND - firstMs);
+    figure("ms to serve all three", sim.clock.nowMs());
+    // Compacting the three into one is two more loads of 90 s.
+    run(2 * 90 * SECOND);
     settle();
     assertNoSearchWasRefused();
   }

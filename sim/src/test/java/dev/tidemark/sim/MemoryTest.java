@@ -8,7 +8,6 @@ import dev.tidemark.model.status.Wait;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,12 +20,29 @@ class MemoryTest extends Script {
   private String[] fillTo(int percent) {
     cluster(6, BUDGET);
     String[] names = IntStream.range(0, 12).mapToObj(i -> "shop" + i).toArray(String[]::new);
-    long shardBytes = 6 * BUDGET * percent / 100 / (12 * 2 * 16);
+    long shardBytes = 6 * BUDGET * Math.min(percent, 88) / 100 / (12 * 2 * 16);
     for (String name : names) {
       collection(name, 16, 2, shardBytes);
     }
+    for (int shard = 0; shard < 16 && percent > 88; shard++) {
+      for (String name : names) {
+        topUp(name, shard, BUDGET * percent / 100);
+      }
+    }
+    settle();
     assertThat(sim.tally.refusedWrites).isZero();
+    assertThat(sim.nodes.stream().mapToLong(node -> node.memory().bytes()).sum())
+        .isGreaterThanOrEqualTo(6 * BUDGET * percent / 100);
     return names;
+  }
+
+  /** Adds a segment to a shard, if all its nodes hold less than {@code bytes}. */
+  private void topUp(String name, int shard, long bytes) {
+    if (sim.state(name).placement().serving().stream()
+        .filter(copy -> copy.shards().contains(shard))
+        .allMatch(copy -> sim.node(copy.node()).memory().bytes() < bytes)) {
+      served(name, saved(write(name, IntStream.of(16 + shard), 200 * MB)), 30 * SECOND);
+    }
   }
 
   @ParameterizedTest
@@ -40,7 +56,7 @@ class MemoryTest extends Script {
     for (String name : names) {
       sim.call(new Call.CompactAll(name));
     }
-    long ms = until(600 * SECOND, "the wave", () -> Stream.of(names).allMatch(this::isRewritten));
+    long ms = sim.await(180 * SECOND, () -> notYetRewritten(names));
 
     figure("ms at " + percent + "%, and worst freshness", List.of(ms, wave.freshnessMs(1)));
     assertThat(wave.loadedBytes).isGreaterThan(4 * 6 * BUDGET * (100 - percent) / 100);
@@ -49,9 +65,16 @@ class MemoryTest extends Script {
     assertNoSearchWasRefused();
   }
 
-  private boolean isRewritten(String name) {
-    long ordered = sim.state(name).counters().rewrite();
-    return current(name).pieces().stream().allMatch(piece -> piece.segment().change() > ordered);
+  private String notYetRewritten(String[] names) {
+    long left = 0;
+    for (String name : names) {
+      long ordered = sim.state(name).counters().rewrite();
+      left +=
+          current(name).pieces().stream()
+              .filter(piece -> piece.segment().change() <= ordered)
+              .count();
+    }
+    return left == 0 ? null : "the wave, with " + left + " segments to go";
   }
 
   @Test

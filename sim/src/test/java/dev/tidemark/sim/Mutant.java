@@ -20,16 +20,23 @@ final class Mutant extends ClassLoader {
 
   private final Path classes;
 
-  /** Replaces the one place in {@code file} that reads {@code code}, whatever its line breaks. */
-  Mutant(Path folder, String file, String code, String replacement) throws IOException {
+  /**
+   * {@code edits} are pairs: code that occurs once, whatever its line breaks, and its replacement.
+   */
+  Mutant(Path folder, String file, String... edits) throws IOException {
     super(Mutant.class.getClassLoader());
     classes = folder;
-    String pattern =
-        Stream.of(code.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s*"));
-    Matcher place = Pattern.compile(pattern).matcher(Files.readString(CORE.resolve(file)));
-    assertThat(place.results().count()).as("places in %s that read: %s", file, code).isOne();
+    String text = Files.readString(CORE.resolve(file));
+    for (int i = 0; i < edits.length; i += 2) {
+      String code = edits[i];
+      String pattern =
+          Stream.of(code.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s*"));
+      Matcher place = Pattern.compile(pattern).matcher(text);
+      assertThat(place.results().count()).as("places in %s that read: %s", file, code).isOne();
+      text = place.replaceFirst(Matcher.quoteReplacement(edits[i + 1]));
+    }
     Path source = folder.resolve(Path.of(file).getFileName());
-    Files.writeString(source, place.replaceFirst(Matcher.quoteReplacement(replacement)));
+    Files.writeString(source, text);
     String[] arguments = {"-proc:none", "-d", folder.toString(), source.toString()};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
   }

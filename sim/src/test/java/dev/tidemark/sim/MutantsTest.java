@@ -16,8 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MutantsTest {
   private static final String BARRIER = "planner/Barrier.java";
   private static final String PROMOTION = "planner/Promotion.java";
-  private static final String COLLECT_PINS =
-      "plan.holders.values().forEach(entry -> pins.addAll(pinsOf(entry)));";
+  private static final String PINS_COLLECTED = "List<Waiting> staged = plan.staged();";
 
   @TempDir Path folder;
   private String test;
@@ -55,7 +54,11 @@ class MutantsTest {
   void notRetainingAnOfferThatIsNotYetAcknowledged() throws Exception {
     var mutant =
         new Mutant(
-            folder, BARRIER, "pins.add(new Pin(entry.offered.id(), entry.offered.version()));", "");
+            folder,
+            BARRIER,
+            PINS_COLLECTED,
+            PINS_COLLECTED
+                + "pins.clear(); for (Holder entry : plan.holders.values()) { pins.addAll(entry.pins); if (entry.admitting != null) pins.add(entry.admitting); }");
     assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
   }
 
@@ -87,13 +90,15 @@ class MutantsTest {
             folder,
             PROMOTION,
             start,
-            start + "if (cell.now - plan.nextChosenAt >= 60_000) abandon(plan);");
+            start + "if (cell.now - plan.nextChosenAt >= 60_000) abandon(plan);",
+            "LARGE_SEAL_BYTES = 1 << 20",
+            "LARGE_SEAL_BYTES = Long.MAX_VALUE");
     assertFails(mutant.run(Trials.Churn.class), "to be less than: 100000");
   }
 
   @Test
   void freeingWhatIsInNeitherTarget() throws Exception {
-    var mutant = new Mutant(folder, BARRIER, COLLECT_PINS, "");
+    var mutant = new Mutant(folder, BARRIER, PINS_COLLECTED, PINS_COLLECTED + "pins.clear();");
     assertFails(mutant.run(Trials.Wave.class), "BARRIER");
   }
 
@@ -109,10 +114,10 @@ class MutantsTest {
         new Mutant(
             folder,
             BARRIER,
-            COLLECT_PINS,
-            COLLECT_PINS
+            PINS_COLLECTED,
+            PINS_COLLECTED
                 + "if (plan.state.counters().rewrite() > 0) plan.state.superseded().forEach(old -> pins.add(new Pin(0, old.number())));");
-    assertFails(mutant.run(Trials.Wave.class), "DEADLINE: waited 600000 ms for the wave");
+    assertFails(mutant.run(Trials.Wave.class), "DEADLINE: waited 180000 ms for the wave");
   }
 
   @Test

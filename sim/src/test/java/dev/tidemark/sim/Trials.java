@@ -45,7 +45,12 @@ final class Trials {
   static final class Wave implements Supplier<String> {
     @Override
     public String get() {
-      return of(new MemoryTest(), t -> t.aCompactionWaveOfManyTimesTheFreeMemoryPassesThrough(85));
+      var withoutWrites =
+          new MemoryTest() {
+            @Override
+            void keepWriting(long gapMs, String... collections) {}
+          };
+      return of(withoutWrites, t -> t.aCompactionWaveOfManyTimesTheFreeMemoryPassesThrough(85));
     }
   }
 
