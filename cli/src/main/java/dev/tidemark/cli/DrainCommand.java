@@ -55,8 +55,8 @@ final class DrainCommand extends ClientCommand {
     } else if (instead.check) {
       output.result(await(admin, 0, NodeStatus::safeToStop), () -> node + " is safe to stop.");
     } else {
-      int copies = find(admin.drain(node)).copies();
-      output.note("Moving %d copies off %s.".formatted(copies, node));
+      admin.drain(node);
+output.note("Moving every copy off " + node + ".");
       NodeStatus drained = await(admin, 600, status -> status.safeToStop() && status.copies() == 0);
       output.result(drained, () -> node + " holds nothing, and is safe to stop.");
     }
@@ -82,9 +82,7 @@ final class DrainCommand extends ClientCommand {
     String safety =
         status.safeToStop()
             ? node
-                + " can stop without a failed search, but still holds "
-                + status.copies()
-                + " copies"
+                + " can stop without a failed search, but is not empty yet"
             : node + " is not safe to stop: it holds the only in-sync copy of some shard";
     return status.draining()
         ? safety + ". The drain goes on. If it is stuck, the other nodes are too few or too full"
