@@ -56,7 +56,7 @@ final class DrainCommand extends ClientCommand {
       output.result(await(admin, 0, NodeStatus::safeToStop), () -> node + " is safe to stop.");
     } else {
       admin.drain(node);
-output.note("Moving every copy off " + node + ".");
+      output.note("Moving every copy off " + node + ".");
       NodeStatus drained = await(admin, 600, status -> status.safeToStop() && status.copies() == 0);
       output.result(drained, () -> node + " holds nothing, and is safe to stop.");
     }
@@ -81,8 +81,7 @@ output.note("Moving every copy off " + node + ".");
   private String whyNot(NodeStatus status) {
     String safety =
         status.safeToStop()
-            ? node
-                + " can stop without a failed search, but is not empty yet"
+            ? node + " can stop without a failed search, but is not empty yet"
             : node + " is not safe to stop: it holds the only in-sync copy of some shard";
     return status.draining()
         ? safety + ". The drain goes on. If it is stuck, the other nodes are too few or too full"

@@ -117,9 +117,11 @@ public final class Main {
   }
 
   private static String describe(Throwable e) {
+    Throwable cause = e.getCause();
+    if (cause != null && cause.toString().equals(e.getMessage())) {
+      return describe(cause);
+    }
     return switch (e) {
-      case UncheckedIOException _, CompletionException _ when e.getCause() != null ->
-          describe(e.getCause());
       case NoSuchFileException missing -> missing.getFile() + " does not exist";
       case AccessDeniedException denied -> "permission denied: " + denied.getFile();
       default -> Objects.requireNonNullElse(e.getMessage(), e.toString());
