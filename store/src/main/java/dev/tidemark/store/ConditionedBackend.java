@@ -17,6 +17,8 @@ final class ConditionedBackend implements Backend {
   /** The most that one request takes of the link in a turn. */
   private static final int TURN_BYTES = 64 << 10;
 
+  private static final int PACKET_BYTES = 1_500;
+
   private final Backend backend;
   private final Pacer downlink = new Pacer();
   private final Pacer uplink = new Pacer();
@@ -95,6 +97,12 @@ final class ConditionedBackend implements Backend {
     return conditions;
   }
 
+  /** A slow link takes turns of 10 ms, or of a packet, as a real one interleaves its streams. */
+  private int turnBytes() {
+    double link = setting.conditions.linkMbS();
+    return link == 0 ? TURN_BYTES : Math.clamp((long) (link * 1e4), PACKET_BYTES, TURN_BYTES);
+  }
+
   private void pace(Pacer request, Pacer link, long bytes) throws IOException {
     StoreConditions conditions = setting.conditions;
     long passed =
@@ -148,7 +156,7 @@ final class ConditionedBackend implements Backend {
       if (position == end) {
         return -1;
       }
-      int most = (int) Math.min(Math.min(length, TURN_BYTES), end - position);
+      int most = (int) Math.min(Math.min(length, turnBytes()), end - position);
       int read = source.read(buffer, offset, most);
       if (read > 0) {
         if (flipAt >= position && flipAt < position + read) {

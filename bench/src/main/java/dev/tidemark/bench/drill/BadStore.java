@@ -26,7 +26,8 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
   /** Long enough to delete a file between its upload and its load. */
   private static final String SLOW_START = "p50_ms=3000,p99_ms=3000";
 
-  private static final int SEAL_ROWS = 200;
+  /** Too large for a worker to hand to the nodes, so that it must come from the store. */
+  private static final int SEAL_ROWS = 4_000;
 
   @Override
   public void perform(Run run) {
@@ -37,6 +38,7 @@ record BadStore(double hangShare, int hangSeconds) implements Drill {
     long end = Clock.after(Duration.ofSeconds(hangSeconds));
     while (!Clock.isPast(end)) {
       Steps.rewrite(run, subject, SEAL_ROWS);
+      Clock.sleep(Duration.ofSeconds(1));
     }
     var rewrite = new Rewrite(run.testbed().admin(), subject.name());
     Steps.time(

@@ -20,8 +20,10 @@ record Churn(int loadSeconds, int newerSeconds) implements Drill {
     Subject subject = run.subjects().getFirst();
     Steps.slowStore(run, Steps.nodes(run), Steps.linkFor(run, subject, loadSeconds));
     long start = System.nanoTime();
+    // It leaves a few rows for the seals that are sent before it is acknowledged.
     CompletableFuture<Boolean> load =
-        Steps.inBackground(() -> Steps.rewrite(run, subject, subject.dataset().rows()));
+        Steps.inBackground(
+            () -> Steps.rewrite(run, subject, subject.dataset().rows() - NEWER_ROWS));
     var newer = new ArrayList<CompletableFuture<Boolean>>();
     Steps.time(
         run,

@@ -222,17 +222,23 @@ public final class Run {
     }
   }
 
-  /** Each mapped object is charged its pages and a fixed heap, so its node must own up to both. */
+  /**
+   * Each mapped object is charged its pages and a fixed heap, so the nodes must own up to both. A
+   * node that a drill has only just brought back is given a moment to report.
+   */
   private void checkFrees() {
+    Clock.await(Duration.ofSeconds(5), Duration.ofMillis(200), () -> unreportedBytes() <= 0);
+    long bytes = unreportedBytes();
+    tally.require("nothing is mapped that was reported freed", bytes <= 0, bytes + " bytes more");
+  }
+
+  private long unreportedBytes() {
     ProcessSample nodes = new ProcessWatch().sample(testbed.pids()).get(Role.NODE.command());
-    if (nodes != null) {
-      long mapped = nodes.mappedBytes() + nodes.mappings() * StoredObject.HEAP_BYTES;
-      long claimed = ClusterSample.of(testbed.admin().nodes(), List.of()).residentBytes();
-      tally.require(
-          "nothing is mapped that was reported freed",
-          mapped <= claimed,
-          "mappings worth %d bytes, and %d reported resident".formatted(mapped, claimed));
-    }
+    return nodes == null
+        ? 0
+        : nodes.mappedBytes()
+            + nodes.mappings() * StoredObject.HEAP_BYTES
+            - ClusterSample.of(testbed.admin().nodes(), List.of()).residentBytes();
   }
 
   private Report report(boolean healthy) {

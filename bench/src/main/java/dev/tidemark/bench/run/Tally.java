@@ -36,7 +36,6 @@ public final class Tally {
 
   public synchronized void figure(String name, double value) {
     figures.put(name, value);
-    progress.accept("%s: %.2f".formatted(name, value));
   }
 
   /** Records a guard. Once it has failed, it stays so. */
