@@ -52,7 +52,7 @@ class LargeSegmentTest extends ShelfTest {
   @Test
   void theGraphFindsNearlyAllNeighboursAndOnlyLiveOnesThatPassTheFilter() {
     shelf.rules = Samples.rules(1);
-    seal(4_000, n -> n % 10 == 0 ? Map.of() : Map.of("look", vector(), "rev", (long) n));
+    seal(8_000, n -> n % 10 == 0 ? Map.of() : Map.of("look", vector(), "rev", (long) n));
     seal(500, n -> Map.of("rev", (long) n));
     Slice slice = shelf.slice();
     int found = 0;
@@ -60,7 +60,7 @@ class LargeSegmentTest extends ShelfTest {
       SearchRequest request =
           SearchRequest.builder()
               .vector(new VectorQuery("look", vector(), 20))
-              .filter(List.of(Filter.lt("rev", 4_000L - 170L * i)))
+              .filter(List.of(Filter.lt("rev", 8_000L - 200L * i)))
               .build();
       List<Hit> all = model.search(request).all();
       SearchResponse answer = shelf.search(slice, request);

@@ -54,7 +54,7 @@ import org.apache.lucene.util.IOUtils;
 final class BareLucene implements Closeable {
   private static final String ID = "id";
   private static final String JSON = "json";
-  private static final int VECTOR_CANDIDATES = 64;
+  private static final int VECTOR_CANDIDATES = 32;
 
   private final Directory directory;
   private final IndexSearcher searcher;

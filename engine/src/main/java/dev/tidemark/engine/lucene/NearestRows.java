@@ -20,10 +20,13 @@ import org.apache.lucene.util.VectorUtil;
  * graph would then find different rows under different placements.
  */
 final class NearestRows {
-  private static final int DEFAULT_CANDIDATES = 64;
+  /** By default the shards share this many candidates, as each holds only a part of the nearest. */
+  private static final int SHARED_CANDIDATES = 128;
 
-  /** A graph search reads about this many vectors for each candidate. */
-  private static final int VISITS_PER_CANDIDATE = 20;
+  private static final int LEAST_DEFAULT_CANDIDATES = 32;
+
+  /** For each candidate, a search of a whole graph takes as long as a scan of this many vectors. */
+  private static final int SCANS_PER_CANDIDATE = 100;
 
   /** More than a SIMD dot product of unit vectors can be off by. */
   private static final float ROUNDING = 1e-4f;
@@ -37,12 +40,12 @@ final class NearestRows {
   private FixedBitSet matches = new FixedBitSet(1);
   private int count;
 
-  NearestRows(VectorQuery query, int limit, TopHits top, Runnable checkDeadline) {
+  NearestRows(VectorQuery query, int limit, int shards, TopHits top, Runnable checkDeadline) {
     this.field = query.field();
     this.target = VectorIndex.unit(query.values());
     this.limit = limit;
-    this.candidates =
-        Math.max(limit, query.candidates() == 0 ? DEFAULT_CANDIDATES : query.candidates());
+    int usual = Math.max(LEAST_DEFAULT_CANDIDATES, SHARED_CANDIDATES / shards);
+    this.candidates = Math.max(limit, query.candidates() == 0 ? usual : query.candidates());
     this.top = top;
     this.checkDeadline = checkDeadline;
   }
@@ -62,7 +65,9 @@ final class NearestRows {
   void rank(OpenSegment segment, Block block) throws IOException {
     if (count > 0 && limit > 0) {
       VectorIndex index = segment.vectors(field);
-      if (!index.label().spansShards() && count > candidates * VISITS_PER_CANDIDATE) {
+      // The fewer rows match, the further the graph must be walked to find some.
+      long graphCost = (long) candidates * SCANS_PER_CANDIDATE * segment.rows.size() / count;
+      if (!index.label().spansShards() && graphCost < count) {
         narrow(index);
       }
       score(index.vectors(), top.enter(segment.rows), block);
@@ -71,7 +76,7 @@ final class NearestRows {
     count = 0;
   }
 
-  /** Keeps only the graph's candidates, unless finding them costs more than a scan of all. */
+  /** Keeps only the graph's candidates, unless it finds too few or visits as many as match. */
   private void narrow(VectorIndex index) throws IOException {
     matches = FixedBitSet.ensureCapacity(matches, index.label().rowCount());
     var collector = new TopKnnCollector(candidates, count, KnnSearchStrategy.Hnsw.DEFAULT);

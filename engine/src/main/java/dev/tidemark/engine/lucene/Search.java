@@ -60,7 +60,10 @@ final class Search {
     top = new TopHits(query);
     VectorQuery vector = request.vector();
     nearest =
-        vector == null ? null : new NearestRows(vector, request.limit(), top, this::checkDeadline);
+        vector == null
+            ? null
+            : new NearestRows(
+                vector, request.limit(), query.spec().shards(), top, this::checkDeadline);
     if (vector != null) {
       require(Filter.exists(vector.field(), true));
     }
