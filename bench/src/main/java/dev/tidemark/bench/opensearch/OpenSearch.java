@@ -14,20 +14,6 @@ import tools.jackson.databind.JsonNode;
 
 /** The calls that the comparison makes, each with the settings that serve OpenSearch best. */
 public final class OpenSearch implements AutoCloseable {
-  private static final String INDEX =
-      """
-      {"settings": {"number_of_shards": %d, "number_of_replicas": %d,
-                    "requests.cache.enable": false, "search.concurrent_segment_search.mode": "none"},
-       "mappings": {"dynamic": "strict", "properties": {
-         "title": {"type": "text", "index_options": "freqs"},
-         "brand": {"type": "keyword"}, "category": {"type": "keyword"},
-         "price": {"type": "double"}, "rating": {"type": "double"},
-         "in_stock": {"type": "boolean"}, "rev": {"type": "long"}}}}""";
-  private static final String SEARCH =
-      """
-      {"size":%d,"track_total_hits":true,"query":{"bool":{\
-      "must":{"match":{"title":{"query":"%s","operator":"and"}}},\
-      "filter":{"range":{"price":{"gte":%s,"lte":%s}}}}}}""";
   private static final String SEARCH_PATH =
       "/_search?preference=_local&max_concurrent_shard_requests=32"
           + "&allow_partial_search_results=false";
@@ -42,7 +28,17 @@ public final class OpenSearch implements AutoCloseable {
 
   void create(Dataset dataset) {
     call("DELETE", "/" + dataset.name() + "?ignore_unavailable=true", "");
-    call("PUT", "/" + dataset.name(), INDEX.formatted(dataset.shards(), dataset.copies() - 1));
+    String index =
+        """
+      {"settings": {"number_of_shards": %d, "number_of_replicas": %d,
+                    "requests.cache.enable": false, "search.concurrent_segment_search.mode": "none"},
+       "mappings": {"dynamic": "strict", "properties": {
+         "title": {"type": "text", "index_options": "freqs"},
+         "brand": {"type": "keyword"}, "category": {"type": "keyword"},
+         "price": {"type": "double"}, "rating": {"type": "double"},
+         "in_stock": {"type": "boolean"}, "rev": {"type": "long"}}}}"""
+            .formatted(dataset.shards(), dataset.copies() - 1);
+    call("PUT", "/" + dataset.name(), index);
     call("GET", "/_cluster/health/" + dataset.name() + "?wait_for_status=green&timeout=100s", "");
   }
 
@@ -80,11 +76,15 @@ public final class OpenSearch implements AutoCloseable {
   /** Searches for title words within a price range, and returns the total. */
   long search(String url, Dataset dataset, Query query) {
     String body =
-        SEARCH.formatted(
-            query.limit(),
-            query.request(dataset).build().text(),
-            query.conditions().minCents() / 100.0,
-            query.conditions().maxCents() / 100.0);
+        """
+      {"size":%d,"track_total_hits":true,"query":{"bool":{\
+      "must":{"match":{"title":{"query":"%s","operator":"and"}}},\
+      "filter":{"range":{"price":{"gte":%s,"lte":%s}}}}}}"""
+            .formatted(
+                query.limit(),
+                query.request(dataset).build().text(),
+                query.conditions().minCents() / 100.0,
+                query.conditions().maxCents() / 100.0);
     return total(url, dataset, body);
   }
 

@@ -54,6 +54,8 @@ public final class PeerRun {
   private boolean loadedNow;
 
   /**
+   * A run of a plan whose workload is {@code text}.
+   *
    * @param refresh whether each write asks for a refresh
    * @param probe whether to follow each batch with {@link BatchProbe}
    */

@@ -46,6 +46,8 @@ public final class Run {
   private final List<Consumer<Report>> conclusions = new CopyOnWriteArrayList<>();
 
   /**
+   * A run that has yet to be executed.
+   *
    * @param subjects the plan's own collections, in order
    * @param start when the warm-up begins
    */

@@ -21,6 +21,8 @@ public final class Workloads {
   private Workloads() {}
 
   /**
+   * A workload with all its settings.
+   *
    * @param name of a built-in workload, or the path of a JSON file. Either lists what differs from
    *     {@code tidewell}.
    * @param scale multiplies nodes, workers, collections and rates. Null takes the workload's own
