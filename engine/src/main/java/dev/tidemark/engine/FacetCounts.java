@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
@@ -20,7 +21,7 @@ import org.apache.lucene.util.BytesRefHash;
  * makes the merged counts exact. Values are {@link SortableBytes}.
  */
 public final class FacetCounts {
-  /** A search is refused if its matches have more distinct values than this in one facet. */
+  /** A search is refused if its matches have more distinct values than this in all its facets. */
   public static final int MAX_VALUES = 250_000;
 
   /** Or if those values take more bytes than this. */
@@ -31,7 +32,23 @@ public final class FacetCounts {
   /** By each value's number in {@link #values}. */
   private long[] counts = {};
 
-  private int bytes;
+  private final Room room;
+
+  /** What the facets of one search hold between them. */
+  private static final class Room {
+    int values;
+    int bytes;
+  }
+
+  private FacetCounts(Room room) {
+    this.room = room;
+  }
+
+  /** Empty counts for each of a search's facets. */
+  public static List<FacetCounts> forSearch(int facets) {
+    var room = new Room();
+    return Stream.generate(() -> new FacetCounts(room)).limit(facets).toList();
+  }
 
   public void add(byte[] value, long count) {
     add(new BytesRef(value), count);
@@ -50,11 +67,11 @@ public final class FacetCounts {
       counts[-1 - number] += count;
       return;
     }
-    bytes += value.length;
-    if (number >= MAX_VALUES || bytes > MAX_BYTES) {
+    room.bytes += value.length;
+    if (++room.values > MAX_VALUES || room.bytes > MAX_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
-          "facets: a field has over %d distinct values, or %d bytes of them, among the matches"
+          "facets: the matches have over %d distinct values, or %d bytes of them"
               .formatted(MAX_VALUES, MAX_BYTES));
     }
     counts = ArrayUtil.grow(counts, number + 1);
@@ -92,12 +109,10 @@ public final class FacetCounts {
     }
   }
 
-  static FacetCounts read(DataInput in) throws IOException {
-    var read = new FacetCounts();
+  void read(DataInput in) throws IOException {
     for (int left = in.readVInt(); left > 0; left--) {
-      read.add(Partial.readBytes(in), in.readVLong());
+      add(Partial.readBytes(in), in.readVLong());
     }
-    return read;
   }
 
   private byte[] value(int number) {

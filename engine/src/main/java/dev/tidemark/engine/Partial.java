@@ -94,9 +94,9 @@ public record Partial(
                 in.readString(), Float.intBitsToFloat(in.readInt()), new RawJson(readBytes(in)));
         hits.add(new Ranked(position, hit));
       }
-      var facets = new ArrayList<FacetCounts>();
-      for (int left = in.readVInt(); left > 0; left--) {
-        facets.add(FacetCounts.read(in));
+      List<FacetCounts> facets = FacetCounts.forSearch(in.readVInt());
+      for (FacetCounts facet : facets) {
+        facet.read(in);
       }
       var explain = new ArrayList<ShardView>();
       for (int left = in.readVInt(); left > 0; left--) {

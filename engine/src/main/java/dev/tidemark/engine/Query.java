@@ -148,10 +148,12 @@ public final class Query {
 
   private Map<String, List<FacetCount>> mergeFacets(List<Partial> partials) {
     var merged = new LinkedHashMap<String, List<FacetCount>>();
+    boolean one = partials.size() == 1;
+    List<FacetCounts> sums =
+        one ? partials.getFirst().facets() : FacetCounts.forSearch(facets.size());
     for (int f = 0; f < facets.size(); f++) {
-      FacetCounts counts = partials.getFirst().facets().get(f);
-      if (partials.size() > 1) {
-        counts = new FacetCounts();
+      FacetCounts counts = sums.get(f);
+      if (!one) {
         for (Partial partial : partials) {
           counts.addAll(partial.facets().get(f));
         }

@@ -100,10 +100,11 @@ class QueryTest extends ShelfTest {
   }
 
   @Test
-  void aFacetWithTooManyValuesIsRefused() {
-    var counts = new FacetCounts();
+  void facetsWithTooManyValuesBetweenThemAreRefused() {
+    List<FacetCounts> counts = FacetCounts.forSearch(2);
     IntStream.range(0, FacetCounts.MAX_VALUES)
-        .forEach(n -> counts.add(ByteBuffer.allocate(4).putInt(n).array(), 1));
-    assertThatThrownBy(() -> counts.add(new byte[1], 1)).hasMessageContaining("distinct values");
+        .forEach(n -> counts.get(n % 2).add(ByteBuffer.allocate(4).putInt(n).array(), 1));
+    assertThatThrownBy(() -> counts.getFirst().add(new byte[1], 1))
+        .hasMessageContaining("distinct values");
   }
 }

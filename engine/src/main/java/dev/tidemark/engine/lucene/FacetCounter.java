@@ -7,7 +7,7 @@ import org.apache.lucene.util.ArrayUtil;
 /** Counts one field by ordinal, and looks up only the values that occurred in each segment. */
 final class FacetCounter {
   private final int field;
-  private final FacetCounts counts = new FacetCounts();
+  private final FacetCounts counts;
 
   /** All zero between segments. */
   private int[] byOrdinal = {};
@@ -15,7 +15,8 @@ final class FacetCounter {
   private int[] seen = {};
   private int seenCount;
 
-  FacetCounter(int field) {
+  FacetCounter(int field, FacetCounts counts) {
+    this.counts = counts;
     this.field = field;
   }
 
@@ -49,10 +50,6 @@ final class FacetCounter {
     for (int ordinal = 1; ordinal <= column.distinct(); ordinal++) {
       add(column, ordinal, column.start(ordinal + 1) - column.start(ordinal) - uncounted[ordinal]);
     }
-  }
-
-  FacetCounts counts() {
-    return counts;
   }
 
   private void add(Column column, int ordinal, int count) {

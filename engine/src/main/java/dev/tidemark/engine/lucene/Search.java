@@ -40,6 +40,7 @@ final class Search {
   private final @Nullable TextPlans text;
   private final List<FieldCondition> conditions = new ArrayList<>();
   private final List<FacetCounter> facets = new ArrayList<>();
+  private final List<FacetCounts> counts;
   private final TopHits top;
   private final @Nullable NearestRows nearest;
   private final Block block = new Block();
@@ -54,9 +55,11 @@ final class Search {
         request.ids() == null ? null : request.ids().stream().distinct().map(this::locate).toList();
     text = query.words().isEmpty() ? null : new TextPlans(query.words());
     request.filter().forEach(this::require);
-    query
-        .facets()
-        .forEach(f -> facets.add(new FacetCounter(RowsObject.placeOf(query.spec(), f.name()))));
+    counts = FacetCounts.forSearch(query.facets().size());
+    for (int f = 0; f < counts.size(); f++) {
+      int field = RowsObject.placeOf(query.spec(), query.facets().get(f).name());
+      facets.add(new FacetCounter(field, counts.get(f)));
+    }
     top = new TopHits(query);
     VectorQuery vector = request.vector();
     nearest =
@@ -104,7 +107,7 @@ final class Search {
   }
 
   Partial finish(ShardSet shards, List<ShardView> explain) {
-    List<FacetCounts> counts = facets.stream().map(FacetCounter::counts).toList();
+
     return new Partial(shards, total, top.fetch(), counts, explain);
   }
 
