@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
@@ -39,7 +40,16 @@ final class Chores {
         plan.state.spec(), cell.catalog.uploadEpoch(), cap, Math.min(cap / 2, MAX_SPANNING_BYTES));
   }
 
-  /** The jobs that could start now. Starting one may rule out the others. */
+  /** Jobs work on current, or on a long backlog, so most records of a seal's way change nothing. */
+ static boolean mayCallForJob(Plan plan, CatalogRecord record) {
+   return switch (record) {
+     case CatalogRecord.Saved _ -> plan.state.waiting().size() >= FOLD_AT;
+     case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
+     default -> true;
+   };
+ }
+
+ /** The jobs that could start now. Starting one may rule out the others. */
   Stream<Job> wanted(Plan plan) {
     if (plan.waste.size() > 2 * plan.state.newest().pieces().size()) {
       plan.waste

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.Arrays;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
@@ -58,7 +59,10 @@ final class Compactions {
   /** The shards that running and waiting compactions have taken from each segment. */
   private final Map<Long, ShardSet> taken;
 
-  private ShardSet merging = ShardSet.EMPTY;
+  /** The base tier, by shard. */
+ private final List<List<Piece>> base = new ArrayList<>();
+
+ private ShardSet merging = ShardSet.EMPTY;
   private int gathers;
 
   Compactions(Plan plan, PlannerSettings settings, BuildRules rules) {
@@ -72,7 +76,10 @@ final class Compactions {
             rules.maxSpanningBytes(),
             Math.max(MIN_FRESH_BYTES, bytes(pieces, plan.allShards()) / FRESH_SHARE));
     freshLimit = tight ? limit / 4 : limit;
-    taken = ChangeRules.taken(plan.state);
+    for (int shard = 0; shard < plan.state.spec().shards(); shard++) { base.add(new ArrayList<>(2)); }
+ for (Piece piece : pieces) { ShardSet shards = isBase(piece) ? piece.shards() : ShardSet.EMPTY;
+  for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) { base.get(shard).add(piece); } }
+ taken = ChangeRules.taken(plan.state);
     for (Waiting change : plan.state.waiting()) {
       if (change instanceof Waiting.Compaction waiting
           && waiting.outputs().stream()
@@ -193,9 +200,7 @@ final class Compactions {
     int hidden = plan.waste.getOrDefault(piece.id(), 0);
     return (hidden > 0 && hidden >= rows(piece) / (tight ? 32 : 5))
         || (segment.origin() != Segment.Origin.COMPACT
-            && neighbours(piece)
-                .anyMatch(
-                    other -> length(piece) + length(other) <= rules.maxSegmentBytes() * 7 / 8))
+            && fitsWithNeighbour(piece))
         || (isMostlyDeletes(piece) && mayDropDeletes(piece));
   }
 
@@ -215,14 +220,12 @@ final class Compactions {
         || hiddenIn.stream().anyMatch(other -> other.segment().change() > piece.segment().change());
   }
 
-  private Stream<Piece> neighbours(Piece piece) {
-    return pieces.stream()
-        .filter(
-            other ->
-                other.id() != piece.id()
-                    && other.shards().intersects(piece.shards())
-                    && isBase(other));
-  }
+  /** {@code piece} has one shard. */
+ private boolean fitsWithNeighbour(Piece piece) {
+  for (Piece other : base.get(piece.shards().first())) { if (other.id() != piece.id() && length(piece) + length(other) <= rules.maxSegmentBytes() * 7 / 8) { return true; } }
+  return false; }
+
+ private Stream<Piece> neighbours(Piece piece) { return piece.shards().stream().mapToObj(base::get).flatMap(List::stream).filter(other -> other.id() != piece.id()); }
 
   private static boolean isMostlyDeletes(Piece piece) {
     return piece.content().deleteCount() > rows(piece) / 5;
@@ -232,27 +235,30 @@ final class Compactions {
     var groups = new ArrayList<ShardSet>();
     List<Copy> serving = plan.state.placement().serving();
     int shards = plan.state.spec().shards();
-    int from = 0;
+    long[] bytesOf = new long[shards];
+ for (Piece piece : pieces) { long each = length(piece) / piece.content().shards().size(); ShardSet read = piece.shards();
+  for (int shard = read.first(); shard >= 0; shard = read.next(shard + 1)) { bytesOf[shard] += each; } }
+ int from = 0;
     for (int shard = 1; shard <= shards; shard++) {
       int at = shard;
       if (at == shards
           || serving.stream()
               .anyMatch(copy -> copy.shards().contains(at) != copy.shards().contains(at - 1))) {
-        halve(from, at, groups);
+        halve(from, at, bytesOf, groups);
         from = at;
       }
     }
     return groups;
   }
 
-  private void halve(int from, int to, List<ShardSet> groups) {
+  private void halve(int from, int to, long[] bytesOf, List<ShardSet> groups) {
     ShardSet run = ShardSet.range(from, to);
     if (to - from == 1
-        || bytes(pieces, run) < Math.min(settings.spanBytes(), rules.maxSpanningBytes())) {
+        || Arrays.stream(bytesOf, from, to).sum() < Math.min(settings.spanBytes(), rules.maxSpanningBytes())) {
       groups.add(run);
     } else {
-      halve(from, (from + to) / 2, groups);
-      halve((from + to) / 2, to, groups);
+      halve(from, (from + to) / 2, bytesOf, groups);
+      halve((from + to) / 2, to, bytesOf, groups);
     }
   }
 

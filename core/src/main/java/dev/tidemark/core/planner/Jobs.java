@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.Set;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
@@ -35,14 +36,14 @@ final class Jobs {
     final Map<Long, Running> running = new LinkedHashMap<>();
     String address = "";
     int slots;
-    long heardAt;
+    long heardAt; int quickJobs;
 
     Worker(String id) {
       this.id = id;
     }
 
     long freeSlots(boolean quick) {
-      return slots - running.values().stream().filter(job -> job.job().quick() == quick).count();
+      return slots - (quick ? quickJobs : running.size() - quickJobs);
     }
   }
 
@@ -52,7 +53,11 @@ final class Jobs {
   private final Map<String, Worker> workers = new LinkedHashMap<>();
   private final SequencedSet<Plan> quickTurns = new LinkedHashSet<>();
   private final SequencedSet<Plan> longTurns = new LinkedHashSet<>();
-  private final Deque<String> undeleted = new ArrayDeque<>();
+  
+ /** A long job can wait for the next tick, which spares a busy collection most of its reviews. */
+ private final Set<Plan> longTurnsToCome = new LinkedHashSet<>();
+
+ private final Deque<String> undeleted = new ArrayDeque<>();
   private boolean sweepDue;
   private long lastJob;
 
@@ -108,9 +113,11 @@ final class Jobs {
 
   private @Nullable Plan end(Worker worker, long id) {
     Running job = worker.running.remove(id);
-    Plan plan = job == null ? null : job.plan();
+    if (job == null) { return null; }
+ worker.quickJobs -= job.job().quick() ? 1 : 0;
+ Plan plan = job.plan();
     if (plan != null) {
-      plan.jobs.remove(id);
+      plan.jobs.remove(id); if (!job.job().quick()) { longTurns.add(plan); }
       plan.needsReview = true;
       cell.wake(plan);
     }
@@ -127,8 +134,7 @@ final class Jobs {
       cell.wakeAtNextTick(plan);
     } else if (plan.needsReview) {
       plan.needsReview = false;
-      quickTurns.add(plan);
-      longTurns.add(plan);
+      quickTurns.add(plan); longTurnsToCome.add(plan);
     }
   }
 
@@ -136,7 +142,7 @@ final class Jobs {
     sweepDue = true;
   }
 
-  void tick() {
+  void tick() { longTurns.addAll(longTurnsToCome); longTurnsToCome.clear();
     for (Worker worker : List.copyOf(workers.values())) {
       if (cell.now - worker.heardAt > Timing.SILENCE_MS) {
         remove(worker.id);
@@ -196,7 +202,7 @@ final class Jobs {
 
   private void start(Worker worker, @Nullable Plan plan, Job job) {
     long id = ++lastJob;
-    worker.running.put(id, new Running(plan, job, cell.now));
+    worker.running.put(id, new Running(plan, job, cell.now)); worker.quickJobs += job.quick() ? 1 : 0;
     if (plan != null) {
       plan.jobs.put(id, job);
       plan.settled = null;

@@ -131,9 +131,7 @@ final class Plan {
 
   void update(CollectionState newState, long now) {
     state = newState;
-    revision++;
-    needsReview = true;
-    settled = null;
+    revision++; settled = null;
     for (Waiting change : state.waiting()) {
       tickets.computeIfAbsent(change.number(), _ -> new Ticket(now));
     }
