@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
@@ -50,7 +51,7 @@ final class Convergence {
       }
     }
     sim.await(
-        1_000,
+        Timing.MAX_DEADLINE_MS,
         () ->
             searches.stream()
                 .filter(search -> search.answer == null)

@@ -13,7 +13,9 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import dev.tidemark.sim.Violation.Kind;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * writers' own rows what each shard must show after each seal.
  */
 final class History {
+  private static final int MAX_ABANDONED_PER_SECOND = 20;
+
   /** What one collection must hold. */
   private static final class Truth {
     final Map<Integer, Row> latest = new HashMap<>();
@@ -37,6 +41,8 @@ final class History {
 
     /** Every version that has been current. */
     final Map<Long, Version> published = new HashMap<>();
+
+    final Deque<Long> abandonedAtMs = new ArrayDeque<>();
 
     /** When each seal that is not yet in service was offered. */
     final TreeMap<Long, Long> offeredAtMs = new TreeMap<>();
@@ -85,7 +91,7 @@ final class History {
       case CatalogRecord.Dropped drop -> dropped.add(drop.collection());
       case CatalogRecord.Saved save -> save(state(save.collection()), save.change());
       case CatalogRecord.NextChosen next -> checkNewest(state(next.collection()));
-      case CatalogRecord.NextAbandoned _ -> sim.tally.abandonedNexts++;
+      case CatalogRecord.NextAbandoned abandoned -> abandon(state(abandoned.collection()));
       case CatalogRecord.Promoted promoted -> promote(state(promoted.collection()));
       default -> {}
     }
@@ -144,6 +150,15 @@ final class History {
     if (!Arrays.equals(shown, truth(state.spec()).digests.get(version.through()))) {
       throw new Violation(Kind.LOST_DATA, name + " lacks the rows of its seals in " + version);
     }
+  }
+
+  private void abandon(CollectionState state) {
+    Deque<Long> times = truth(state.spec()).abandonedAtMs;
+    times.add(sim.clock.nowMs());
+    if (times.size() > MAX_ABANDONED_PER_SECOND && sim.clock.nowMs() - times.remove() < 1_000) {
+      throw new Violation(Kind.PROTOCOL, state.spec().name() + " keeps abandoning its next");
+    }
+    sim.tally.abandonedNexts++;
   }
 
   private void promote(CollectionState state) {

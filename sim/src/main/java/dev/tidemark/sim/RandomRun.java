@@ -87,7 +87,7 @@ final class RandomRun {
       sim.addNode(budgetBytes);
     }
     for (int i = dice.between(1, 2); i > 0; i--) {
-      sim.addWorker();
+      sim.addWorker().bytesPerSecond = Math.max(200 * MB, budgetBytes / 8);
     }
     sim.clock.run(300);
     int collections = dice.between(1, 3);

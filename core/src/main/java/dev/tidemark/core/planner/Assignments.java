@@ -11,12 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Tells a node what it should hold of a collection, as a difference from what it was last told. */
 final class Assignments {
   record Sent(
-      long command,
-      CollectionSpec spec,
-      Version current,
-      @Nullable Version next,
-      long route,
-      boolean entry) {}
+      long command, CollectionSpec spec, Version current, @Nullable Version next, boolean entry) {}
 
   private Assignments() {}
 
@@ -33,20 +28,13 @@ final class Assignments {
             ? null
             : VersionDelta.between(
                 last != null && isSame(last.next(), next) ? next : current, next);
-    long offered = last == null ? 0 : last.route();
-    Route offer = holder.offered != null && holder.offered.id() != offered ? holder.offered : null;
+    Route offer = holder.offeredIn == Holder.UNSENT ? holder.offered : null;
     if (offer != null) {
       holder.offeredIn = holder.node.nextCommand;
     }
     boolean entry = holder.isEntry();
-    holder.sent =
-        new Sent(
-            holder.node.nextCommand,
-            state.spec(),
-            current,
-            next,
-            offer == null ? offered : offer.id(),
-            entry);
+    holder.sent = new Sent(holder.node.nextCommand, state.spec(), current, next, entry);
+
     return new Assignment(
         holder.plan.name(),
         last != null && last.spec().equals(state.spec()) ? null : state.spec(),
@@ -68,9 +56,7 @@ final class Assignments {
 
   /** Withdraws an offer that has not been sent yet, so that a newer one can take its place. */
   static void withdrawUnsentOffer(Holder holder) {
-    if (holder.node.live
-        && holder.offered != null
-        && (holder.sent == null || holder.sent.route() != holder.offered.id())) {
+    if (holder.offeredIn == Holder.UNSENT) {
       holder.offered = null;
     }
   }

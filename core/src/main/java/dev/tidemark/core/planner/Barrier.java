@@ -94,7 +94,7 @@ final class Barrier {
           has == null || has.version() < current || (complete && has.route() != route.id());
       if (better && entry.offered == null && entry.node.live && entry.isEntry()) {
         entry.offered = route;
-        entry.offeredIn = Long.MAX_VALUE;
+        entry.offeredIn = Holder.UNSENT;
         entry.node.changed.add(entry);
         plan.routes.put(route.id(), route);
       }

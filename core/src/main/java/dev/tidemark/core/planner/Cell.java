@@ -47,7 +47,7 @@ final class Cell {
     garbage.note(plan, record, now);
     record(record);
     catalog.collection(plan.name()).ifPresent(state -> plan.update(state, now));
- plan.needsReview |= Chores.mayCallForJob(plan, record);
+    plan.needsReview |= Chores.mayCallForJob(plan, record);
   }
 
   Plan plan(String collection) {

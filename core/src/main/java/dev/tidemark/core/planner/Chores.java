@@ -41,15 +41,15 @@ final class Chores {
   }
 
   /** Jobs work on current, or on a long backlog, so most records of a seal's way change nothing. */
- static boolean mayCallForJob(Plan plan, CatalogRecord record) {
-   return switch (record) {
-     case CatalogRecord.Saved _ -> plan.state.waiting().size() >= FOLD_AT;
-     case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
-     default -> true;
-   };
- }
+  static boolean mayCallForJob(Plan plan, CatalogRecord record) {
+    return switch (record) {
+      case CatalogRecord.Saved _ -> plan.state.waiting().size() >= FOLD_AT;
+      case CatalogRecord.NextChosen _, CatalogRecord.Retired _ -> false;
+      default -> true;
+    };
+  }
 
- /** The jobs that could start now. Starting one may rule out the others. */
+  /** The jobs that could start now. Starting one may rule out the others. */
   Stream<Job> wanted(Plan plan) {
     if (plan.waste.size() > 2 * plan.state.newest().pieces().size()) {
       plan.waste

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.Arrays;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
@@ -11,6 +10,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +60,9 @@ final class Compactions {
   private final Map<Long, ShardSet> taken;
 
   /** The base tier, by shard. */
- private final List<List<Piece>> base = new ArrayList<>();
+  private final List<List<Piece>> base = new ArrayList<>();
 
- private ShardSet merging = ShardSet.EMPTY;
+  private ShardSet merging = ShardSet.EMPTY;
   private int gathers;
 
   Compactions(Plan plan, PlannerSettings settings, BuildRules rules) {
@@ -76,10 +76,16 @@ final class Compactions {
             rules.maxSpanningBytes(),
             Math.max(MIN_FRESH_BYTES, bytes(pieces, plan.allShards()) / FRESH_SHARE));
     freshLimit = tight ? limit / 4 : limit;
-    for (int shard = 0; shard < plan.state.spec().shards(); shard++) { base.add(new ArrayList<>(2)); }
- for (Piece piece : pieces) { ShardSet shards = isBase(piece) ? piece.shards() : ShardSet.EMPTY;
-  for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) { base.get(shard).add(piece); } }
- taken = ChangeRules.taken(plan.state);
+    for (int shard = 0; shard < plan.state.spec().shards(); shard++) {
+      base.add(new ArrayList<>(2));
+    }
+    for (Piece piece : pieces) {
+      ShardSet shards = isBase(piece) ? piece.shards() : ShardSet.EMPTY;
+      for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+        base.get(shard).add(piece);
+      }
+    }
+    taken = ChangeRules.taken(plan.state);
     for (Waiting change : plan.state.waiting()) {
       if (change instanceof Waiting.Compaction waiting
           && waiting.outputs().stream()
@@ -199,8 +205,7 @@ final class Compactions {
     }
     int hidden = plan.waste.getOrDefault(piece.id(), 0);
     return (hidden > 0 && hidden >= rows(piece) / (tight ? 32 : 5))
-        || (segment.origin() != Segment.Origin.COMPACT
-            && fitsWithNeighbour(piece))
+        || (segment.origin() != Segment.Origin.COMPACT && fitsWithNeighbour(piece))
         || (isMostlyDeletes(piece) && mayDropDeletes(piece));
   }
 
@@ -221,11 +226,22 @@ final class Compactions {
   }
 
   /** {@code piece} has one shard. */
- private boolean fitsWithNeighbour(Piece piece) {
-  for (Piece other : base.get(piece.shards().first())) { if (other.id() != piece.id() && length(piece) + length(other) <= rules.maxSegmentBytes() * 7 / 8) { return true; } }
-  return false; }
+  private boolean fitsWithNeighbour(Piece piece) {
+    for (Piece other : base.get(piece.shards().first())) {
+      if (other.id() != piece.id()
+          && length(piece) + length(other) <= rules.maxSegmentBytes() * 7 / 8) {
+        return true;
+      }
+    }
+    return false;
+  }
 
- private Stream<Piece> neighbours(Piece piece) { return piece.shards().stream().mapToObj(base::get).flatMap(List::stream).filter(other -> other.id() != piece.id()); }
+  private Stream<Piece> neighbours(Piece piece) {
+    return piece.shards().stream()
+        .mapToObj(base::get)
+        .flatMap(List::stream)
+        .filter(other -> other.id() != piece.id());
+  }
 
   private static boolean isMostlyDeletes(Piece piece) {
     return piece.content().deleteCount() > rows(piece) / 5;
@@ -236,9 +252,14 @@ final class Compactions {
     List<Copy> serving = plan.state.placement().serving();
     int shards = plan.state.spec().shards();
     long[] bytesOf = new long[shards];
- for (Piece piece : pieces) { long each = length(piece) / piece.content().shards().size(); ShardSet read = piece.shards();
-  for (int shard = read.first(); shard >= 0; shard = read.next(shard + 1)) { bytesOf[shard] += each; } }
- int from = 0;
+    for (Piece piece : pieces) {
+      long each = length(piece) / piece.content().shards().size();
+      ShardSet read = piece.shards();
+      for (int shard = read.first(); shard >= 0; shard = read.next(shard + 1)) {
+        bytesOf[shard] += each;
+      }
+    }
+    int from = 0;
     for (int shard = 1; shard <= shards; shard++) {
       int at = shard;
       if (at == shards
@@ -254,7 +275,8 @@ final class Compactions {
   private void halve(int from, int to, long[] bytesOf, List<ShardSet> groups) {
     ShardSet run = ShardSet.range(from, to);
     if (to - from == 1
-        || Arrays.stream(bytesOf, from, to).sum() < Math.min(settings.spanBytes(), rules.maxSpanningBytes())) {
+        || Arrays.stream(bytesOf, from, to).sum()
+            < Math.min(settings.spanBytes(), rules.maxSpanningBytes())) {
       groups.add(run);
     } else {
       halve(from, (from + to) / 2, bytesOf, groups);

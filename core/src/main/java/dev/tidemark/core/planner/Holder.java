@@ -31,6 +31,8 @@ final class Holder {
 
   private record Stage(Waiting change, ShardSet shards, List<StoredObject> objects, long charge) {}
 
+  static final long UNSENT = Long.MAX_VALUE;
+
   final Plan plan;
   final Node node;
 
@@ -53,13 +55,16 @@ final class Holder {
   /** Since when its loads have been stalling, or -1. */
   long stalledAt = -1;
 
+  /** Since when its serving copy would not fit even with everything in passing gone, or -1. */
+  long crampedAt = -1;
+
   // Its pins as an entry. They outlast a session, until they are reported again or expire.
   @Nullable Pin admitting;
   @Nullable Route offered;
   List<Pin> pins = List.of();
 
   /** The command that carried {@link #offered}. */
-  long offeredIn = Long.MAX_VALUE;
+  long offeredIn = UNSENT;
 
   /** The last assignment of this session, on which the next one builds. */
   Assignments.@Nullable Sent sent;

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.Set;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,8 @@ final class Jobs {
     final Map<Long, Running> running = new LinkedHashMap<>();
     String address = "";
     int slots;
-    long heardAt; int quickJobs;
+    long heardAt;
+    int quickJobs;
 
     Worker(String id) {
       this.id = id;
@@ -53,11 +54,11 @@ final class Jobs {
   private final Map<String, Worker> workers = new LinkedHashMap<>();
   private final SequencedSet<Plan> quickTurns = new LinkedHashSet<>();
   private final SequencedSet<Plan> longTurns = new LinkedHashSet<>();
-  
- /** A long job can wait for the next tick, which spares a busy collection most of its reviews. */
- private final Set<Plan> longTurnsToCome = new LinkedHashSet<>();
 
- private final Deque<String> undeleted = new ArrayDeque<>();
+  /** A long job can wait for the next tick, which spares a busy collection most of its reviews. */
+  private final Set<Plan> longTurnsToCome = new LinkedHashSet<>();
+
+  private final Deque<String> undeleted = new ArrayDeque<>();
   private boolean sweepDue;
   private long lastJob;
 
@@ -113,11 +114,16 @@ final class Jobs {
 
   private @Nullable Plan end(Worker worker, long id) {
     Running job = worker.running.remove(id);
-    if (job == null) { return null; }
- worker.quickJobs -= job.job().quick() ? 1 : 0;
- Plan plan = job.plan();
+    if (job == null) {
+      return null;
+    }
+    worker.quickJobs -= job.job().quick() ? 1 : 0;
+    Plan plan = job.plan();
     if (plan != null) {
-      plan.jobs.remove(id); if (!job.job().quick()) { longTurns.add(plan); }
+      plan.jobs.remove(id);
+      if (!job.job().quick()) {
+        longTurns.add(plan);
+      }
       plan.needsReview = true;
       cell.wake(plan);
     }
@@ -134,7 +140,8 @@ final class Jobs {
       cell.wakeAtNextTick(plan);
     } else if (plan.needsReview) {
       plan.needsReview = false;
-      quickTurns.add(plan); longTurnsToCome.add(plan);
+      quickTurns.add(plan);
+      longTurnsToCome.add(plan);
     }
   }
 
@@ -142,7 +149,9 @@ final class Jobs {
     sweepDue = true;
   }
 
-  void tick() { longTurns.addAll(longTurnsToCome); longTurnsToCome.clear();
+  void tick() {
+    longTurns.addAll(longTurnsToCome);
+    longTurnsToCome.clear();
     for (Worker worker : List.copyOf(workers.values())) {
       if (cell.now - worker.heardAt > Timing.SILENCE_MS) {
         remove(worker.id);
@@ -202,7 +211,8 @@ final class Jobs {
 
   private void start(Worker worker, @Nullable Plan plan, Job job) {
     long id = ++lastJob;
-    worker.running.put(id, new Running(plan, job, cell.now)); worker.quickJobs += job.quick() ? 1 : 0;
+    worker.running.put(id, new Running(plan, job, cell.now));
+    worker.quickJobs += job.quick() ? 1 : 0;
     if (plan != null) {
       plan.jobs.put(id, job);
       plan.settled = null;

@@ -6,9 +6,9 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.StoredObject;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiPredicate;
 
 /** Deals with loads that stall and objects that the store has lost. No segment is ever skipped. */
@@ -17,6 +17,11 @@ final class Losses {
   static final long RESTORE_MS = 2_000;
 
   private static final long RETRY_MS = 3_000;
+
+  /**
+   * A next gets this long, so that a trouble that no other next escapes cannot spin the planner.
+   */
+  private static final long REPLACE_MS = 500;
 
   /** A replacement that has stalled this often is built again, under new names. */
   private static final int MAX_STALLS = 3;
@@ -59,8 +64,9 @@ final class Losses {
 
   private void noteLost(Plan plan) {
     if (!plan.lostInputs.isEmpty()) {
-      Set<String> files = plan.state.files();
-      plan.lostInputs.removeIf(object -> !files.contains(object.file()));
+      var inputs = new HashSet<>(Footprint.objects(plan.state.current(), plan.allShards()));
+      plan.state.waiting().forEach(change -> inputs.addAll(change.objectsFor(plan.allShards())));
+      plan.lostInputs.retainAll(inputs);
     }
     var lost = new LinkedHashSet<>(plan.lostInputs);
     plan.holders
@@ -112,6 +118,7 @@ final class Losses {
   private void replaceStalledNext(Plan plan) {
     Step step = plan.state.next();
     if (step == null
+        || cell.now - plan.nextChosenAt < REPLACE_MS
         || !stallsShard(plan, (holder, copy) -> holder.troubledBy(step.version(), copy))) {
       return;
     }

@@ -29,6 +29,9 @@ final class Placer {
    */
   private static final int FIRST_SHARE = 3;
 
+  /** How long a copy waits for other moves to make room for it. */
+  private static final long CRAMPED_MS = 5_000;
+
   private static final int REPAIRS_PER_ROUND = 100;
 
   private final Cell cell;
@@ -107,7 +110,7 @@ final class Placer {
     int placed = 0;
     for (Copy copy : plan.state.placement().serving()) {
       Holder holder = plan.holder(copy);
-      if (!holder.node.open() || holder.stalledAt >= 0) {
+      if (!holder.node.open() || holder.stalledAt >= 0 || !holder.following.contains(copy)) {
         return true;
       }
       placed += copy.shards().size();
@@ -121,6 +124,7 @@ final class Placer {
       if (!plan.dropped) {
         Placement before = plan.state.placement();
         trim(plan);
+        plan.state.placement().serving().forEach(copy -> undoIfCramped(plan, copy));
         plan.state.placement().serving().forEach(copy -> evacuateIfNeeded(plan, copy));
         boolean homeless = !plan.missingFrom(plan.state.placement().serving()).isEmpty();
         double margin = homeless ? 0 : plan.extraCopies > 0 ? SPARE_MARGIN / 2 : SPARE_MARGIN;
@@ -128,6 +132,32 @@ final class Placer {
         plan.unrepairable = plan.state.placement().equals(before);
         if (isMisplaced(plan)) {
           misplaced.add(plan);
+        }
+      }
+    }
+  }
+
+  /** Moves that each wait for the room that another holds are ended by giving shards back. */
+  private void undoIfCramped(Plan plan, Copy copy) {
+    Holder holder = plan.holder(copy);
+    if (!holder.node.live
+        || holder.following.contains(copy)
+        || !Reservations.isCramped(holder, copy)) {
+      holder.crampedAt = -1;
+    } else if (holder.crampedAt < 0) {
+      holder.crampedAt = cell.now;
+    } else if (cell.now - holder.crampedAt >= CRAMPED_MS) {
+      holder.crampedAt = -1;
+      for (Copy source : plan.inSync()) {
+        Placement placement = plan.state.placement();
+        ShardSet back =
+            placement
+                .servedBy(copy.node())
+                .minus(holder.shards())
+                .intersection(source.shards())
+                .minus(placement.servedBy(source.node()));
+        if (!back.isEmpty()) {
+          transfer(plan, holder.node, new Homes.Home(plan.holder(source).node, back, 0));
         }
       }
     }

@@ -72,6 +72,11 @@ final class Plan {
   long weighedRevision = -1;
   @Nullable Shortage shortage;
 
+  /**
+   * Whether a shard's only copy waits for room to load current, before which nothing is reserved.
+   */
+  boolean makingRoom;
+
   long nextChosenAt;
 
   /** Since when every shard has had a copy that is ready for next, or -1. */
@@ -131,7 +136,8 @@ final class Plan {
 
   void update(CollectionState newState, long now) {
     state = newState;
-    revision++; settled = null;
+    revision++;
+    settled = null;
     for (Waiting change : state.waiting()) {
       tickets.computeIfAbsent(change.number(), _ -> new Ticket(now));
     }

@@ -48,6 +48,7 @@ final class Reservations {
    */
   boolean follow(Plan plan) {
     boolean began = false;
+    plan.makingRoom = false;
     List<Copy> placed = plan.state.placement().following();
     for (Holder holder : plan.holders.values()) {
       if (holder.following.removeIf(copy -> !placed.contains(copy))) {
@@ -61,10 +62,11 @@ final class Reservations {
       }
       if (shortToFollow(holder, copy) > 0
           && plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards())
-          && growthToServeCurrent(holder, copy) <= holder.node.ledger.freeWhenSettled()) {
+          && !isCramped(holder, copy)) {
         // Serving current comes before loading anything newer.
         promotion.abandon(plan);
         plan.staged().forEach(plan::unreserve);
+        plan.makingRoom |= shortToFollow(holder, copy) > 0;
       }
       if (shortToFollow(holder, copy) <= 0) {
         holder.following.add(copy);
@@ -85,9 +87,11 @@ final class Reservations {
     return holder.chargeOfNew(objects) - holder.node.ledger.free();
   }
 
-  private static long growthToServeCurrent(Holder holder, Copy copy) {
+  /** Whether a copy's node would lack the room for current even with everything in passing gone. */
+  static boolean isCramped(Holder holder, Copy copy) {
     return Footprint.charge(holder.plan.state.current(), holder.shards().union(copy.shards()))
-        - holder.settled;
+            - holder.settled
+        > holder.node.ledger.freeWhenSettled();
   }
 
   /** Brings the collection's shares of its nodes' ledgers up to date. */
@@ -120,7 +124,7 @@ final class Reservations {
         cell.wakeAtNextTick(plan);
       }
     }
-    if (!plan.state.waiting().isEmpty()) {
+    if (!plan.state.waiting().isEmpty() && !plan.makingRoom) {
       reserveSeals(plan);
       reserveReplacements(plan);
     }
