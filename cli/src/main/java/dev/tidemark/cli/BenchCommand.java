@@ -5,6 +5,7 @@ import dev.tidemark.bench.Benchmark;
 import dev.tidemark.bench.opensearch.OpenSearch;
 import dev.tidemark.bench.opensearch.PeerRun;
 import dev.tidemark.bench.report.Plot;
+import dev.tidemark.bench.report.Point;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.report.Summary;
 import dev.tidemark.bench.run.Plan;
@@ -17,8 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,7 @@ import picocli.CommandLine.Parameters;
       EngineBenchCommand.class,
       BenchCommand.Merge.class,
       BenchCommand.Peer.class,
+      BenchCommand.Points.class,
       BenchCommand.Draw.class
     })
 final class BenchCommand implements Callable<Integer> {
@@ -167,32 +167,41 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  @Command(name = "plot", description = "Draw JSON reports as an SVG chart, a point for each.")
-  static final class Draw implements Runnable {
+  @Command(name = "points", description = "Print the main figures of JSON reports, one to a row.")
+  static final class Points implements Runnable {
     @Mixin Output output;
 
-    @Option(names = "-x", description = "${COMPLETION-CANDIDATES}. Default: offered.")
-    Plot.Axis x = Plot.Axis.OFFERED;
+    @Option(names = "--line", required = true, description = "Names their line in a plot.")
+    String line = "";
 
-    @Option(names = "-y", description = "The same. Default: search_p99.")
-    Plot.Axis y = Plot.Axis.SEARCH_P99;
-
-    @Parameters(
-        arity = "1..*",
-        paramLabel = "REPORT",
-        description = "Those in one folder make a line of that name.")
+    @Parameters(arity = "1..*", paramLabel = "REPORT")
     List<Path> files = List.of();
 
     @Override
     public void run() {
-      var lines = new LinkedHashMap<String, List<Report>>();
-      for (Path file : files) {
-        Path absolute = file.toAbsolutePath();
-        String folder = absolute.getName(Math.max(0, absolute.getNameCount() - 2)).toString();
-        lines.computeIfAbsent(folder, _ -> new ArrayList<>()).add(Report.read(file));
-      }
-      String svg = Plot.svg(x, y, lines);
+      List<Point> points = files.stream().map(file -> Point.of(line, Report.read(file))).toList();
+      output.result(points, () -> Point.table(points));
+    }
+  }
+
+  @Command(name = "plot", description = "Draw what 'bench points' printed as an SVG chart.")
+  static final class Draw implements Callable<Integer> {
+    @Mixin Output output;
+
+    @Option(names = "-x", description = "${COMPLETION-CANDIDATES}. Default: offered.")
+    Point.Figure x = Point.Figure.OFFERED;
+
+    @Option(names = "-y", description = "The same. Default: search_p99.")
+    Point.Figure y = Point.Figure.SEARCH_P99;
+
+    @Parameters(paramLabel = "FILE")
+    Path file = Path.of("");
+
+    @Override
+    public Integer call() throws IOException {
+      String svg = Plot.svg(x, y, Point.parse(Files.readAllLines(file)));
       output.result(svg, () -> svg);
+      return 0;
     }
   }
 

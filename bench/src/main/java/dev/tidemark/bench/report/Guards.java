@@ -25,8 +25,11 @@ final class Guards {
                 answers(report.audit()),
                 recall(report.audit()),
                 batches(report),
-                budget(report.resources()),
-                compaction(report)));
+                budget(report.resources())));
+    // A drill's load is not steady. That compaction kept up shows when everything settles.
+    if (report.workload().drill() == null) {
+      guards.add(compaction(report));
+    }
     if (report.healthy()) {
       Distribution searches = report.searches().all();
       guards.add(

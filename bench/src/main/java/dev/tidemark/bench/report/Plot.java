@@ -1,14 +1,16 @@
 package dev.tidemark.bench.report;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Reports as points on logarithmic axes, in SVG. */
+/** {@link Point}s on logarithmic axes, in SVG. */
 public final class Plot {
   private static final int WIDTH = 820;
   private static final int HEIGHT = 420;
@@ -19,41 +21,12 @@ public final class Plot {
   private static final List<String> COLOURS =
       List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9");
 
-  /** What an axis shows. */
-  public enum Axis {
-    OFFERED("searches offered a second"),
-    ANSWERED("searches answered a second"),
-    NODES("query nodes"),
-    SEARCH_P50("search p50, ms"),
-    SEARCH_P99("search p99, ms"),
-    FRESHNESS_P99("freshness p99, ms"),
-    COST("searches per CPU-second");
-
-    private final String title;
-
-    Axis(String title) {
-      this.title = title;
-    }
-
-    double of(Report report) {
-      return switch (this) {
-        case OFFERED -> report.workload().searches().rate();
-        case ANSWERED -> report.searches().all().finished() / report.seconds();
-        case NODES -> report.workload().cluster().nodes();
-        case SEARCH_P50 -> report.searches().all().p50Ms();
-        case SEARCH_P99 -> report.searches().all().p99Ms();
-        case FRESHNESS_P99 -> report.freshness().all().p99Ms();
-        case COST -> report.searchesPerCpuSecond();
-      };
-    }
-  }
-
   /** Whole powers of ten, laid between two pixels. Infinity is drawn at the far end. */
-  private record Scale(Axis axis, int low, int high, int from, int to) {
-    static Scale of(Axis axis, List<Report> reports, int from, int to) {
+  private record Scale(Point.Figure axis, int low, int high, int from, int to) {
+    static Scale of(Point.Figure axis, List<Point> points, int from, int to) {
       var logs =
-          reports.stream()
-              .mapToDouble(report -> Math.log10(axis.of(report)))
+          points.stream()
+              .mapToDouble(point -> Math.log10(point.get(axis)))
               .filter(Double::isFinite)
               .summaryStatistics();
       int low = logs.getCount() == 0 ? 0 : (int) Math.floor(logs.getMin());
@@ -76,9 +49,11 @@ public final class Plot {
 
   private Plot() {}
 
-  /** One line for each name, through its reports in order of {@code x}. */
-  public static String svg(Axis x, Axis y, Map<String, List<Report>> lines) {
-    List<Report> all = lines.values().stream().flatMap(List::stream).toList();
+  /** One line for each name, through its points in order of {@code x}. */
+  public static String svg(Point.Figure x, Point.Figure y, List<Point> all) {
+    Map<String, List<Point>> lines =
+        all.stream()
+            .collect(Collectors.groupingBy(Point::line, LinkedHashMap::new, Collectors.toList()));
     Scale across = Scale.of(x, all, LEFT, RIGHT);
     Scale up = Scale.of(y, all, BOTTOM, TOP);
     var svg = new StringJoiner("\n");
@@ -99,7 +74,7 @@ public final class Plot {
     svg.add(
         text(-(TOP + BOTTOM) / 2, 16, "text-anchor=\"middle\" transform=\"rotate(-90)\"", y.title));
     int index = 0;
-    for (Map.Entry<String, List<Report>> line : lines.entrySet()) {
+    for (Map.Entry<String, List<Point>> line : lines.entrySet()) {
       String colour = COLOURS.get(index % COLOURS.size());
       svg.add(line(across, up, line.getValue(), colour));
       svg.add(text(RIGHT + 16, TOP + 14 + 20L * index++, "fill=\"" + colour + "\"", line.getKey()));
@@ -107,18 +82,20 @@ public final class Plot {
     return svg.add("</svg>").toString();
   }
 
-  private static String line(Scale across, Scale up, List<Report> reports, String colour) {
-    var points = new StringJoiner(" ");
+  private static String line(Scale across, Scale up, List<Point> points, String colour) {
+    var path = new StringJoiner(" ");
     var dots = new StringBuilder();
-    for (Report report :
-        reports.stream().sorted(Comparator.comparingDouble(across.axis()::of)).toList()) {
-      long x = across.pixel(across.axis().of(report));
-      long y = up.pixel(up.axis().of(report));
-      points.add(x + "," + y);
+    for (Point point :
+        points.stream()
+            .sorted(Comparator.comparingDouble(each -> each.get(across.axis())))
+            .toList()) {
+      long x = across.pixel(point.get(across.axis()));
+      long y = up.pixel(point.get(up.axis()));
+      path.add(x + "," + y);
       dots.append("<circle cx=\"%d\" cy=\"%d\" r=\"3\" fill=\"%s\"/>".formatted(x, y, colour));
     }
     return "<polyline points=\"%s\" fill=\"none\" stroke=\"%s\" stroke-width=\"2\"/>%s"
-        .formatted(points, colour, dots);
+        .formatted(path, colour, dots);
   }
 
   private static String text(long x, long y, String attributes, String words) {
