@@ -51,6 +51,7 @@ public final class Main {
           BackupCommands.Take.class,
           BackupCommands.Restore.class,
           ReplaceMemberCommand.class,
+          ChaosCommand.class,
           SimulateCommand.class,
           CoordinatorCommand.class,
           WorkerCommand.class,

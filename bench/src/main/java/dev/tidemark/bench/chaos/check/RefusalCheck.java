@@ -1,0 +1,71 @@
+package dev.tidemark.bench.chaos.check;
+
+import dev.tidemark.bench.chaos.history.Event;
+import dev.tidemark.bench.chaos.history.Event.Caller;
+import dev.tidemark.bench.chaos.history.Event.Operation;
+import dev.tidemark.bench.chaos.history.Event.Outage;
+import dev.tidemark.bench.chaos.history.Event.Save;
+import dev.tidemark.bench.chaos.history.Event.Search;
+import dev.tidemark.bench.chaos.history.Exchange;
+import dev.tidemark.bench.chaos.history.History;
+import java.util.List;
+
+/** Checks that each refusal was of a kind that is promised, at a time when one may be. */
+final class RefusalCheck {
+  private final History history;
+  private final Findings findings;
+  private final List<Outage> outages;
+
+  RefusalCheck(History history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    this.outages = history.all(Outage.class);
+  }
+
+  void check() {
+    for (Event event : history.events()) {
+      switch (event) {
+        case Search search -> checkSearch(search);
+        case Save save when !(save.altered() && save.exchange().status() == 409) ->
+            checkKind("a save to " + save.collection(), save.exchange());
+        case Operation operation -> checkKind(operation.what(), operation.exchange());
+        default -> {}
+      }
+    }
+  }
+
+  private void checkSearch(Search search) {
+    Exchange exchange = search.exchange();
+    if (!(search.ask().pinnedAt() != 0 && exchange.status() == 410)) {
+      checkKind("a search of " + search.collection(), exchange);
+    }
+    if (search.caller() == Caller.AUDIT && !exchange.succeeded()) {
+      findings.breach(Rule.DEADLINE, exchange.doneUs(), "a settled cluster refused " + search);
+    }
+    if (search.minVersion() > 0 && search.minChange() == 0 && isInOutage(exchange)) {
+      findings.count("searches with every coordinator down");
+      // The newest version may have reached only some entries. The Java client must find one.
+      boolean excused = search.caller() == Caller.PLAIN && exchange.refusedAs("behind");
+      if (!exchange.succeeded() && !excused) {
+        findings.breach(Rule.OUTAGE, exchange.doneUs(), search.toString());
+      }
+    }
+  }
+
+  private boolean isInOutage(Exchange exchange) {
+    return outages.stream()
+        .anyMatch(
+            each -> each.fromUs() <= exchange.sentUs() && exchange.doneUs() <= each.untilUs());
+  }
+
+  private void checkKind(String what, Exchange exchange) {
+    if (exchange.succeeded()) {
+      return;
+    }
+    int status = exchange.status();
+    findings.count(status == Exchange.BROKEN ? "requests without a reply" : "refusals");
+    if (status != Exchange.BROKEN && !(exchange.retryable() && (status == 429 || status == 503))) {
+      findings.breach(Rule.RETRYABLE, exchange.doneUs(), what + " got " + exchange);
+    }
+  }
+}

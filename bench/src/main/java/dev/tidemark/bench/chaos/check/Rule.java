@@ -1,0 +1,30 @@
+package dev.tidemark.bench.chaos.check;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** What a history is checked for. docs/chaos.md says which promise each stands for. */
+public enum Rule {
+  WHOLE_VERSION,
+  ONE_MEANING,
+  SAME_ANSWER,
+  MONOTONIC,
+  READ_YOUR_WRITE,
+  PINNED,
+  EXACTLY_ONCE,
+  RETRYABLE,
+  OUTAGE,
+  FREED_IN_USE,
+  BUDGET,
+  HONEST_STATUS,
+  DEADLINE,
+  NO_CRASH,
+  /** The history holds too little to show anything. */
+  EVIDENCE;
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tidemark.bench.chaos.fault;
+
+import java.util.Locale;
+
+/** The faults that a run draws from. */
+public enum FaultKind {
+  KILL(4),
+  PAUSE(3),
+  EMPTY_DISK(2),
+  OLD_DISK(3),
+  KILL_ALL(1),
+  PARTITION(3),
+  ONE_WAY(3),
+  DELAY(2),
+  CLOCK_JUMP(2),
+  STORE(4),
+  FAILING_FREES(2),
+  FULL_DISK(1),
+  SLOW_LOG(1),
+  // Each of the rest opens a round, alone, while the cluster is whole.
+  OUTAGE(0),
+  LOST_ROWS(0),
+  LOST_INDEX(0);
+
+  /** How likely it is among the faults that overlap. */
+  final int weight;
+
+  FaultKind(int weight) {
+    this.weight = weight;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tidemark.bench.chaos.fault;
+
+import dev.tidemark.bench.chaos.history.Event;
+import dev.tidemark.bench.chaos.history.Recorder;
+import dev.tidemark.bench.chaos.load.Front;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Role;
+import dev.tidemark.wire.FaultPlan;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+
+/**
+ * Applies faults that overlap: a process stays down, paused or hooked until every fault that made
+ * it so has been cured. Each method returns the cure. For one thread.
+ */
+final class Machines {
+  /** The disk that a killed process starts again with. */
+  enum Disk {
+    SAME,
+    EMPTY,
+    OLD
+  }
+
+  private static final class State {
+    int kills;
+    int pauses;
+    long clockJumpMs;
+    final List<FaultPlan> hooks = new ArrayList<>();
+  }
+
+  private final LocalCluster cluster;
+  private final Front front;
+  private final Recorder recorder;
+  private final Map<LocalProcess, State> states = new HashMap<>();
+
+  /** The coordinators that lost their disk and have not been seen to catch up. */
+  private final Set<LocalProcess> forgetful = new HashSet<>();
+
+  Machines(LocalCluster cluster, Front front, Recorder recorder) {
+    this.cluster = cluster;
+    this.front = front;
+    this.recorder = recorder;
+  }
+
+  /** Keeps every disk as it is now, to be the old disk of a later fault. */
+  void saveDisks() {
+    cluster.killAll();
+    cluster.processes().forEach(process -> process.saveDisk(oldDisk(process)));
+    cluster.startAll();
+  }
+
+  private Path oldDisk(LocalProcess process) {
+    return cluster.dir().resolve("old-" + process.id());
+  }
+
+  /** No promise covers a majority of coordinators that forget at once. */
+  boolean mayLoseDisk(LocalProcess process) {
+    if (process.role() != Role.COORDINATOR) {
+      return true;
+    }
+    forgetful.removeIf(member -> front.isReady(member.url().toString()));
+    return forgetful.contains(process)
+        || forgetful.size() < cluster.processes(Role.COORDINATOR).size() / 2;
+  }
+
+  /** Kills them in the same instant. */
+  Runnable kill(List<LocalProcess> victims, Disk disk) {
+    restartCrashed();
+    victims.forEach(LocalProcess::pause);
+    for (LocalProcess victim : victims) {
+      state(victim).kills++;
+      victim.kill();
+      switch (disk) {
+        case SAME -> {}
+        case EMPTY -> victim.wipe();
+        case OLD -> swapDisks(victim);
+      }
+      if (disk != Disk.SAME && victim.role() == Role.COORDINATOR) {
+        forgetful.add(victim);
+      }
+    }
+    return () -> {
+      for (LocalProcess victim : victims) {
+        if (--state(victim).kills == 0) {
+          start(victim);
+        }
+      }
+    };
+  }
+
+  /** The present disk becomes the next old one, so old disks are of many ages. */
+  private void swapDisks(LocalProcess victim) {
+    Path aside = cluster.dir().resolve("aside");
+    try {
+      Files.move(Files.createDirectories(victim.dir()), aside);
+      Files.move(oldDisk(victim), victim.dir());
+      Files.move(aside, oldDisk(victim));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Runnable pause(LocalProcess victim) {
+    state(victim).pauses++;
+    victim.pause();
+    return () -> {
+      if (--state(victim).pauses == 0) {
+        victim.resume();
+      }
+    };
+  }
+
+  Runnable hook(List<LocalProcess> victims, FaultPlan plan) {
+    for (LocalProcess victim : victims) {
+      state(victim).hooks.add(plan);
+      publish(victim);
+    }
+    return () -> {
+      for (LocalProcess victim : victims) {
+        state(victim).hooks.remove(plan);
+        publish(victim);
+      }
+    };
+  }
+
+  void jumpClock(LocalProcess victim, long ms) {
+    state(victim).clockJumpMs += ms;
+    publish(victim);
+  }
+
+  /** Records and starts again any process that has ended by itself. */
+  void restartCrashed() {
+    for (LocalProcess process : cluster.processes()) {
+      if (state(process).kills == 0 && !process.isAlive()) {
+        recorder.record(new Event.Exited(recorder.nowUs(), process.id()));
+        start(process);
+      }
+    }
+  }
+
+  private void start(LocalProcess process) {
+    process.start();
+    if (state(process).pauses > 0) {
+      process.pause();
+    }
+  }
+
+  private void publish(LocalProcess process) {
+    State state = state(process);
+    var dropTo = new HashSet<String>();
+    var dropFrom = new HashSet<String>();
+    var delays = new HashMap<String, Long>();
+    var store = new StringJoiner(",");
+    var knobs = new HashMap<String, Double>();
+    for (FaultPlan hook : state.hooks) {
+      dropTo.addAll(hook.dropTo());
+      dropFrom.addAll(hook.dropFrom());
+      delays.putAll(hook.delayToMs());
+      knobs.putAll(hook.knobs());
+      if (!hook.store().isEmpty()) {
+        store.add(hook.store());
+      }
+    }
+    process.setFaults(
+        new FaultPlan(dropTo, dropFrom, delays, state.clockJumpMs, store.toString(), knobs));
+  }
+
+  private State state(LocalProcess process) {
+    return states.computeIfAbsent(process, _ -> new State());
+  }
+}

@@ -1,0 +1,148 @@
+package dev.tidemark.bench.chaos.fault;
+
+import dev.tidemark.bench.chaos.fault.Machines.Disk;
+import dev.tidemark.bench.chaos.history.Event;
+import dev.tidemark.bench.chaos.history.Recorder;
+import dev.tidemark.bench.chaos.load.Clients;
+import dev.tidemark.bench.chaos.load.Front;
+import dev.tidemark.bench.run.Clock;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Role;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws and carries out each round's faults. The seed fixes their kinds, times, strengths and
+ * victims, except for who happens to lead.
+ */
+public final class Nemesis {
+  private record Step(long atMs, Runnable action) {}
+
+  private final LocalCluster cluster;
+  private final Clients clients;
+  private final Recorder recorder;
+  private final Consumer<String> log;
+  private final Machines machines;
+  private final Injector injector;
+  private final SplittableRandom dice;
+  private final List<FaultKind> overlapping = new ArrayList<>();
+  private final List<FaultKind> openings = new ArrayList<>();
+  private volatile String leader = "c1";
+
+  public Nemesis(
+      LocalCluster cluster,
+      Front front,
+      Clients clients,
+      Recorder recorder,
+      Set<FaultKind> kinds,
+      long seed,
+      Consumer<String> log) {
+    this.cluster = cluster;
+    this.clients = clients;
+    this.recorder = recorder;
+    this.log = log;
+    this.dice = new SplittableRandom(seed).split();
+    this.machines = new Machines(cluster, front, recorder);
+    this.injector = new Injector(cluster, machines, () -> leader);
+    for (FaultKind kind : new TreeSet<>(kinds)) {
+      overlapping.addAll(Collections.nCopies(kind.weight, kind));
+      if (kind.weight == 0) {
+        openings.add(kind);
+      }
+    }
+    Collections.shuffle(openings, dice);
+    machines.saveDisks();
+  }
+
+  /** Returns after about that long, with every fault healed. */
+  public void round(Duration length) throws IOException {
+    if (!openings.isEmpty()) {
+      Collections.rotate(openings, 1);
+      open(openings.getFirst(), length);
+    }
+    overlap(length.toMillis());
+  }
+
+  private void open(FaultKind kind, Duration length) throws IOException {
+    if (kind == FaultKind.OUTAGE) {
+      outage(length.dividedBy(2));
+      return;
+    }
+    var lost =
+        new LostObject(
+            cluster, machines, clients.watcher(), Injector.pick(dice, clients.collections()));
+    String what = kind + " in " + lost;
+    long fromUs = note(what, true);
+    boolean repaired = kind == FaultKind.LOST_ROWS ? lost.loseRows() : lost.loseIndex();
+    recorder.record(new Event.Repair(what, fromUs, note(what, false), repaired));
+  }
+
+  /** It starts under writes, so that it may catch a promotion half done. */
+  private void outage(Duration length) {
+    Clock.sleep(Duration.ofMillis(dice.nextInt(1_000, 3_000)));
+    long fromUs = note("outage of every coordinator", true);
+    Runnable cure = machines.kill(cluster.processes(Role.COORDINATOR), Disk.SAME);
+    Clock.sleep(length);
+    recorder.record(new Event.Outage(fromUs, note("outage of every coordinator", false)));
+    cure.run();
+  }
+
+  private void overlap(long lengthMs) {
+    var steps = new PriorityQueue<Step>(Comparator.comparingLong(Step::atMs));
+    int gapMs = Injector.pick(dice, List.of(4_000, 8_000, 12_000));
+    for (long at = dice.nextInt(2_000);
+        at < lengthMs && !overlapping.isEmpty();
+        at += dice.nextInt(gapMs)) {
+      FaultKind kind = Injector.pick(dice, overlapping);
+      // Mostly short, but now and then past a pin's expiry and the replacement of a node's copies.
+      long lasts = dice.nextInt(8) == 0 ? dice.nextInt(20_000, 45_000) : dice.nextInt(100, 8_000);
+      long ends = Math.min(lengthMs, at + lasts);
+      SplittableRandom own = dice.split();
+      steps.add(new Step(at, () -> steps.add(new Step(ends, begin(kind, own)))));
+    }
+    for (long at = 0; at <= lengthMs; at += 1_000) {
+      steps.add(new Step(at, this::look));
+    }
+    long start = System.nanoTime();
+    while (!steps.isEmpty()) {
+      Step step = steps.remove();
+      Clock.sleep(
+          Duration.ofNanos(Math.max(0, start + step.atMs() * 1_000_000 - System.nanoTime())));
+      step.action().run();
+    }
+  }
+
+  private Runnable begin(FaultKind kind, RandomGenerator own) {
+    Injector.Active fault = injector.start(kind, own);
+    note(fault.what(), true);
+    return () -> {
+      fault.cure().run();
+      note(fault.what(), false);
+    };
+  }
+
+  private void look() {
+    machines.restartCrashed();
+    Thread.startVirtualThread(() -> clients.watcher().leader().ifPresent(id -> leader = id));
+  }
+
+  /** Records any process that has ended by itself since the faults were healed. */
+  public void checkAlive() {
+    machines.restartCrashed();
+  }
+
+  private long note(String what, boolean begins) {
+    log.accept((begins ? "fault: " : "cured: ") + what);
+    return recorder.record(new Event.Fault(recorder.nowUs(), what, begins)).timeUs();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tidemark.bench.chaos.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. Times are microseconds since 1970. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** A collection that the run made. */
+  record Created(String collection, int shards) implements Event {}
+
+  /**
+   * A batch, before it is first sent. A collection's writers own different rows, and each sends a
+   * batch until it is acknowledged before it makes another.
+   */
+  record Written(
+      String collection, int batch, long timeUs, List<Integer> puts, List<Integer> deletes)
+      implements Event {}
+
+  /**
+   * One sending of a batch under its key.
+   *
+   * @param altered whether the key went with another body, after the batch was acknowledged
+   */
+  record Save(String collection, int batch, boolean altered, Exchange exchange, long change)
+      implements Event {}
+
+  /**
+   * A search or a page.
+   *
+   * @param minVersion what it carried or, through the Java client, had to carry
+   */
+  record Search(
+      String collection,
+      Caller caller,
+      Ask ask,
+      long minVersion,
+      long minChange,
+      Exchange exchange,
+      @Nullable Answer answer)
+      implements Event {}
+
+  /** Who searched. */
+  enum Caller {
+    /** One request to one node. */
+    PLAIN,
+    JAVA_CLIENT,
+    /** As plain, on a cluster that has settled. */
+    AUDIT
+  }
+
+  /**
+   * A collection's status.
+   *
+   * @param waits the causes of what it waits for
+   * @param inSync the nodes with a copy that is in sync
+   * @param everywhere whether every copy can serve current, and nothing is left to enter it
+   * @param objects those of current, if it was settled
+   */
+  record Status(
+      String collection,
+      Exchange exchange,
+      long version,
+      long through,
+      long saved,
+      boolean settled,
+      List<String> waits,
+      Set<String> inSync,
+      boolean everywhere,
+      String analyzer,
+      @Nullable Set<String> objects)
+      implements Event {
+    /** Whether all shards have the newest version, so that only freeing is left. */
+    public boolean hasArrived() {
+      return everywhere
+          && through == saved
+          && Set.of("pin", "freeing", "failed_free").containsAll(waits);
+    }
+  }
+
+  /** The nodes' status. */
+  record Nodes(Exchange exchange, List<Node> nodes) implements Event {
+    public boolean areClean() {
+      return nodes.stream().allMatch(node -> node.up() && node.supersededBytes() == 0);
+    }
+
+    public double share() {
+      return (double) nodes.stream().mapToLong(Node::residentBytes).sum()
+          / nodes.stream().mapToLong(Node::budgetBytes).sum();
+    }
+  }
+
+  /** One node's status. */
+  record Node(String id, boolean up, long budgetBytes, long residentBytes, long supersededBytes) {}
+
+  /** A compaction, rebuild, drain or status call, and any other that has no event of its own. */
+  record Operation(String what, Exchange exchange) implements Event {}
+
+  /** A fault began or ended. */
+  record Fault(long timeUs, String what, boolean begins) implements Event {}
+
+  /** Every coordinator was down, and nothing else was wrong. */
+  record Outage(long fromUs, long untilUs) implements Event {}
+
+  /** How long the run waited for the cluster to get over a lost object unaided. */
+  record Repair(String what, long fromUs, long untilUs, boolean repaired) implements Event {}
+
+  /** A process ended although nobody had killed it. */
+  record Exited(long timeUs, String process) implements Event {}
+
+  /** From {@code healedUs} there were no faults and no new batches, until {@code untilUs}. */
+  record Calm(Set<String> collections, long healedUs, long untilUs) implements Event {}
+}

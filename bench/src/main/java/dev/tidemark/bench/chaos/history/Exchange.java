@@ -1,0 +1,23 @@
+package dev.tidemark.bench.chaos.history;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request and how it ended. Times are microseconds since 1970.
+ *
+ * @param status the reply's, or {@link #BROKEN} if there was none
+ * @param retryable whether an error said so in its body and had a {@code Retry-After}
+ * @param error its code, a colon and its message
+ */
+public record Exchange(
+    String url, long sentUs, long doneUs, int status, boolean retryable, @Nullable String error) {
+  public static final int BROKEN = 0;
+
+  public boolean succeeded() {
+    return status / 100 == 2;
+  }
+
+  public boolean refusedAs(String code) {
+    return error != null && error.startsWith(code + ":");
+  }
+}

@@ -1,0 +1,230 @@
+package dev.tidemark.bench.chaos.load;
+
+import dev.tidemark.bench.chaos.history.Event;
+import dev.tidemark.bench.run.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** All the clients of a run. Searches go on throughout, and writes and operations in rounds. */
+public final class Clients implements AutoCloseable {
+  /** Past both deadlines, so that the history shows by how much one was missed. */
+  private static final Duration GIVE_UP = Duration.ofSeconds(200);
+
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final List<Integer> SHARDS = List.of(8, 16, 4, 32, 1, 8);
+  private static final int GROWTH_ROWS = 250;
+
+  private final Front front;
+  private final Watcher watcher;
+  private final Reader reader;
+  private final SplittableRandom dice;
+  private final List<Shelf> shelves = new ArrayList<>();
+  private final List<Writer> writers = new ArrayList<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final List<CompletableFuture<?>> round = new ArrayList<>();
+  private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
+  private List<String> nodes = List.of();
+  private volatile boolean writing;
+  private volatile boolean closed;
+
+  public Clients(Front front, long seed, int collections) {
+    this.front = front;
+    this.watcher = new Watcher(front);
+    this.reader = new Reader(front);
+    this.dice = new SplittableRandom(seed);
+    for (int i = 0; i < collections; i++) {
+      var shelf =
+          new Shelf(
+              "chaos-" + seed + "-" + i,
+              SHARDS.get(i % SHARDS.size()),
+              i % SHARDS.size() == 5 ? 3 : 2);
+      shelves.add(shelf);
+      for (int share = 0; share < Writer.SHARES; share++) {
+        writers.add(new Writer(front, shelf, share, dice.split(), () -> closed));
+      }
+    }
+  }
+
+  public Watcher watcher() {
+    return watcher;
+  }
+
+  public List<String> collections() {
+    return shelves.stream().map(shelf -> shelf.name).toList();
+  }
+
+  /** Makes the collections, and adds rows until the nodes are that full. Returns how full. */
+  public double fill(double share) {
+    shelves.forEach(this::create);
+    long deadline = Clock.after(GIVE_UP.multipliedBy(3));
+    for (int turn = 0; !Clock.isPast(deadline); turn++) {
+      Optional<Event.Nodes> sample = watcher.nodes();
+      boolean full = turn >= shelves.size() && sample.filter(it -> it.share() >= share).isPresent();
+      if (full) {
+        awaitRest(deadline);
+        sample = watcher.nodes().filter(it -> it.share() >= share);
+        if (sample.isPresent()) {
+          nodes = sample.get().nodes().stream().map(Event.Node::id).toList();
+          return sample.get().share();
+        }
+      }
+      // Near the mark, one batch at a time, so as not to pass it by much.
+      int batches = sample.filter(it -> it.share() < share - 0.1).isPresent() ? shelves.size() : 1;
+      for (int i = 0; i < batches; i++) {
+        Writer writer = writers.get((turn + i) % shelves.size() * Writer.SHARES);
+        start(round, () -> writer.grow(GROWTH_ROWS));
+      }
+      awaitRound(deadline);
+    }
+    throw new IllegalStateException("the cluster did not fill to " + share + " of its memory");
+  }
+
+  private void create(Shelf shelf) {
+    var fields =
+        Map.of(
+            "title", "text", "price", "long", "lot", "keyword", "batch", "long", "pad", "keyword");
+    if (!front.operate(
+            "PUT",
+            shelf.path(),
+            Map.of("shards", shelf.shards, "copies", shelf.copies, "fields", fields))
+        || watcher.wholeStatus(shelf.name).filter(status -> status.saved() == 0).isEmpty()) {
+      throw new IllegalStateException("cannot make a new, empty collection " + shelf.name);
+    }
+    front.recorder().record(new Event.Created(shelf.name, shelf.shards));
+  }
+
+  /** Starts that many visits a second, however slowly earlier ones are served. */
+  public void startSearching(int rate) {
+    SplittableRandom own = dice.split();
+    run(
+        () -> {
+          for (long due = System.nanoTime(); !closed; due += 1_000_000_000L / rate) {
+            Clock.sleep(Duration.ofNanos(Math.max(0, due - System.nanoTime())));
+            Shelf shelf =
+                shelves.get(Math.min(own.nextInt(shelves.size()), own.nextInt(shelves.size())));
+            SplittableRandom visitor = own.split();
+            run(() -> reader.visit(shelf, visitor));
+          }
+        });
+  }
+
+  /** Starts the writers, the operator and the watching of status. */
+  public void startRound() {
+    writing = true;
+    writers.forEach(writer -> start(round, () -> whileWriting(() -> writer.step(reader))));
+    var operator = new Operator(front, shelves, nodes, dice.split());
+    start(
+        round,
+        () -> {
+          whileWriting(operator::step);
+          operator.finish(() -> closed);
+        });
+    SplittableRandom own = dice.split();
+    start(
+        round,
+        () ->
+            whileWriting(
+                () -> {
+                  watcher.status(shelves.get(own.nextInt(shelves.size())));
+                  watcher.nodes();
+                  Clock.sleep(POLL);
+                }));
+  }
+
+  /**
+   * To be called once the faults are healed. Lets the batches under way finish, waits for the
+   * cluster to settle, and reads everything. Returns whether it settled.
+   */
+  public boolean finishRound() {
+    long healedUs = front.recorder().nowUs();
+    long deadline = Clock.after(GIVE_UP);
+    writing = false;
+    boolean settled = awaitRound(deadline) && awaitRest(deadline);
+    if (settled) {
+      shelves.forEach(reader::audit);
+      watcher.nodes();
+    }
+    front
+        .recorder()
+        .record(new Event.Calm(Set.copyOf(collections()), healedUs, front.recorder().nowUs()));
+    return settled;
+  }
+
+  private boolean awaitRound(long deadline) {
+    while (!round.stream().allMatch(CompletableFuture::isDone) && !Clock.isPast(deadline)) {
+      Clock.sleep(Duration.ofMillis(20));
+    }
+    if (!bugs.isEmpty()) {
+      throw new IllegalStateException("a client failed: " + bugs.getFirst(), bugs.getFirst());
+    }
+    round.removeIf(CompletableFuture::isDone);
+    return round.isEmpty();
+  }
+
+  /** Rest must last a second, because the planner may start a move just after it has settled. */
+  private boolean awaitRest(long deadline) {
+    for (int calmPolls = 0; calmPolls < 5; Clock.sleep(POLL)) {
+      long resting =
+          shelves.stream()
+              .filter(
+                  shelf ->
+                      watcher
+                          .status(shelf)
+                          .filter(it -> it.settled() && it.hasArrived())
+                          .isPresent())
+              .count();
+      boolean clean = watcher.nodes().filter(Event.Nodes::areClean).isPresent();
+      calmPolls = clean && resting == shelves.size() ? calmPolls + 1 : 0;
+      if (Clock.isPast(deadline)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void whileWriting(Runnable step) {
+    while (writing && !closed) {
+      step.run();
+    }
+  }
+
+  private void start(List<CompletableFuture<?>> group, Runnable task) {
+    var done = new CompletableFuture<Boolean>();
+    group.add(done);
+    run(
+        () -> {
+          try {
+            task.run();
+          } finally {
+            done.complete(true);
+          }
+        });
+  }
+
+  private void run(Runnable task) {
+    threads.execute(
+        () -> {
+          try {
+            task.run();
+          } catch (RuntimeException e) {
+            bugs.add(e);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    threads.close();
+    reader.close();
+  }
+}

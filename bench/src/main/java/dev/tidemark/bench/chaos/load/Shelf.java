@@ -1,0 +1,28 @@
+package dev.tidemark.bench.chaos.load;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One collection of the run, and what its clients have learned of it. */
+final class Shelf {
+  final String name;
+  final int shards;
+  final int copies;
+
+  /** Its rows are numbered from 0 to below this. */
+  final AtomicInteger rows = new AtomicInteger();
+
+  final AtomicInteger lastBatch = new AtomicInteger();
+  final AtomicLong newestVersion = new AtomicLong();
+  final AtomicLong newestThroughClient = new AtomicLong();
+
+  Shelf(String name, int shards, int copies) {
+    this.name = name;
+    this.shards = shards;
+    this.copies = copies;
+  }
+
+  String path() {
+    return "/v1/collections/" + name;
+  }
+}
