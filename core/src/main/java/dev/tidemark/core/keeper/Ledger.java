@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  * starts that would pass the budget. Frees start at once and wait for nothing.
  */
 final class Ledger {
-  /** How long a first attempt may go without a byte. It doubles, for stores that are that slow. */
-  static final long PATIENCE_MS = 2_000;
-
-  private static final long MAX_PATIENCE_MS = 16_000;
   private static final long BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2_000;
 
@@ -32,6 +28,7 @@ final class Ledger {
   private final Map<StoredObject, Resident> residents = new HashMap<>();
   private final Account total = new Account(() -> {});
   private final Lanes lanes = new Lanes();
+  private final Stalls stalls = new Stalls();
 
   /** Queued objects that did not fit when their turn came. */
   private final Set<Resident> awaitingRoom = new LinkedHashSet<>();
@@ -142,8 +139,9 @@ final class Ledger {
   void advance(long time) {
     nowMs = time;
     if (nowMs - watchedAtMs >= BACKOFF_MS) {
+      long passedMs = nowMs - watchedAtMs;
       watchedAtMs = nowMs;
-      List.copyOf(watched).forEach(this::watch);
+      List.copyOf(watched).forEach(resident -> watch(resident, passedMs));
     }
     if (roomGrew) {
       roomGrew = false;
@@ -179,7 +177,7 @@ final class Ledger {
     return load.resident;
   }
 
-  private void watch(Resident resident) {
+  private void watch(Resident resident, long passedMs) {
     if (resident.state == State.FREE_FAILED) {
       if (nowMs >= resident.retryAtMs) {
         free(resident);
@@ -187,26 +185,16 @@ final class Ledger {
       return;
     }
     Load load = resident.load;
-    if (load != null) {
-      watchBytes(load);
-    } else if (nowMs >= resident.retryAtMs) {
-      move(resident, State.QUEUED);
+    if (load == null) {
+      if (nowMs >= resident.retryAtMs) {
+        move(resident, State.QUEUED);
+      }
+    } else if (stalls.isHung(load, passedMs, nowMs) && !load.cancelled) {
+      load.timedOut = true;
+      cancel(load);
     }
     if (!resident.claims.isEmpty()) {
       setTrouble(resident, resident.progress.trouble(resident.object, nowMs));
-    }
-  }
-
-  private void watchBytes(Load load) {
-    long bytes = load.bytes();
-    long patienceMs = Math.min(PATIENCE_MS << Math.min(load.resident.failures, 8), MAX_PATIENCE_MS);
-    if (bytes != load.seenBytes || bytes == Load.FETCHED) {
-      load.seenBytes = bytes;
-      load.seenAtMs = nowMs;
-      load.resident.progress.reached(bytes, nowMs);
-    } else if (nowMs - load.seenAtMs >= patienceMs && !load.cancelled) {
-      load.timedOut = true;
-      cancel(load);
     }
   }
 

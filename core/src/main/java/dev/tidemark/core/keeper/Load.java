@@ -9,6 +9,7 @@ public final class Load {
 
   final Resident resident;
   final Lanes.Lane lane;
+  final long startedAtMs;
   private volatile long bytes;
 
   /** The bytes that the keeper last saw, and when they last grew. */
@@ -21,6 +22,7 @@ public final class Load {
   Load(Resident resident, Lanes.Lane lane, long nowMs) {
     this.resident = resident;
     this.lane = lane;
+    this.startedAtMs = nowMs;
     this.seenAtMs = nowMs;
   }
 

@@ -38,6 +38,10 @@ final class Progress {
     furthest = Math.min(furthest, Load.FETCHED - 1);
   }
 
+  void excuse(long waitedMs) {
+    advancedAtMs += waitedMs;
+  }
+
   void succeeded() {
     lost = false;
   }

@@ -112,16 +112,31 @@ class LedgerTest {
     assertThat(node.decided()).isEqualTo("load A");
     assertThat(node.holding().troubles()).isEmpty();
 
-    node.pass(Ledger.PATIENCE_MS);
+    node.pass(Stalls.PATIENCE_MS);
     node.loadFailed("A", false);
     assertThat(node.decided()).isEqualTo("cancel A, load A");
-    node.pass(Timing.STALL_MS - Ledger.PATIENCE_MS);
+    node.pass(Timing.STALL_MS - Stalls.PATIENCE_MS);
     assertThat(node.holding().troubles())
         .containsExactly(new Holding.Trouble(object("A"), false, "no bytes are arriving"));
 
     node.loads.get("A").progress(1);
     node.pass(Timing.TICK_MS);
     assertThat(node.holding().troubles()).isEmpty();
+  }
+
+  @Test
+  void waitingForABusyLinkIsNoStallButAHungLoadBesideItIsStillRetried() {
+    node.assign(version(1, "A", "b"), null);
+    node.decided();
+    for (int second = 1; second <= 20; second++) {
+      node.loads.get("A").progress(second);
+      node.pass(1_000);
+      if (second == 6) {
+        assertThat(node.decided()).isEmpty();
+      }
+    }
+    assertThat(node.holding().troubles()).isEmpty();
+    assertThat(node.decided()).isEqualTo("cancel b");
   }
 
   @Test
