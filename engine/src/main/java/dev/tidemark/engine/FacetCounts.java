@@ -115,6 +115,10 @@ public final class FacetCounts {
     }
   }
 
+  long heapBytes() {
+    return values.ramBytesUsed() + (long) Long.BYTES * counts.length;
+  }
+
   private byte[] value(int number) {
     return BytesRef.deepCopyOf(values.get(number, new BytesRef())).bytes;
   }

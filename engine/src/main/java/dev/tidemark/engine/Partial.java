@@ -32,6 +32,7 @@ public record Partial(
     List<FacetCounts> facets,
     List<ShardView> explain) {
   private static final byte FORMAT = 1;
+  private static final int HIT_BYTES = 128;
 
   /** A hit with its position in the {@link Ordering}. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -45,6 +46,18 @@ public record Partial(
     List<ShardView> named =
         explain.stream().map(view -> new ShardView(view.shard(), node, view.segments())).toList();
     return new Partial(shards, total, hits, facets, named);
+  }
+
+  /** Roughly what it takes of the heap. */
+  public long heapBytes() {
+    long bytes = 0;
+    for (Ranked ranked : hits) {
+      bytes += HIT_BYTES + ranked.position.length + ranked.hit.row().bytes().length;
+    }
+    for (FacetCounts facet : facets) {
+      bytes += facet.heapBytes();
+    }
+    return bytes;
   }
 
   @JsonValue
