@@ -60,6 +60,8 @@ A batch of 5,000 rows or more is parsed in pieces and built as up to eight segme
 
 It is kept, but it misses its aim: a 10,000-row seal still takes over 100 ms. One seal in a hundred is of that size, so the p99 over all seals lands on one side of the target or the other according to how many a run draws. The "all" row for a directory shows that and little else.
 
+The parts matter more where rows have vectors. Whole, 10,000 such rows are too large to span shards, so each shard's segment gets an HNSW graph during the seal: the baseline's worst freshness, 4.5 s, was one of these. Each part is small enough to span, and a spanning segment needs no graph until it is compacted. Five alternating builds of 10,000 rows with 32 dimensions, on a machine at load 110, took 3,294, 536, 895, 1,033 and 403 ms whole, and 400, 180, 230, 86 and 105 ms in parts.
+
 ## Not built
 
 Concurrent small writes could share one segment. That needs one catalog entry to answer for several idempotency keys, and a small build costs 0.25 ms, so there was little to gain in the worker. Gathering deals with the number of segments.
