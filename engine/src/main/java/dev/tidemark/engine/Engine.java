@@ -50,8 +50,13 @@ public interface Engine {
   /** Reads a rows object in place. */
   RowTable readRows(CollectionSpec spec, ByteBuffer object);
 
-  /** An index object, given its field of each row of one rows object, or null where missing. */
-  byte[] writeIndex(IndexLabel label, List<@Nullable Object> values);
+  /**
+   * An index object, given its field of each row of one rows object, or null where missing.
+   *
+   * @param urgent whether a writer is waiting, so that a quick build matters more than quick
+   *     searches
+   */
+  byte[] writeIndex(IndexLabel label, List<@Nullable Object> values, boolean urgent);
 
   /** Checks that an index object from outside is one that {@link #writeIndex} could have given. */
   void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values);

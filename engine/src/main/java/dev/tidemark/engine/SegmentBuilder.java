@@ -59,7 +59,7 @@ public final class SegmentBuilder {
       List<Piece> inputs, @Nullable List<Piece> context, ObjectSource source) throws IOException {
     List<SealedRow> rows = new RowMerge(engine, spec, source).survivors(inputs, context);
     boolean spans = RowMerge.shardsOf(inputs).size() > 1;
-    return spans && !rows.isEmpty() ? List.of(build(rows)) : byShard(rows);
+    return spans && !rows.isEmpty() ? List.of(build(rows, false)) : byShard(rows, false);
   }
 
   /** The outputs of a {@link Change.Fold}. */
@@ -76,7 +76,7 @@ public final class SegmentBuilder {
     }
     List<SealedRow> rows = new RowMerge(engine, spec, source).all(content);
     var label = IndexLabel.of(Checks.field(spec, "index", field), settings, content);
-    return index(label, rows);
+    return index(label, rows, false);
   }
 
   /**
@@ -99,25 +99,25 @@ public final class SegmentBuilder {
     if (!rows.isEmpty()
         && rows.getFirst().shard() != rows.getLast().shard()
         && rawBytes(rows) <= limit) {
-      BuiltSegment spanning = build(rows);
+      BuiltSegment spanning = build(rows, true);
       if (spanning.charge() <= limit) {
         return List.of(spanning);
       }
     }
-    return byShard(rows);
+    return byShard(rows, true);
   }
 
   /**
    * Each shard's rows, cut to fit. A charge is known only once it is built, so a segment that comes
    * out too large is built again from fewer rows, and so are all after it.
    */
-  private List<BuiltSegment> byShard(List<SealedRow> rows) {
+  private List<BuiltSegment> byShard(List<SealedRow> rows, boolean urgent) {
     var segments = new ArrayList<BuiltSegment>();
     long limit = rules.maxSegmentBytes();
     long allowance = limit;
     for (int from = 0; from < rows.size(); ) {
       List<SealedRow> taken = leading(rows.subList(from, rows.size()), allowance);
-      BuiltSegment segment = build(taken);
+      BuiltSegment segment = build(taken, urgent);
       if (segment.charge() <= limit || taken.size() == 1) {
         segments.add(segment);
         from += taken.size();
@@ -149,7 +149,7 @@ public final class SegmentBuilder {
     return (long) row.id().length + row.json().length;
   }
 
-  private BuiltSegment build(List<SealedRow> rows) {
+  private BuiltSegment build(List<SealedRow> rows, boolean urgent) {
     ShardSet shards = shardsOf(rows);
     byte[] object = engine.writeRows(spec, rows);
     int crc32c = Checksums.crc32c(ByteBuffer.wrap(object));
@@ -159,14 +159,14 @@ public final class SegmentBuilder {
       if (settings != null) {
         var label =
             new IndexLabel(field, settings, object.length, crc32c, rows.size(), shards.size() > 1);
-        indexes.add(index(label, rows));
+        indexes.add(index(label, rows, urgent));
       }
     }
     return new BuiltSegment(shards, rows.size(), deletesOf(rows), object, List.copyOf(indexes));
   }
 
-  private BuiltIndex index(IndexLabel label, List<SealedRow> rows) {
-    byte[] bytes = engine.writeIndex(label, SealedRow.valuesOf(spec, label.field(), rows));
+  private BuiltIndex index(IndexLabel label, List<SealedRow> rows, boolean urgent) {
+    byte[] bytes = engine.writeIndex(label, SealedRow.valuesOf(spec, label.field(), rows), urgent);
     return new BuiltIndex(label.field().name(), label.settings(), bytes);
   }
 

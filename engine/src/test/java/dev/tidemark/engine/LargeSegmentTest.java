@@ -10,6 +10,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -50,9 +51,12 @@ class LargeSegmentTest extends ShelfTest {
   }
 
   @Test
-  void theGraphFindsNearlyAllNeighboursAndOnlyLiveOnesThatPassTheFilter() {
+  void theGraphFindsNearlyAllNeighboursAndOnlyLiveOnesThatPassTheFilter() throws IOException {
     shelf.rules = Samples.rules(1);
     seal(8_000, n -> n % 10 == 0 ? Map.of() : Map.of("look", vector(), "rev", (long) n));
+    long withoutGraph = shelf.pieces.getFirst().content().charge();
+    shelf.swap(0, "look");
+    assertThat(shelf.pieces.getFirst().content().charge()).isGreaterThan(withoutGraph);
     seal(500, n -> Map.of("rev", (long) n));
     Slice slice = shelf.slice();
     int found = 0;

@@ -106,8 +106,7 @@ public final class EngineBenchmark implements Closeable {
       batches.add(
           rows(dataset, Arrays.stream(byShard, first, end).flatMapToInt(Arrays::stream), 0));
     }
-    for (var built :
-        batches.parallelStream().map(batch -> collection.build(batch, true)).toList()) {
+    for (var built : batches.parallelStream().map(collection::buildCompacted).toList()) {
       collection.seal(built);
     }
     var random = new SplittableRandom(dataset.seed());

@@ -18,6 +18,8 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,8 +50,28 @@ final class LocalCollection implements Closeable {
 
   /** One segment that spans the rows' shards, or else one for each shard. */
   List<BuiltSegment> build(List<Row> rows, boolean spanning) {
-    var rules = new BuildRules(spec, 0, Long.MAX_VALUE, spanning ? Long.MAX_VALUE : 0);
-    return new SegmentBuilder(engine, rules).seal(rows);
+    return builder(spanning).seal(rows);
+  }
+
+  /** One segment of the rows, as a compaction leaves them: with a graph of its vectors. */
+  List<BuiltSegment> buildCompacted(List<Row> rows) {
+    SegmentFile seal = SegmentFile.of("seal", build(rows, true));
+    var input = Piece.whole(new Segment(1, 1, Segment.Origin.SEAL, seal.contents().getFirst()));
+    try {
+      return builder(true)
+          .compact(
+              List.of(input),
+              null,
+              object ->
+                  ByteBuffer.wrap(seal.bytes(), (int) object.offset(), (int) object.length()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private SegmentBuilder builder(boolean spanning) {
+    return new SegmentBuilder(
+        engine, new BuildRules(spec, 0, Long.MAX_VALUE, spanning ? Long.MAX_VALUE : 0));
   }
 
   void seal(List<BuiltSegment> segments) throws IOException {

@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -206,6 +207,7 @@ final class Compactions {
     int hidden = plan.waste.getOrDefault(piece.id(), 0);
     return (hidden > 0 && hidden >= rows(piece) / (tight ? 32 : 5))
         || (segment.origin() != Segment.Origin.COMPACT && fitsWithNeighbour(piece))
+        || lacksGraph(piece)
         || (isMostlyDeletes(piece) && mayDropDeletes(piece));
   }
 
@@ -241,6 +243,13 @@ final class Compactions {
         .mapToObj(base::get)
         .flatMap(List::stream)
         .filter(other -> other.id() != piece.id());
+  }
+
+  /** A seal's vectors have no graph, which would keep its writer waiting. A compaction's do. */
+  private static boolean lacksGraph(Piece piece) {
+    return piece.segment().origin() != Segment.Origin.COMPACT
+        && piece.content().indexes().stream()
+            .anyMatch(index -> index.settings() instanceof IndexSettings.Vector);
   }
 
   private static boolean isMostlyDeletes(Piece piece) {

@@ -32,7 +32,8 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     }
   }
 
-  static byte[] write(IndexLabel label, List<@Nullable Object> values) throws IOException {
+  static byte[] write(IndexLabel label, List<@Nullable Object> values, boolean urgent)
+      throws IOException {
     var out = new ByteBuffersDataOutput();
     out.writeInt(MAGIC);
     out.writeInt(FORMAT);
@@ -41,7 +42,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     switch (label.settings()) {
       case IndexSettings.Text text -> TextIndex.write(out, text, values);
       case IndexSettings.Vector vector ->
-          VectorIndex.write(out, vector, label.spansShards(), values);
+          VectorIndex.write(out, vector, values, VectorIndex.wantsGraph(label, urgent));
     }
     return out.toArrayCopy();
   }

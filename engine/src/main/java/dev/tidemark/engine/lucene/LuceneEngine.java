@@ -54,9 +54,9 @@ public final class LuceneEngine implements Engine {
   }
 
   @Override
-  public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values) {
+  public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values, boolean urgent) {
     try {
-      return IndexObject.write(label, values);
+      return IndexObject.write(label, values, urgent);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -68,7 +68,7 @@ public final class LuceneEngine implements Engine {
     index.checkLabel(label);
     if (index instanceof VectorIndex vectors) {
       vectors.check(values);
-    } else if (!ByteBuffer.wrap(writeIndex(label, values)).equals(object)) {
+    } else if (!ByteBuffer.wrap(writeIndex(label, values, false)).equals(object)) {
       throw new InvalidObjectException("a text index does not suit its rows");
     }
   }

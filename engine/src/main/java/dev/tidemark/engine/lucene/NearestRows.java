@@ -14,11 +14,7 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.VectorUtil;
 
-/**
- * Ranks each segment's matches by cosine similarity. The graph narrows them down where there are
- * many. A segment that spans shards is always scanned: nodes read different parts of it, and a
- * graph would then find different rows under different placements.
- */
+/** Ranks each segment's matches by cosine similarity. A graph narrows them down if that pays. */
 final class NearestRows {
   /** By default the shards share this many candidates, as each holds only a part of the nearest. */
   private static final int SHARED_CANDIDATES = 128;
@@ -67,7 +63,7 @@ final class NearestRows {
       VectorIndex index = segment.vectors(field);
       // The fewer rows match, the further the graph must be walked to find some.
       long graphCost = (long) candidates * SCANS_PER_CANDIDATE * segment.rows.size() / count;
-      if (!index.label().spansShards() && graphCost < count) {
+      if (index.hasGraph() && graphCost < count) {
         narrow(index);
       }
       score(index.vectors(), top.enter(segment.rows), block);

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.codecs.KnnVectorsFormat;
+import org.apache.lucene.codecs.hnsw.HnswGraphProvider;
 import org.apache.lucene.codecs.lucene104.Lucene104Codec;
 import org.apache.lucene.codecs.lucene99.Lucene99HnswVectorsFormat;
+import org.apache.lucene.codecs.perfield.PerFieldKnnVectorsFormat;
 import org.apache.lucene.document.KnnFloatVectorField;
 import org.apache.lucene.index.CheckIndex;
 import org.apache.lucene.index.CodecReader;
@@ -37,7 +39,16 @@ import org.jspecify.annotations.Nullable;
 final class VectorIndex implements IndexObject {
   private static final String FIELD = "vector";
 
+  /** With fewer rows, a scan is as fast as a search of a graph. */
+  private static final int GRAPH_ROWS = 3_200;
+
+  /** Lucene's threshold for building a graph. */
+  private static final int ALWAYS = 0;
+
+  private static final int NEVER = Integer.MAX_VALUE;
+
   private final IndexLabel label;
+  private final boolean hasGraph;
   private final CodecReader reader;
 
   VectorIndex(IndexLabel label, BufferInput in) throws IOException {
@@ -47,17 +58,27 @@ final class VectorIndex implements IndexObject {
         index.leaves().size() == 1 && index.maxDoc() == label.rowCount() && !index.hasDeletions(),
         "a vector index does not have one document for each row");
     reader = (CodecReader) index.leaves().getFirst().reader();
+    hasGraph =
+        reader.getVectorReader() instanceof PerFieldKnnVectorsFormat.FieldsReader fields
+            && fields.getFieldReader(FIELD) instanceof HnswGraphProvider graphs
+            && graphs.getGraph(FIELD).size() > 0;
+  }
+
+  /**
+   * A graph takes thirty times as long to build as the rest of a segment, so a seal leaves it to a
+   * compaction. A segment that spans shards never has one: nodes read different parts of it, and a
+   * graph would then find different rows under different placements.
+   */
+  static boolean wantsGraph(IndexLabel label, boolean urgent) {
+    return !urgent && !label.spansShards() && label.rowCount() >= GRAPH_ROWS;
   }
 
   static void write(
-      DataOutput out,
-      IndexSettings.Vector settings,
-      boolean spansShards,
-      List<@Nullable Object> vectors)
+      DataOutput out, IndexSettings.Vector settings, List<@Nullable Object> vectors, boolean graph)
       throws IOException {
     IndexWriterConfig config =
         new IndexWriterConfig(null)
-            .setCodec(codec(settings, spansShards))
+            .setCodec(codec(settings, graph))
             .setUseCompoundFile(false)
             .setMergePolicy(NoMergePolicy.INSTANCE)
             .setMergeScheduler(NoMergeScheduler.INSTANCE)
@@ -106,6 +127,10 @@ final class VectorIndex implements IndexObject {
     return label;
   }
 
+  boolean hasGraph() {
+    return hasGraph && !label.spansShards();
+  }
+
   /** A new reader of the vectors, which is null if no row has one. */
   FloatVectorValues vectors() throws IOException {
     return reader.getFloatVectorValues(FIELD);
@@ -139,13 +164,10 @@ final class VectorIndex implements IndexObject {
     }
   }
 
-  /** A segment that spans shards gets no graph, because {@link NearestRows} would not use it. */
-  private static Codec codec(IndexSettings.Vector settings, boolean spansShards) {
+  private static Codec codec(IndexSettings.Vector settings, boolean graph) {
     var format =
         new Lucene99HnswVectorsFormat(
-            settings.m(),
-            settings.efConstruction(),
-            spansShards ? Integer.MAX_VALUE : Lucene99HnswVectorsFormat.HNSW_GRAPH_THRESHOLD);
+            settings.m(), settings.efConstruction(), graph ? ALWAYS : NEVER);
     return new Lucene104Codec() {
       @Override
       public KnnVectorsFormat getKnnVectorsFormatForField(String field) {

@@ -139,14 +139,14 @@ public final class KeyValueEngine implements Engine {
 
   /** It searches no index, so each is an empty table. */
   @Override
-  public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values) {
+  public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values, boolean urgent) {
     return Json.write(List.of());
   }
 
   @Override
   public void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values) {
     InvalidObjectException.require(
-        object.equals(ByteBuffer.wrap(writeIndex(label, values))), "not an index");
+        object.equals(ByteBuffer.wrap(writeIndex(label, values, false))), "not an index");
   }
 
   @Override
