@@ -108,6 +108,9 @@ final class Barrier {
     var pins = new LinkedHashSet<Pin>();
     plan.holders.values().forEach(entry -> pins.addAll(pinsOf(entry)));
     plan.routes.values().removeIf(route -> !pins.contains(new Pin(route.id(), route.version())));
+ if (plan.retainedRevision == plan.revision && pins.equals(plan.retainedPins)) { return; }
+ plan.retainedRevision = plan.revision;
+ plan.retainedPins = pins;
 
     List<Waiting> staged = plan.staged();
     for (Holder holder : plan.holders.values()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.Objects;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Holding;
@@ -52,6 +53,9 @@ final class Holder {
 
   @Nullable Holding report;
 
+ /** The last command that {@link #report} reflects. */
+ private long reportApplied;
+
   /** Since when its loads have been stalling, or -1. */
   long stalledAt = -1;
 
@@ -99,7 +103,21 @@ final class Holder {
         && report.ready().contains(id);
   }
 
-  /** Whether it has loaded all that it needs of a staged change. */
+  /** Takes a report, and says whether it may let anything advance. Most only tell of bytes. */
+ boolean take(@Nullable Holding fresh) {
+   Holding old = report;
+   long appliedBefore = reportApplied;
+   report = fresh;
+   reportApplied = node.applied;
+   if (old == null || fresh == null || (offered != null && offeredIn <= node.applied)) { return true; }
+   for (Map.Entry<SliceId, Slice> slice : slices.entrySet()) {
+     boolean wasReady = slice.getValue().since() <= appliedBefore && old.ready().contains(slice.getKey());
+     if (wasReady != fresh.ready().contains(slice.getKey())) { return true; }
+   }
+   return !fresh.waste().isEmpty() || !old.stagedReady().equals(fresh.stagedReady()) || !old.troubles().equals(fresh.troubles()) || !old.pins().equals(fresh.pins()) || !Objects.equals(old.admitting(), fresh.admitting());
+ }
+
+ /** Whether it has loaded all that it needs of a staged change. */
   boolean hasResident(Waiting change) {
     return stages.containsKey(change.number())
         ? report != null && report.stagedReady().contains(change.number())

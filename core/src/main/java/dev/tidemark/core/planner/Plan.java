@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
@@ -70,6 +71,10 @@ final class Plan {
   long revision;
 
   long weighedRevision = -1;
+
+ /** What the barrier last worked from. */
+ long retainedRevision = -1;
+ Set<Holding.Pin> retainedPins = Set.of();
   @Nullable Shortage shortage;
 
   /**

@@ -114,8 +114,7 @@ final class Sessions {
     }
     if (first) {
       node.directoryRevision = report.directoryRevision();
-      forgetPins(node);
-      touched.add(node);
+      forgetPins(node); touched.add(node);
     }
     for (String name : report.emptied()) {
       Holder holder = node.holders.get(name);
@@ -126,14 +125,12 @@ final class Sessions {
     for (Holding holding : report.holdings()) {
       Plan plan = cell.plans.get(holding.collection());
       if (plan != null) {
-        accept(cell.holder(plan, node), holding);
-      }
-    }
+        accept(cell.holder(plan, node), holding); } }
+ if (first) { node.holders.values().forEach(holder -> holder.plan.revision++); }
   }
 
   private void accept(Holder holder, @Nullable Holding holding) {
-    holder.report = holding;
-    Barrier.reported(holder, holding, false);
+    boolean news = holder.take(holding); Barrier.reported(holder, holding, false);
     if (holder.troubles().stream().allMatch(Holding.Trouble::lost)) {
       holder.stalledAt = -1;
     } else if (holder.stalledAt < 0) {
@@ -144,9 +141,9 @@ final class Sessions {
           .waste()
           .forEach(
               waste -> holder.plan.waste.merge(waste.segment(), waste.hiddenRows(), Math::max));
-      holder.plan.needsReview = true;
-    }
-    cell.wake(holder.plan);
+      holder.plan.needsReview = true; }
+ holder.plan.settled = null;
+ if (news) { cell.wake(holder.plan); }
   }
 
   private void forgetPins(Node node) {
