@@ -15,7 +15,6 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import dev.tidemark.sim.Violation.Kind;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,18 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the barrier from outside, without waiting for a search to be unlucky: no node may close a
- * view that a route in use sends searches to, unless that route's entry has been silent for long
- * enough to expire. It also checks that every shard had opened a version before its promotion.
+ * view that a route in use sends searches to, unless that node or the route's entry has been silent
+ * for long enough to expire. It also checks that every shard had opened a version before its
+ * promotion.
  */
 final class BarrierCheck {
-  /** The planner last hears of an entry a little before the wire does: reports can be void. */
+  /** A planner may have stopped taking the reports of a session that long before it says so. */
   private static final long EXPIRY_MS = Timing.PIN_EXPIRY_MS - Timing.SILENCE_MS;
 
   /** One node, as the planners have heard it. */
   private static final class Voice {
     Session session = Session.NONE;
     long sequence;
-    Session offered = Session.NONE;
+    long reportedAtMs;
     long heardAtMs;
 
     /** Routes up to this one were offered before a silence, and may have been given up. */
@@ -93,29 +93,31 @@ final class BarrierCheck {
     }
   }
 
-  /** A planner has offered a node a session, and no longer listens to its earlier ones. */
-  void sessionOffered(String node, Session session) {
-    Voice voice = voice(node);
-    voice.offered = Collections.max(List.of(voice.offered, session));
-  }
-
-  /** A report has reached the leading planner. It counts unless it is stale or follows a gap. */
+  /** A report has reached a planner. It counts unless it is stale or follows a gap. */
   void heard(String node, FromPeer.Report report) {
     Voice voice = voice(node);
     int order = report.session().compareTo(voice.session);
-    boolean inTurn =
-        order > 0 ? report.sequence() == 0 : order == 0 && report.sequence() == voice.sequence + 1;
-    if (inTurn && report.session().equals(voice.offered)) {
-      voice.expiredRoutes = silent(voice) ? lastRoute : voice.expiredRoutes;
+    if (order > 0
+        ? report.sequence() == 0
+        : order == 0 && report.sequence() == voice.sequence + 1) {
       voice.session = report.session();
       voice.sequence = report.sequence();
-      voice.heardAtMs = sim.clock.nowMs();
+      voice.reportedAtMs = sim.clock.nowMs();
+    }
+  }
+
+  /** A command shows that the planner has taken the reports of its session. */
+  void answered(String node, Session session) {
+    Voice voice = voice(node);
+    if (session.equals(voice.session)) {
+      voice.expiredRoutes = silent(voice) ? lastRoute : voice.expiredRoutes;
+      voice.heardAtMs = voice.reportedAtMs;
     }
   }
 
   /** A planner whose clock has jumped takes every entry to have been silent. */
   void plannerClockJumped() {
-    voices.values().forEach(voice -> voice.heardAtMs = -EXPIRY_MS);
+    voices.values().forEach(voice -> voice.heardAtMs = voice.reportedAtMs = -EXPIRY_MS);
   }
 
   void reported(String entry, FromPeer.Report report) {
@@ -164,21 +166,22 @@ final class BarrierCheck {
 
   private void check(String collection, String entry, List<Long> routes) {
     CollectionState state = sim.log.catalog.collection(collection).orElse(null);
-    Voice voice = voice(entry);
-    if (state == null || !sim.node(entry).up() || silent(voice)) {
+
+    if (state == null || !sim.node(entry).up()) {
       return;
     }
     Watch watch = watch(collection);
     for (long id : routes) {
       Route route = Objects.requireNonNull(watch.routes.get(id));
       Version version = sim.history.published(state.spec(), route.version());
-      if (id <= voice.expiredRoutes || version == null) {
+      if (expired(entry, id) || version == null) {
         continue; // Expired, or of a dropped collection with the same name.
       }
       for (Copy copy : route.copies()) {
         var views = SliceId.of(version, copy.shards());
         if (watch.closed.getOrDefault(copy.node(), Set.of()).contains(views)
-            && !serves(watch, copy, version)) {
+            && !serves(watch, copy, version)
+            && !expired(copy.node(), id)) {
           throw new Violation(
               Kind.BARRIER,
               "%s closed %s of %s, to which %s routes by %s"
@@ -208,6 +211,11 @@ final class BarrierCheck {
           "version %d of %s became current without shards %s"
               .formatted(current.number(), state.spec().name(), missing));
     }
+  }
+
+  private boolean expired(String node, long route) {
+    Voice voice = voice(node);
+    return silent(voice) || route <= voice.expiredRoutes;
   }
 
   private boolean silent(Voice voice) {

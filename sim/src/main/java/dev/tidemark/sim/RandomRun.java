@@ -1,5 +1,6 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.IndexSettings;
@@ -74,11 +75,17 @@ final class RandomRun {
     healed = true;
     traffic.stop();
     faults.heal();
-    // Calls still on their way are faults too: a late drain would take capacity away again.
+    sim.clock.repeat(() -> 500, this::endDrains);
     sim.clock.run(1_000);
-    sim.await(Convergence.SERVE_MS, () -> sim.client.idle() ? null : "an answer to every call");
-    sim.nodes.forEach(node -> sim.client.order(new Call.Drain(node.name, false)));
     sim.convergence.require();
+  }
+
+  /** Promise 5 assumes enough capacity, and a late call can start a drain after the healing. */
+  private boolean endDrains() {
+    sim.log.catalog.nodes().stream()
+        .filter(Registration::draining)
+        .forEach(node -> sim.client.order(new Call.Drain(node.info().id(), false)));
+    return true;
   }
 
   private void setUp() {

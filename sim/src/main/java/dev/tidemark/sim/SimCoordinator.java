@@ -86,7 +86,7 @@ final class SimCoordinator extends SimProcess {
 
   void receive(String peer, FromPeer message) {
     if (planner != null && connected.contains(peer)) {
-      if (sim.log.leader == this && message instanceof FromPeer.Report report) {
+      if (message instanceof FromPeer.Report report) {
         sim.barrier.heard(peer, report);
       }
       tell(leader -> leader.receive(peer, message));
@@ -161,8 +161,8 @@ final class SimCoordinator extends SimProcess {
 
     @Override
     public void send(String to, ToPeer message) {
-      if (message instanceof ToPeer.Open open) {
-        sim.barrier.sessionOffered(to, open.session());
+      if (message instanceof ToPeer.Command command) {
+        sim.barrier.answered(to, command.session());
       }
       Peer peer = sim.peers.get(to);
       if (peer != null && connected.contains(to)) {

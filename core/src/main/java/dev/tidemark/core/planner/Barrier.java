@@ -108,9 +108,11 @@ final class Barrier {
     var pins = new LinkedHashSet<Pin>();
     plan.holders.values().forEach(entry -> pins.addAll(pinsOf(entry)));
     plan.routes.values().removeIf(route -> !pins.contains(new Pin(route.id(), route.version())));
- if (plan.retainedRevision == plan.revision && pins.equals(plan.retainedPins)) { return; }
- plan.retainedRevision = plan.revision;
- plan.retainedPins = pins;
+    if (plan.retainedRevision == plan.revision && pins.equals(plan.retainedPins)) {
+      return;
+    }
+    plan.retainedRevision = plan.revision;
+    plan.retainedPins = pins;
 
     List<Waiting> staged = plan.staged();
     for (Holder holder : plan.holders.values()) {
@@ -138,7 +140,7 @@ final class Barrier {
       slices.put(SliceId.of(state.newest(), copy.shards()), state.newest());
     }
     // An older slice is kept, but never loaded again: a node that has lost it refuses instead.
-    for (SliceId slice : holder.possessed()) {
+    for (SliceId slice : holder.slices()) {
       if (!slices.containsKey(slice)) {
         for (Pin pin : pins) {
           Route route = holder.plan.routes.get(pin.route());

@@ -69,14 +69,24 @@ final class Chores {
     return Stream.concat(
         fold(plan, rules).stream(),
         replacements.filter(
-            job -> outstanding < MAX_OUTSTANDING || mendsLoss(plan, job) || (job instanceof Job.Compact compact && compact.gather())));
+            job ->
+                outstanding < MAX_OUTSTANDING
+                    || mendsLoss(plan, job)
+                    || (job instanceof Job.Compact compact && compact.gather())));
   }
 
   /** No version loads until all its lost indexes are rebuilt, however many they are. */
- private static boolean mendsLoss(Plan plan, Job job) {
-  return job instanceof Job.Rebuild rebuild && rebuild.segment().content().index(rebuild.field()).filter(index -> plan.lost.containsKey(index.object())).isPresent(); }
+  private static boolean mendsLoss(Plan plan, Job job) {
+    return job instanceof Job.Rebuild rebuild
+        && rebuild
+            .segment()
+            .content()
+            .index(rebuild.field())
+            .filter(index -> plan.lost.containsKey(index.object()))
+            .isPresent();
+  }
 
- private Stream<Job> rebuilds(Plan plan, BuildRules rules, Compactions compactions) {
+  private Stream<Job> rebuilds(Plan plan, BuildRules rules, Compactions compactions) {
     var jobs = new ArrayList<Job>();
     for (Piece piece : plan.state.current().pieces()) {
       for (Index index : piece.content().indexes()) {

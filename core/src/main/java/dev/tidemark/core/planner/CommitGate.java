@@ -41,8 +41,13 @@ final class CommitGate {
    * Holds an answer for a batch that starts later, whose commit proves that this planner still led.
    */
   void answer(Runnable answer) {
-    read = true;
+    proveLeadership();
     held.add(answer);
+  }
+
+  /** Has what is said now wait for such a batch, even if it holds no record. */
+  void proveLeadership() {
+    read = true;
   }
 
   int heldCount() {

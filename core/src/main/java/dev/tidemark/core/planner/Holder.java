@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.Objects;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Holding;
@@ -15,9 +14,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +52,8 @@ final class Holder {
 
   @Nullable Holding report;
 
- /** The last command that {@link #report} reflects. */
- private long reportApplied;
+  /** The last command that {@link #report} reflects. */
+  private long reportApplied;
 
   /** Since when its loads have been stalling, or -1. */
   long stalledAt = -1;
@@ -104,20 +103,29 @@ final class Holder {
   }
 
   /** Takes a report, and says whether it may let anything advance. Most only tell of bytes. */
- boolean take(@Nullable Holding fresh) {
-   Holding old = report;
-   long appliedBefore = reportApplied;
-   report = fresh;
-   reportApplied = node.applied;
-   if (old == null || fresh == null || (offered != null && offeredIn <= node.applied)) { return true; }
-   for (Map.Entry<SliceId, Slice> slice : slices.entrySet()) {
-     boolean wasReady = slice.getValue().since() <= appliedBefore && old.ready().contains(slice.getKey());
-     if (wasReady != fresh.ready().contains(slice.getKey())) { return true; }
-   }
-   return !fresh.waste().isEmpty() || !old.stagedReady().equals(fresh.stagedReady()) || !old.troubles().equals(fresh.troubles()) || !old.pins().equals(fresh.pins()) || !Objects.equals(old.admitting(), fresh.admitting());
- }
+  boolean take(@Nullable Holding fresh) {
+    Holding old = report;
+    long appliedBefore = reportApplied;
+    report = fresh;
+    reportApplied = node.applied;
+    if (old == null || fresh == null || (offered != null && offeredIn <= node.applied)) {
+      return true;
+    }
+    for (Map.Entry<SliceId, Slice> slice : slices.entrySet()) {
+      boolean wasReady =
+          slice.getValue().since() <= appliedBefore && old.ready().contains(slice.getKey());
+      if (wasReady != fresh.ready().contains(slice.getKey())) {
+        return true;
+      }
+    }
+    return !fresh.waste().isEmpty()
+        || !old.stagedReady().equals(fresh.stagedReady())
+        || !old.troubles().equals(fresh.troubles())
+        || !old.pins().equals(fresh.pins())
+        || !Objects.equals(old.admitting(), fresh.admitting());
+  }
 
- /** Whether it has loaded all that it needs of a staged change. */
+  /** Whether it has loaded all that it needs of a staged change. */
   boolean hasResident(Waiting change) {
     return stages.containsKey(change.number())
         ? report != null && report.stagedReady().contains(change.number())
@@ -148,15 +156,18 @@ final class Holder {
     return references.containsKey(object);
   }
 
-  /** The slices that the node has been told to hold, and those it brought into this session. */
-  Collection<SliceId> possessed() {
-    var possessed = new LinkedHashSet<>(slices.keySet());
-    possessed.addAll(inherited());
-    return possessed;
-  }
-
-  private List<SliceId> inherited() {
-    return node.nextCommand == 0 && report != null ? report.ready() : List.of();
+  /**
+   * Counts the slices that the node brought into its session, before anything else is given their
+   * room.
+   */
+  void inherit() {
+    plan.revision++;
+    for (SliceId id : report == null ? List.<SliceId>of() : report.ready()) {
+      plan.state.versions().stream()
+          .filter(id::isOf)
+          .findFirst()
+          .ifPresent(version -> addSlice(id, version, -1));
+    }
   }
 
   List<SliceId> slices() {
@@ -176,7 +187,7 @@ final class Holder {
 
   /** Holds exactly these, taking the new references before it drops the old. */
   void hold(Map<SliceId, Version> wanted, List<Waiting> staged) {
-    wanted.forEach(this::addSlice);
+    wanted.forEach((id, version) -> addSlice(id, version, node.nextCommand));
     staged.forEach(this::stage);
     slices
         .entrySet()
@@ -190,12 +201,9 @@ final class Holder {
     }
   }
 
-  private void addSlice(SliceId id, Version version) {
+  private void addSlice(SliceId id, Version version, long since) {
     if (!slices.containsKey(id)) {
-      var slice =
-          new Slice(
-              Footprint.objects(version, id.shards()),
-              inherited().contains(id) ? -1 : node.nextCommand);
+      var slice = new Slice(Footprint.objects(version, id.shards()), since);
       slices.put(id, slice);
       count(slice.objects(), 1);
     }

@@ -36,6 +36,10 @@ public final class Leader {
 
   private static final long PLACEMENT_MS = 500;
   private static final long REVIEW_MS = 1_000;
+
+  /** A node can have a session and yet have missed the announcement that its calls follow. */
+  private static final long ANNOUNCE_MS = 2_000;
+
   private static final int EPOCHS_PER_SWEEP = 5;
 
   private final Cell cell;
@@ -199,6 +203,9 @@ public final class Leader {
       peers.stream()
           .filter(peer -> !cell.nodes.containsKey(peer) || !cell.node(peer).live)
           .forEach(this::announce);
+    }
+    if (hasPassed(ANNOUNCE_MS)) {
+      peers.forEach(this::announce);
     }
     if (hasPassed(REVIEW_MS)) {
       heat.adjust();

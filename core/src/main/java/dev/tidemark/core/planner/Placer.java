@@ -72,7 +72,7 @@ final class Placer {
     for (Copy copy : placement.leaving()) {
       Holder holder = plan.holder(copy);
       boolean routedTo =
-          holder.possessed().stream().anyMatch(slice -> slice.shards().equals(copy.shards()));
+          holder.slices().stream().anyMatch(slice -> slice.shards().equals(copy.shards()));
       // The last copy's record is what tells a later planner to wait for this entry's pins.
       boolean pinning = !holder.isEntry() && !Barrier.pinsOf(holder).isEmpty();
       if (!routedTo && !pinning && (holder.node.live || holder.node.expired)) {

@@ -1,8 +1,8 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.model.Copy;
@@ -72,9 +72,10 @@ final class Plan {
 
   long weighedRevision = -1;
 
- /** What the barrier last worked from. */
- long retainedRevision = -1;
- Set<Holding.Pin> retainedPins = Set.of();
+  /** What the barrier last worked from. */
+  long retainedRevision = -1;
+
+  Set<Holding.Pin> retainedPins = Set.of();
   @Nullable Shortage shortage;
 
   /**

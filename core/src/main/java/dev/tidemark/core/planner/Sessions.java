@@ -66,6 +66,8 @@ final class Sessions {
     close(node);
     node.session = new Session(cell.catalog.term(), ++lastSession);
     node.sentAt = cell.now;
+    // A node that has just started knows no term, and would obey a deposed planner.
+    cell.gate.proveLeadership();
     cell.gate.send(node.id(), new ToPeer.Open(node.session, node.incarnation));
   }
 
@@ -114,7 +116,8 @@ final class Sessions {
     }
     if (first) {
       node.directoryRevision = report.directoryRevision();
-      forgetPins(node); touched.add(node);
+      forgetPins(node);
+      touched.add(node);
     }
     for (String name : report.emptied()) {
       Holder holder = node.holders.get(name);
@@ -125,12 +128,17 @@ final class Sessions {
     for (Holding holding : report.holdings()) {
       Plan plan = cell.plans.get(holding.collection());
       if (plan != null) {
-        accept(cell.holder(plan, node), holding); } }
- if (first) { node.holders.values().forEach(holder -> holder.plan.revision++); }
+        accept(cell.holder(plan, node), holding);
+      }
+    }
+    if (first) {
+      node.holders.values().forEach(Holder::inherit);
+    }
   }
 
   private void accept(Holder holder, @Nullable Holding holding) {
-    boolean news = holder.take(holding); Barrier.reported(holder, holding, false);
+    boolean news = holder.take(holding);
+    Barrier.reported(holder, holding, false);
     if (holder.troubles().stream().allMatch(Holding.Trouble::lost)) {
       holder.stalledAt = -1;
     } else if (holder.stalledAt < 0) {
@@ -141,9 +149,12 @@ final class Sessions {
           .waste()
           .forEach(
               waste -> holder.plan.waste.merge(waste.segment(), waste.hiddenRows(), Math::max));
-      holder.plan.needsReview = true; }
- holder.plan.settled = null;
- if (news) { cell.wake(holder.plan); }
+      holder.plan.needsReview = true;
+    }
+    holder.plan.settled = null;
+    if (news) {
+      cell.wake(holder.plan);
+    }
   }
 
   private void forgetPins(Node node) {
