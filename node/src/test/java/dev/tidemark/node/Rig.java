@@ -175,7 +175,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
                   .toList();
           VersionDelta whole = VersionDelta.between(null, current);
           assignments.add(
-              new Assignment("shop", SPEC, whole, null, slices, List.of(), route, true));
+              new Assignment("shop", SPEC, whole, null, slices, List.of(), route, true, 0));
         }
       }
       command(id, assignments, List.of(), directory);

@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.Wait;
@@ -63,6 +64,26 @@ class MemoryTest extends Script {
     assertThat(wave.refusedWrites).isZero();
     settle();
     assertNoSearchWasRefused();
+  }
+
+  @Test
+  void cursorsThatPinEveryVersionDoNotHoldUpAWave() {
+    String[] names = fillTo(95);
+    sim.clock.repeat(
+        () -> 100,
+        () -> {
+          String name = sim.dice.pick(List.of(names));
+          SimNode entry = sim.node(sim.dice.pick(sim.state(name).placement().entries()));
+          new SimSearch(sim, entry, name, new Read.Current(null, 0, true)).start();
+          return true;
+        });
+
+    for (String name : names) {
+      sim.call(new Call.CompactAll(name));
+    }
+
+    figure("ms under cursors", sim.await(180 * SECOND, () -> notYetRewritten(names)));
+    settle();
   }
 
   private String notYetRewritten(String[] names) {

@@ -55,6 +55,14 @@ public final class Gate {
     cursors.closeAll(left);
   }
 
+  /** Ends the cursors of the versions before {@code version}. Running searches keep their pins. */
+  public void endCursorsBelow(long version) {
+    List<Admission> old = left.stream().filter(each -> each.version.number() < version).toList();
+    if (!old.isEmpty()) {
+      cursors.closeAll(old);
+    }
+  }
+
   public Holding.@Nullable Pin admitting() {
     Admission now = admitting;
     return now == null ? null : now.pin();

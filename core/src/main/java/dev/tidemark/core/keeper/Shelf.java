@@ -79,6 +79,7 @@ final class Shelf<S> {
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, nowMs);
     }
+    gate.endCursorsBelow(assignment.endCursorsBelow());
     keepOnly(keptSlices, keptStaged);
   }
 

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** Tells a node what it should hold of a collection, as a difference from what it was last told. */
 final class Assignments {
   record Sent(
-      long command, CollectionSpec spec, Version current, @Nullable Version next, boolean entry) {}
+      long command,
+      CollectionSpec spec,
+      Version current,
+      @Nullable Version next,
+      boolean entry,
+      long endCursorsBelow) {}
 
   private Assignments() {}
 
@@ -33,7 +38,14 @@ final class Assignments {
       holder.offeredIn = holder.node.nextCommand;
     }
     boolean entry = holder.isEntry();
-    holder.sent = new Sent(holder.node.nextCommand, state.spec(), current, next, entry);
+    holder.sent =
+        new Sent(
+            holder.node.nextCommand,
+            state.spec(),
+            current,
+            next,
+            entry,
+            holder.plan.endCursorsBelow);
 
     return new Assignment(
         holder.plan.name(),
@@ -43,7 +55,8 @@ final class Assignments {
         holder.slices(),
         holder.stages(),
         offer,
-        entry);
+        entry,
+        holder.plan.endCursorsBelow);
   }
 
   /** Whether anything but its slices, stages and offer has changed since the last assignment. */
@@ -51,6 +64,7 @@ final class Assignments {
     Sent last = holder.sent;
     return last == null
         || last.entry() != holder.isEntry()
+        || last.endCursorsBelow() != holder.plan.endCursorsBelow
         || !last.spec().equals(holder.plan.state.spec());
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.core.protocol.Holding.Pin;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
@@ -129,6 +130,28 @@ final class Barrier {
     if (!unused.isEmpty()) {
       cell.record(plan, new CatalogRecord.Retired(plan.name(), unused));
       unused.forEach(plan.supersededAt::remove);
+    }
+  }
+
+  /**
+   * Ends the cursors that hold superseded data on a clogged node. Otherwise a steady flow of them
+   * would make every step of a roll wait for as long as a cursor may last.
+   */
+  void makeRoom(Node node) {
+    if (node.live && node.ledger.clogged()) {
+      node.holders.values().forEach(holder -> endCursors(holder.plan));
+    }
+  }
+
+  private void endCursors(Plan plan) {
+    for (Version version : plan.state.superseded()) {
+      long age = cell.now - plan.supersededAt.getOrDefault(version.number(), 0L);
+      if (version.number() >= plan.endCursorsBelow && age >= Timing.CURSOR_GRACE_MS) {
+        plan.endCursorsBelow = version.number() + 1;
+        plan.holders.values().stream()
+            .filter(entry -> entry.node.live)
+            .forEach(entry -> entry.node.changed.add(entry));
+      }
     }
   }
 

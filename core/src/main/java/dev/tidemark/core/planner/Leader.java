@@ -197,6 +197,7 @@ public final class Leader {
     sessions.tick();
     lifecycle.tick();
     jobs.tick();
+    cell.nodes.values().forEach(barrier::makeRoom);
     if (hasPassed(PLACEMENT_MS)) {
       placer.repair();
       balancer.balance();

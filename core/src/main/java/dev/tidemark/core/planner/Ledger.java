@@ -79,6 +79,11 @@ final class Ledger {
     return settled > growthLine(0) - segmentCap();
   }
 
+  /** Whether something waits for room while superseded data takes much of the room to turn. */
+  boolean clogged() {
+    return !waiters.isEmpty() && held - settled - staged > freeWhenSettled() / 4;
+  }
+
   double fill() {
     return (double) planned / budget;
   }

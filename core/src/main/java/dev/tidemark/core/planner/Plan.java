@@ -93,6 +93,9 @@ final class Plan {
   /** When each superseded version was, as far as this planner knows. */
   final Map<Long, Long> supersededAt = new HashMap<>();
 
+  /** Pinned cursors of versions before this one have been told to end. */
+  long endCursorsBelow;
+
   /** The route that entries are offered. */
   @Nullable Route route;
 

@@ -130,7 +130,8 @@ final class Script implements ViewKeeper.Io<String> {
                 slices,
                 List.of(staged),
                 new Route(++lastRoute, current.number(), List.of(new Copy("n1", BOTH))),
-                true)));
+                true,
+                0)));
   }
 
   /** Brings a version into service, and forgets the decisions that it took. */
