@@ -23,8 +23,8 @@ still read Lucene's postings then.
 | **the event loop first** | 456, 459, 539 | 1.0, 1.1, 1.2 | 6.6, 6.3, 16.8 |
 
 The loop saves a quarter, about three times what the early figure for an exchange suggested. The
-tails cannot be told apart. A profile of it put 51% of Java time in the engine, 15% in JSON, and
-under 8% in the entry and the view keeper together.
+tails cannot be told apart. A profile of it, on a busy machine, put 51% of Java time in the engine, 15% in JSON, and
+about 10% in the entry and the view keeper together.
 
 Running everything on the loop was not built. Requests that a busy loop has not read wait in its
 sockets, where nothing can refuse them, and one heavy search would hold up all its connections and
@@ -53,3 +53,7 @@ From the same runs, with searches on the loop:
 A node runs for weeks, so the steady cost decides. But compiling takes some 18 CPU-seconds a node,
 against the 4 to 7 of early trials, and a short benchmark of many lightly loaded nodes measures
 that as much as it measures searching.
+
+The gap in memory between C1 and C2 suggested that the C allocator keeps the compiler's arenas. On
+`tidewell` with three nodes, two minutes in, anonymous memory was 225, 256 and 226 MiB without
+`TrimNativeHeapInterval=5000` and 190, 190 and 199 MiB with it, at the same CPU, so it is on.
