@@ -161,7 +161,7 @@ final class Faults {
     double company = dice.chance(0.5) ? 0 : 0.3;
     Map<Boolean, List<SimProcess>> sides =
         sim.servers().stream()
-            .collect(Collectors.partitioningBy(one -> one == victim || dice.chance(company)));
+            .collect(Collectors.partitioningBy(one -> one.equals(victim) || dice.chance(company)));
     List<SimProcess> inside = Objects.requireNonNull(sides.get(true));
     List<? extends SimProcess> outside =
         victim instanceof SimNode && dice.chance(0.5)
@@ -170,7 +170,7 @@ final class Faults {
     int ways = dice.between(0, 3);
     Runnable out = sim.network.cut(ways == 0 ? List.of() : inside, outside);
     Runnable in = sim.network.cut(outside, ways == 1 ? List.of() : inside);
-    if (victim == sim.log.leader && dice.chance(0.7)) {
+    if (victim.equals(sim.log.leader) && dice.chance(0.7)) {
       sim.clock.after(dice.between(500, 1_200), () -> sim.log.elect(dice.spread(1, 10_000)));
     }
     return () -> {

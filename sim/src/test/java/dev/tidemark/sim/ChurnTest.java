@@ -84,6 +84,24 @@ class ChurnTest extends Script {
   }
 
   @Test
+  void smallSealsAreGatheredWhileASlowCompactionFillsTheLink() {
+    cluster(2, 32 * GB);
+    collection(SHOP, 64, 2, 3 * MB);
+    sim.nodes.forEach(node -> node.linkBytesPerSecond = 2 * MB);
+    keepWriting(100, SHOP);
+    sim.call(new Call.CompactAll(SHOP));
+
+    int most = 0;
+    for (int second = 0; second < 80; second++) {
+      run(SECOND);
+      most = Math.max(most, current(SHOP).pieces().size());
+    }
+    figure("most segments", most);
+    assertThat(most).isLessThan(64 + 20);
+    settle();
+  }
+
+  @Test
   void aLoadThatHangsOnceIsStartedAgain() {
     cluster(1, GB);
     collection(SHOP, 4, 1, MB);

@@ -20,7 +20,8 @@ final class Trials {
     @Override
     public String get() {
       for (int seed = 0; seed < 1_000; seed++) {
-        if (Seeds.run(seed, null).failure() instanceof Throwable failure) {
+        Throwable failure = Seeds.run(seed, null).failure();
+        if (failure != null) {
           return failure.getMessage() + "; seed " + seed;
         }
       }

@@ -19,6 +19,9 @@ final class Lanes {
   /** Up to this size a load is mostly the store's time to first byte, so many run at once. */
   static final long SMALL_BYTES = 8 << 20;
 
+  private static final long MINOR_BYTES = 512 << 10;
+  private static final long TINY_BYTES = 64 << 10;
+
   static final class Lane {
     private final int slots;
     private final SequencedMap<Account, SequencedSet<Resident>> queues = new LinkedHashMap<>();
@@ -57,11 +60,15 @@ final class Lanes {
 
   private final Lane smallNeeded = new Lane(32);
   private final Lane largeNeeded = new Lane(8);
-  private final Lane smallStaged = new Lane(16);
+  // A gather's output is staged too, and must not queue behind a wave of much larger ones.
+  private final Lane tinyStaged = new Lane(8);
+  private final Lane minorStaged = new Lane(8);
+  private final Lane smallStaged = new Lane(12);
   private final Lane largeStaged = new Lane(2);
 
   /** In the order in which they get room. */
-  final List<Lane> all = List.of(smallNeeded, largeNeeded, smallStaged, largeStaged);
+  final List<Lane> all =
+      List.of(smallNeeded, largeNeeded, tinyStaged, minorStaged, smallStaged, largeStaged);
 
   void add(Resident resident) {
     laneOf(resident)
@@ -80,8 +87,12 @@ final class Lanes {
   }
 
   private Lane laneOf(Resident resident) {
-    boolean small = resident.object.length() <= SMALL_BYTES;
+    long length = resident.object.length();
+    boolean small = length <= SMALL_BYTES;
     if (resident.role == Role.STAGED) {
+      if (length <= MINOR_BYTES) {
+        return length <= TINY_BYTES ? tinyStaged : minorStaged;
+      }
       return small ? smallStaged : largeStaged;
     }
     return small ? smallNeeded : largeNeeded;

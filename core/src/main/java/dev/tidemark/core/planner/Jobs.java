@@ -43,7 +43,7 @@ final class Jobs {
       this.id = id;
     }
 
-    long freeSlots(boolean quick) {
+    int freeSlots(boolean quick) {
       return slots - (quick ? quickJobs : running.size() - quickJobs);
     }
   }
@@ -205,7 +205,7 @@ final class Jobs {
   private @Nullable Worker idlest(boolean quick) {
     return workers.values().stream()
         .filter(worker -> worker.freeSlots(quick) > 0)
-        .max(Comparator.comparingLong(worker -> worker.freeSlots(quick)))
+        .max(Comparator.comparingInt(worker -> worker.freeSlots(quick)))
         .orElse(null);
   }
 
