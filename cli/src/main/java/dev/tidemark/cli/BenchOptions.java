@@ -25,7 +25,7 @@ final class BenchOptions {
       paramLabel = "WORKLOAD",
       description = {
         "tidewell (the default), text, tiny, churn, slow-compaction, bad-store, roll, swap,"
-            + " no-room, readers, failures, restart, soak, kinds, overload, or a JSON file of settings."
+            + " no-room, readers, failures, restart, box-drills, soak, kinds, overload, or a JSON file of settings."
       })
   String name = "tidewell";
 

@@ -86,6 +86,7 @@ record Roll(int calmSeconds, double share, int loadSeconds, double freshnessWith
     double during = report.freshness().between(from, to).p99Ms();
     tally.figure("freshness p99 before, ms", before);
     tally.figure("freshness p99 during, ms", during);
+    tally.figure("search p99 before, ms", report.searches().between(0, from).p99Ms());
     tally.figure("search p99 during, ms", report.searches().between(from, to).p99Ms());
     tally.figure(
         "workers' CPU during, s",

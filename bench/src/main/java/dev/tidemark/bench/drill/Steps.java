@@ -90,10 +90,12 @@ final class Steps {
     return CompletableFuture.supplyAsync(work, Thread::startVirtualThread);
   }
 
+  /** Of the searches up to now. */
   static void requireAllAnswered(Run run) {
+    int to = run.schedule().second() + 1;
     run.afterwards(
         report -> {
-          long unanswered = report.searches().all().unfinished();
+          long unanswered = report.searches().between(0, to).unfinished();
           run.tally().require("no search refused", unanswered == 0, unanswered + " unanswered");
         });
   }

@@ -44,6 +44,9 @@ public final class PeerRun {
   private static final int CALLS_AT_ONCE = 6;
   private static final int CHECKED_QUERIES = 50;
 
+  /** Probing them all would overload it, and so slow the refreshes that are being timed. */
+  private static final int PROBED_COLLECTIONS = 2;
+
   private final OpenSearch peer;
   private final Plan plan;
   private final boolean refresh;
@@ -182,7 +185,7 @@ public final class PeerRun {
       long until = due + (long) (0.95e9 * datasets.size() / seals.rate());
       var prober = new BatchProbe(peer, dataset, entries.get(collection), batch, tally);
       try (ExecutorService beside = Executors.newVirtualThreadPerTaskExecutor()) {
-        if (probe) {
+        if (probe && collection < PROBED_COLLECTIONS) {
           beside.execute(() -> prober.follow(due, until, freshness));
         }
         peer.write(dataset, body, refresh);

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.run;
 
+import dev.tidemark.api.SearchRequest;
 import dev.tidemark.bench.check.WriteRecord.Snapshot;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.client.Admin;
@@ -62,6 +63,7 @@ public final class Preparation {
     if (unsettled.isPresent()) {
       throw new TidemarkException(ErrorCode.TIMEOUT, "after loading, " + unsettled.get());
     }
+    Parallel.forEach(datasets, CALLS_AT_ONCE, this::awaitAnswer);
     progress.accept("settled after %.0f s".formatted(Clock.secondsSince(start)));
     return Parallel.map(
         datasets,
@@ -95,6 +97,13 @@ public final class Preparation {
                         waiting.size(),
                         name,
                         admin.status(name).waits().stream().map(Wait::message).limit(3).toList()));
+  }
+
+  /** After a restart a collection may have nothing to do, and yet no copy ready. */
+  private void awaitAnswer(Dataset dataset) {
+    SearchRequest count = SearchRequest.builder().limit(0).build();
+    Clock.await(
+        SETTLE_LIMIT, POLL, () -> testbed.client().search(dataset.name(), count).version() > 0);
   }
 
   private Optional<CollectionStatus> statusOf(Dataset dataset) {
