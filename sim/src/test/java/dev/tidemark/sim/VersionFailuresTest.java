@@ -9,8 +9,10 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.DisplayName;
 import org.junit.jupiter.api.Test;
@@ -99,6 +101,77 @@ class VersionFailuresTest extends Script {
     assertThat(status(SHOP).blocked().shard()).isEqualTo(1);
     stalled.hangsOn = _ -> false;
     settle();
+  }
+
+  @Test
+  @DisplayName("milvus#46348: a shard with no leader blocks promotion, and is named")
+  void aShardWithNoCopyIsNamed() {
+    twoShardsApart();
+    long old = current(SHOP).number();
+    SimNode other = holderOf(0);
+    SimNode gone = holderOf(1);
+
+    gone.kill();
+    saved(write(SHOP, IntStream.range(2, 4), 10 * MB));
+    run(2 * SECOND);
+
+    assertThat(other.keeper().memory().residentBytes()).isGreaterThan(20 * MB);
+    assertThat(current(SHOP).number()).isEqualTo(old);
+    assertThat(status(SHOP).blocked().shard()).isEqualTo(1);
+    gone.start();
+    settle();
+  }
+
+  @Test
+  @DisplayName("milvus#39680: a first load outlives the deletion of what it was fetching")
+  void aFirstLoadWhoseTargetIsCompactedAwayFinishes() {
+    cluster(1, GB);
+    collection(SHOP, 2, 1, 10 * MB);
+    List<StoredObject> target = objects(current(SHOP));
+    SimNode loader = sim.addNode(GB);
+    loader.hangsOn = target::contains;
+    until(SECOND, "the node to join", loader.keeper()::caughtUp);
+    sim.call(new Call.SetCopies(SHOP, 2));
+    until(2 * SECOND, "the load to begin", () -> holdsAny(loader, target));
+
+    sim.call(new Call.CompactAll(SHOP));
+    until(60 * SECOND, "the deletes", () -> target.stream().noneMatch(sim.store::has));
+
+    sim.await(5 * SECOND, sim.convergence::unsettled);
+    assertThat(loader.memory().loaded()).containsAll(objects(current(SHOP)));
+  }
+
+  @Test
+  @DisplayName("druid#379: a release that arrives after its planner was deposed frees nothing")
+  void aDeposedCoordinatorsReleaseIsIgnored() {
+    cluster(2, GB);
+    collection(SHOP, 2, 2, 10 * MB);
+    sim.call(new Call.SetCopies(SHOP, 1));
+    var late = new ArrayList<Runnable>();
+    sim.network.tap =
+        new Network.Tap() {
+          @Override
+          public void toPeer(String from, String to, ToPeer message, Consumer<ToPeer> send) {
+            if (message instanceof ToPeer.Command command && !command.released().isEmpty()) {
+              late.add(() -> send.accept(message));
+            } else {
+              send.accept(message);
+            }
+          }
+        };
+    until(2 * SECOND, "a release", () -> !late.isEmpty());
+    sim.network.tap = Network.UNTAPPED;
+    failOver();
+    sim.call(new Call.SetCopies(SHOP, 2));
+    settle();
+
+    late.forEach(Runnable::run);
+
+    for (int ms = 0; ms < SECOND; ms++) {
+      run(1);
+      sim.nodes.forEach(
+          node -> assertThat(node.memory().loaded()).containsAll(objects(current(SHOP))));
+    }
   }
 
   @Test

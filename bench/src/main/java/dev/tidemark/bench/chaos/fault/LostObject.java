@@ -18,10 +18,13 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Takes an object of current out of the store, and then makes the cluster need it. */
 final class LostObject {
+  private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration GIVE_UP = Duration.ofSeconds(125);
 
   private final LocalCluster cluster;
@@ -39,15 +42,25 @@ final class LostObject {
     this.collection = collection;
     piece =
         Collections.max(
-            watcher.current(collection).orElseThrow().pieces(),
+            insist(() -> watcher.current(collection)).pieces(),
             Comparator.comparingLong(it -> it.content().rows().length()));
     holders =
-        watcher.wholeStatus(collection).orElseThrow().placement().stream()
+        insist(() -> watcher.wholeStatus(collection)).placement().stream()
             .filter(copy -> copy.shards().intersects(piece.shards()))
             .map(CopyStatus::node)
             .distinct()
             .map(cluster::process)
             .toList();
+  }
+
+  private static <T> T insist(Supplier<Optional<T>> call) {
+    for (long deadline = Clock.after(GIVE_UP); !Clock.isPast(deadline); Clock.sleep(POLL)) {
+      Optional<T> reply = call.get();
+      if (reply.isPresent()) {
+        return reply.get();
+      }
+    }
+    throw new IllegalStateException("a cluster without faults gives no status");
   }
 
   /** Deletes its file and wipes one holder, so that another must put it back. */
@@ -77,7 +90,7 @@ final class LostObject {
     long deadline = Clock.after(GIVE_UP);
     boolean recovered = false;
     while (!recovered && !Clock.isPast(deadline)) {
-      Clock.sleep(Duration.ofMillis(500));
+      Clock.sleep(POLL);
       recovered = watcher.wholeStatus(collection).filter(LostObject::isWhole).isPresent();
     }
     replace(file, whole);
