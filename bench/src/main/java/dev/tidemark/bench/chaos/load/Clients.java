@@ -109,8 +109,8 @@ public final class Clients implements AutoCloseable {
         () -> {
           for (long due = System.nanoTime(); !closed; due += 1_000_000_000L / rate) {
             Clock.sleep(Duration.ofNanos(Math.max(0, due - System.nanoTime())));
-            Shelf shelf =
-                shelves.get(Math.min(own.nextInt(shelves.size()), own.nextInt(shelves.size())));
+            // The earlier collections are the hotter ones.
+            Shelf shelf = shelves.get(own.ints(2, 0, shelves.size()).min().orElseThrow());
             SplittableRandom visitor = own.split();
             run(() -> reader.visit(shelf, visitor));
           }
