@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.State;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.DisplayName;
@@ -154,6 +155,18 @@ class MoveFailuresTest extends Script {
 
     thaw.run();
     settle();
+    assertThat(answerAt(router)).isEqualTo(current(SHOP).number());
+  }
+
+  @Test
+  void afterAWholeRestartSettledMeansThatEveryEntryAnswers() {
+    threeNodes();
+    sim.servers().forEach(SimProcess::crash);
+    sim.servers().forEach(SimProcess::start);
+    router.delayMs = 200;
+
+    until(10 * SECOND, "it to settle", () -> status(SHOP).state() == State.SETTLED);
+
     assertThat(answerAt(router)).isEqualTo(current(SHOP).number());
   }
 

@@ -145,8 +145,7 @@ class MutantsTest {
           }
         };
     assertFails(
-        Trials.of(
-            script, IndexSwapTest::fiveThousandSegmentsSwapDuringIngestWhileAFifthOfFreesFail),
-        "DEADLINE: waited 180000 ms for the swaps");
+        Trials.of(script, IndexSwapTest::aRebuildIsNotFinishedUntilEveryOldIndexIsReallyGone),
+        "DEADLINE: waited 10000 ms for the swaps");
   }
 }

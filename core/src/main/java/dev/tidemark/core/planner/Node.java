@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
@@ -29,6 +30,7 @@ final class Node {
 
   long heardAt;
   long sentAt;
+  long openedAt = -Timing.HEARTBEAT_MS;
   long nextCommand;
   long nextReport;
 

@@ -64,6 +64,11 @@ final class Sessions {
 
   private void open(Node node) {
     close(node);
+    if (cell.now - node.openedAt < Timing.HEARTBEAT_MS) {
+      return; // On a lossy link each resync would start the next at once. The node will speak
+      // again.
+    }
+    node.openedAt = cell.now;
     node.session = new Session(cell.catalog.term(), ++lastSession);
     node.sentAt = cell.now;
     // A node that has just started knows no term, and would obey a deposed planner.

@@ -1,0 +1,60 @@
+# A simulator around the real state machines
+
+The planner's bugs were expected in the meeting of features: a move during a failover on a full
+node. Real processes reach a few such states a minute, and cannot replay them.
+
+## Choices
+
+**Rows as bundles.** Comparing only segment ids would have trusted the catalog's own account of
+compaction. Real rows would have ruled out 512 MB segments. A model row that stands for many gives
+both: answers are checked against the writers' record, at any size.
+
+**The barrier is checked as an invariant.** A search that loses its view is merely refused, and only
+if it falls in a window of milliseconds. So every close of a slice is compared with the routes that
+entries last reported. Removing any of four rules then failed within the first ten
+seeds. Obeying an earlier term has a script instead, since it takes one command held across a
+failover and two promotions.
+
+**Healing must end in stillness.** Promise 5 alone would pass a planner that compacts for ever. The
+stricter check, that each node holds exactly current and status says settled, found bugs 4 and 6.
+
+**Mutants, not options.** Rewriting messages can fake some naive policies, but then the test
+re-implements the planner. Recompiling one changed file takes a second or two and tests the real
+thing. Its price is that the tests quote a few lines of source.
+
+## What it found
+
+No seed gave a wrong answer, lost a seal or passed a budget. One bug broke the barrier; the others
+stalled or spun.
+
+| | bug | fix |
+| --- | --- | --- |
+| 1 | With an object of current lost, two sets of replacements each made the planner abandon a next of the other: 24,214 nexts in one run. | An abandoned next's replacements stay in the one that follows. |
+| 2 | An entry stopped right after an offer never reported admitting at it, and pinned that version for ever. | An offer ends when its command is applied. |
+| 3 | A lost index was not rebuilt while its segment's compaction was due, which waited for a next that needed the index. | Rebuild regardless. |
+| 4 | Deletes that an older fresh segment needed were compacted again and again: 25,532 compactions in 87 s. | Retry only when something older has gone. |
+| 5 | A lost file came back one object a second. Rebuilt indexes waited for room charged to the lost ones, and for a limit of 64 at once. | Restore the whole file; a mend takes the lost index's room and has no limit. |
+| 6 | A lost input stayed reported after its segment was gone. | Track objects, not files. |
+| 7 | Offering an entry the same route a second time sent nothing, and it never admitted again. | Mark offers as sent by command, not by route. |
+| 8 | Moves waited for each other's room. | After 5 s a copy that cannot fit gives its new shards back. |
+| 9 | While a shard's only copy waited for room, next was abandoned and chosen in a loop: 15,227 times in one run. | Reserve nothing until that copy follows. |
+| 10 | A deposed planner opened a session with a node that had just restarted, and so knew no term, and had it admit at a retired version. | Opening a session waits for a commit. |
+| 11 | After a resync, room was given away before the node's own slices were counted, and a move deadlocked. | Count them at the first report. |
+| 12 | A node with a session had missed the leader's announcement, so its confirmations went nowhere. | Repeat it to everyone. |
+| 13 | With a fifth of messages lost, a node resynced every 10 ms. | One session a heartbeat at most. |
+| 14 | Gathers queued behind a slow compaction's outputs: 863 segments, against 71 now. Seen first in the benchmark. | Staged lanes by size. |
+
+Bug 9 was first taken for a stalled next being replaced too eagerly. That got a limit of one in
+500 ms, and the loop went on. It had also passed every check, and showed only as a count in one
+failing seed's summary, so a rate of abandoned nexts is now a check of its own.
+
+The checks had faults too. They blamed the planner for expiring an entry whose reports arrived but
+whose session was void, and for a slice that was dropped while still opening. A late duplicate of a
+drain took capacity away after the healing.
+
+## The Spin model
+
+The first model had four versions, delayed reports and searches with references. It passed 3 GB at
+14 million states, and with three versions at 18 million. Asserting on routes instead of playing out
+searches, and merging a load with its report, gave 9,856,337 states and under a minute for all seven
+runs. The model knows no restarts, so it could not have found bug 10.
