@@ -215,7 +215,7 @@ final class Jobs {
     worker.quickJobs += job.quick() ? 1 : 0;
     if (plan != null) {
       plan.jobs.put(id, job);
-      plan.settled = null;
+      plan.forgetStatus();
     }
     cell.gate.send(worker.id, new ToPeer.Work(cell.catalog.term(), id, job));
   }

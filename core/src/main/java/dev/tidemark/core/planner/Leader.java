@@ -152,7 +152,7 @@ public final class Leader {
   }
 
   private void advance(Plan plan) {
-    plan.settled = null;
+    plan.forgetStatus();
     List<Runnable> wakeWaiters =
         plan.holders.values().stream()
             .filter(holder -> !holder.node.ledger.waiters.isEmpty())

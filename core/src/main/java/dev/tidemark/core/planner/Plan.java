@@ -138,6 +138,9 @@ final class Plan {
   /** Its summary, kept while it is settled. */
   @Nullable CollectionSummary settled;
 
+  /** Whether a job could start. Working that out is most of the cost of a status. */
+  @Nullable Boolean hasWork;
+
   Plan(CollectionState state, long now) {
     this.state = state;
     update(state, now);
@@ -146,7 +149,7 @@ final class Plan {
   void update(CollectionState newState, long now) {
     state = newState;
     revision++;
-    settled = null;
+    forgetStatus();
     for (Waiting change : state.waiting()) {
       tickets.computeIfAbsent(change.number(), _ -> new Ticket(now));
     }
@@ -155,6 +158,11 @@ final class Plan {
           .keySet()
           .retainAll(state.waiting().stream().map(Waiting::number).collect(Collectors.toSet()));
     }
+  }
+
+  void forgetStatus() {
+    settled = null;
+    hasWork = null;
   }
 
   Ticket ticket(Waiting change) {

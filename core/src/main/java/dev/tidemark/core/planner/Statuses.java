@@ -91,8 +91,10 @@ final class Statuses {
   }
 
   private Waits waits(Plan plan) {
-    return new Waits(
-        plan, cell.now, chores.wanted(plan).findAny().isPresent(), jobs.workerCount() > 0);
+    if (plan.hasWork == null) {
+      plan.hasWork = chores.wanted(plan).findAny().isPresent();
+    }
+    return new Waits(plan, cell.now, plan.hasWork, jobs.workerCount() > 0);
   }
 
   private CollectionSummary summary(Plan plan, Waits waits) {
