@@ -5,6 +5,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.Directory;
@@ -26,7 +27,11 @@ final class PackedDirectory extends FilterDirectory {
     for (int left = in.readVInt(); left > 0; left--) {
       String name = readName(in);
       long length = in.readVLong();
-      files.put(name, in.slice(name, in.getFilePointer(), length));
+      BufferInput file = in.slice(name, in.getFilePointer(), length);
+      // Lucene checks a file only after parsing it, and a wrong length could exhaust the heap
+      // first.
+      CodecUtil.checksumEntireFile(file);
+      files.put(name, file);
       in.skipBytes(length);
     }
   }

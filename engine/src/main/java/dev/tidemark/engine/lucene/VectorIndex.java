@@ -143,7 +143,7 @@ final class VectorIndex implements IndexObject {
   /** Checks that it has these vectors, and that Lucene can search its graph. */
   void check(List<@Nullable Object> expected) {
     try {
-      reader.checkIntegrity();
+
       CheckIndex.testVectors(reader, null, true);
 
       FloatVectorValues vectors = vectors();
