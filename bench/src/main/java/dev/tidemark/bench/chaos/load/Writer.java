@@ -21,7 +21,7 @@ final class Writer {
   /** Writers of one collection. Row r belongs to writer {@code r % SHARES}. */
   static final int SHARES = 2;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final Duration PATIENCE = Duration.ofSeconds(4);
 
   /** Half as long as a key is promised to last. */
   private static final long REPEAT_WITHIN_US = 300_000_000;
@@ -73,7 +73,7 @@ final class Writer {
         send(earlier, dice.nextInt(4) == 0, PATIENCE);
       }
     }
-    Clock.sleep(Duration.ofMillis(dice.nextInt(1_000)));
+    Clock.sleep(Duration.ofMillis(dice.nextInt(400)));
   }
 
   private boolean drawDelete() {
