@@ -8,7 +8,7 @@ A JVM opens jars lazily, so rebuilding in place breaks running processes minutes
 
 `up` must stop a process that a user started again from its `command`. A pid file leaves a gap between the start and the write, goes with a wiped disk, and can name a reused pid. Instead the first JVM argument names the process's directory, and `up` looks for that among the machine's processes. Java reads only a page of another process's command line on Linux, so the class path is in an argument file.
 
-Ports are drawn from below the kernel's ephemeral range. Otherwise an outgoing connection can take a coordinator's port while it is down, and a coordinator cannot move.
+Ports are drawn from below the kernel's ephemeral range. Otherwise an outgoing connection can take a coordinator's port while it is down, and a coordinator cannot move. Each JVM claims a block of them by holding its first port, so that clusters which start at once cannot choose the same ones.
 
 ## Class archives
 

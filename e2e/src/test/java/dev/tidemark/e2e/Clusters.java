@@ -36,7 +36,7 @@ final class Clusters {
    */
   static synchronized LocalCluster shared() {
     if (shared == null) {
-      shared = named("shared").start();
+      shared = named("shared-" + System.getProperty("fork", "1")).start();
     }
     return shared;
   }

@@ -4,8 +4,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * Finds free loopback ports. They lie below the range that kernels use for outgoing connections,
@@ -13,27 +19,63 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 public final class Ports {
   private static final int FIRST = 10_240;
-  private static final int COUNT = 22_000;
+  private static final int BLOCKS = 220;
+  private static final int BLOCK_PORTS = 100;
 
-  private static int cursor = ThreadLocalRandom.current().nextInt(COUNT);
+  /**
+   * Each holds the first port of a block until this JVM ends. Other JVMs then leave the whole block
+   * alone, including ports that are chosen but not yet bound.
+   */
+  private static final List<Socket> CLAIMS = new ArrayList<>();
+
+  private static final Deque<Integer> UNUSED = new ArrayDeque<>();
 
   private Ports() {}
 
-  /** A free port that this JVM has not handed out lately, and that is not in {@code taken}. */
+  /** A free port that this JVM has not handed out before, and that is not in {@code taken}. */
   public static synchronized int next(Set<Integer> taken) {
-    for (int tries = 0; tries < COUNT; tries++) {
-      cursor = (cursor + 1) % COUNT;
-      int port = FIRST + cursor;
+    while (true) {
+      if (UNUSED.isEmpty()) {
+        claimBlock();
+      }
+      int port = UNUSED.remove();
       if (!taken.contains(port) && isFree(port)) {
         return port;
+      }
+    }
+  }
+
+  private static void claimBlock() {
+    int start = ThreadLocalRandom.current().nextInt(BLOCKS);
+    for (int i = 0; i < BLOCKS; i++) {
+      int first = FIRST + (start + i) % BLOCKS * BLOCK_PORTS;
+      if (claim(first)) {
+        IntStream.range(first + 1, first + BLOCK_PORTS).forEach(UNUSED::add);
+        return;
       }
     }
     throw new LocalClusterException("no loopback port is free");
   }
 
+  private static boolean claim(int port) {
+    var socket = new Socket();
+    try {
+      socket.bind(address(port));
+      CLAIMS.add(socket);
+      return true;
+    } catch (IOException taken) {
+      // An unbound socket is released once it is unreachable.
+      return false;
+    }
+  }
+
+  private static InetSocketAddress address(int port) {
+    return new InetSocketAddress(InetAddress.ofLiteral(Member.HOST), port);
+  }
+
   static boolean isFree(int port) {
     try (var socket = new ServerSocket()) {
-      socket.bind(new InetSocketAddress(InetAddress.ofLiteral(Member.HOST), port));
+      socket.bind(address(port));
       return true;
     } catch (IOException taken) {
       return false;
