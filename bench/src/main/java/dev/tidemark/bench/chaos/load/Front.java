@@ -29,6 +29,7 @@ public final class Front implements AutoCloseable {
           .executor(Runnable::run)
           .build();
 
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Reply(Exchange exchange, byte[] body) {
     <T> Optional<T> as(Class<T> type) {
       return exchange.succeeded()
