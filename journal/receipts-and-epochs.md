@@ -21,6 +21,12 @@ Receipts are kept by epoch and go with it. A pipeline's files each get a receipt
 
 At 4,000 seals a second, ten minutes are 2.4 million receipts. As objects in a hash map that is some 240 MB by estimate, copied for every snapshot. A closed epoch is instead one sorted array at 24 bytes a receipt, shared by the snapshots and both catalogs. Keys are hashed to 64 bits. A collision meets another digest and is refused as a conflict, so it loses nothing.
 
+## A seal that outlived its receipt
+
+Workers first named a seal's files with the epoch at the time of upload, and built again if that epoch had closed. Reading the write path showed what follows from it. A node hedges a write to a second worker, which saves it. The first is paused for over ten epochs, wakes, uploads under the new epoch and finds no receipt, so the old batch is saved again over later writes. No fault test had paused anything for that long.
+
+A seal now keeps the epoch in which it began, so its files close when its receipt goes. A request that waited in the paused worker's socket would begin late, but by then the node has dropped the silent connection, and a worker submits nothing for a caller that has hung up. What remains is the window of any idempotency key: a client's request that itself arrives over ten minutes after its twin was saved is a new write.
+
 ## Left out
 
 Concurrent small writes do not share a segment. If one of them turned out to be a repeat, the shared segment would have to be built again without it, and waiting to fill a segment costs freshness. Promotion batches them instead, and a gather merges them moments later.

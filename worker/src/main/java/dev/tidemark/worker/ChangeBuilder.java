@@ -49,12 +49,21 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
-    var builder = new SegmentBuilder(engine, rules);
-    List<BuiltSegment> built =
-        threads.map(Batches.byShards(rules.spec(), rows), builder::seal).stream()
-            .flatMap(List::stream)
-            .toList();
+    List<BuiltSegment> built = build(rules, rows);
     return new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built));
+  }
+
+  /** Names its files with the upload epoch of {@code rules}, however long the build takes. */
+  Change.Seal sealInEpochOf(BuildRules rules, byte[] jsonLines) throws IOException {
+    List<Row> rows = Batches.parse(rules.spec(), jsonLines, threads);
+    return new Change.Seal(uploader.uploadSeal(rules, build(rules, rows)));
+  }
+
+  private List<BuiltSegment> build(BuildRules rules, List<Row> rows) throws IOException {
+    var builder = new SegmentBuilder(engine, rules);
+    return threads.map(Batches.byShards(rules.spec(), rows), builder::seal).stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   Change.Compact compact(

@@ -1,17 +1,25 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
 
-/** Saves a batch of rows: parse, build, upload, submit. */
+/**
+ * Saves a batch of rows: parse, build, upload, submit.
+ *
+ * <p>Another worker may have saved the same batch, and the catalog knows its key for only so many
+ * upload epochs. A worker that is paused for longer must not save it again over later writes. So a
+ * seal stays in the epoch in which it began, and is dropped once its caller has hung up.
+ */
 final class Sealer {
   private static final int MAX_TRIES = 3;
 
@@ -25,23 +33,18 @@ final class Sealer {
     this.builder = builder;
   }
 
-  Call.Saved seal(WorkerProtocol.Seal request) throws IOException {
+  Call.Saved seal(WorkerProtocol.Seal request, Connection caller) throws IOException {
     // With a key, a further try below cannot save the batch twice.
     String key = Objects.requireNonNullElseGet(request.key(), () -> UUID.randomUUID().toString());
     BuildRules rules = catalog.rules(request.collection());
     for (int tries = 1; ; tries++) {
       try {
-        return seal(rules, key, request.body());
+        return seal(rules, key, request.body(), caller);
       } catch (TidemarkException refusal) {
         if (refusal.code().retryable()) {
           throw refusal;
         }
-        // The rules may have had a dropped collection, old index settings or a closed upload epoch.
-        BuildRules used = rules;
-        rules = catalog.freshRules(request.collection());
-        if (rules.spec().equals(used.spec()) && rules.uploadEpoch() == used.uploadEpoch()) {
-          throw refusal;
-        }
+        rules = rulesForAnotherTry(rules, refusal);
         if (tries == MAX_TRIES) {
           throw new TidemarkException(ErrorCode.UNAVAILABLE, "the collection keeps changing");
         }
@@ -49,10 +52,31 @@ final class Sealer {
     }
   }
 
-  private Call.Saved seal(BuildRules rules, String key, byte[] body) throws IOException {
+  /** The rules may have had a dropped collection, or old index settings. */
+  private BuildRules rulesForAnotherTry(BuildRules used, TidemarkException refusal) {
+    BuildRules fresh = catalog.freshRules(used.spec().name());
+    if (fresh.spec().id() != used.spec().id()) {
+      return fresh;
+    }
+    if (fresh.uploadEpoch() - used.uploadEpoch() > Catalog.OPEN_EPOCHS) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the write took too long to be saved");
+    }
+    if (fresh.spec().equals(used.spec())) {
+      throw refusal;
+    }
+    return new BuildRules(
+        fresh.spec(), used.uploadEpoch(), fresh.maxSegmentBytes(), fresh.maxSpanningBytes());
+  }
+
+  private Call.Saved seal(BuildRules rules, String key, byte[] body, Connection caller)
+      throws IOException {
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
-    Change change = builder.seal(rules, body);
+    Change change = builder.sealInEpochOf(rules, body);
+    if (caller.isClosed()) {
+      builder.discard(change);
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");
+    }
     courier.deliver(spec.name(), change);
     var submit = new Call.Submit(spec.name(), spec.id(), key, Digests.of(body), change, false);
     return catalog.submit(submit, () -> builder.discard(change));

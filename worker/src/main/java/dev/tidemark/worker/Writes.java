@@ -39,7 +39,7 @@ final class Writes implements AutoCloseable {
     return new Handlers()
         .serve(
             WorkerProtocol.SEAL,
-            (_, request) -> run(request.body().length, () -> sealer.seal(request)))
+            (caller, request) -> run(request.body().length, () -> sealer.seal(request, caller)))
         .serve(
             WorkerProtocol.SUBMIT,
             (_, request) -> run(external.weigh(request.change()), () -> external.submit(request)));

@@ -3,11 +3,17 @@ package dev.tidemark.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Delivery;
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.WorkerProtocol;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -105,6 +111,62 @@ class SealTest extends WorkerFixture {
     assertThat(coordinator.saved.getLast().change().objects())
         .allMatch(object -> object.file().startsWith("2/5-"));
     assertStoreHoldsWhatIsSaved();
+  }
+
+  @Test
+  void aSealThatOutlastsItsKeyIsNotSavedUnderALaterEpoch() {
+    coordinator.overrides.add(
+        _ -> {
+          coordinator.rules = FakeCoordinator.rules(1, 2 + Catalog.OPEN_EPOCHS);
+          throw new TidemarkException(ErrorCode.CONFLICT, "uploaded too long ago");
+        });
+    assertRefused(() -> seal("k", rows(0, 3)), ErrorCode.UNAVAILABLE, "too long");
+    assertThat(coordinator.saved).isEmpty();
+    assertThat(seal("k", rows(0, 3))).isEqualTo(new Call.Saved(1, false));
+  }
+
+  @Test
+  void aSealWithNewIndexSettingsKeepsItsEpoch() {
+    coordinator.overrides.add(
+        _ -> {
+          BuildRules later = FakeCoordinator.rules(1, 5);
+          coordinator.rules =
+              new BuildRules(
+                  later.spec().withIndex("title", new IndexSettings.Text("english")),
+                  later.uploadEpoch(),
+                  later.maxSegmentBytes(),
+                  later.maxSpanningBytes());
+          throw new TidemarkException(ErrorCode.CONFLICT, "the index settings have changed");
+        });
+    seal("k", rows(0, 3));
+    assertThat(coordinator.files()).singleElement().asString().startsWith("1/1-");
+    assertThat(coordinator.pieces().getFirst().content().indexes())
+        .allMatch(coordinator.rules.spec()::wants);
+  }
+
+  @Test
+  void aSealWhoseCallerHasHungUpIsNotSaved() throws Exception {
+    var submitted = new CompletableFuture<Void>();
+    var answer = new CompletableFuture<Object>();
+    coordinator.overrides.add(
+        _ -> {
+          submitted.complete(null);
+          return answer;
+        });
+    Connection caller = dialWorker();
+    var request = new WorkerProtocol.Seal(FakeCoordinator.NAME, "k", rows(0, 3));
+    var reply = caller.call(WorkerProtocol.SEAL, request, PATIENCE_MS);
+    submitted.join();
+    caller.close();
+    assertRefused(() -> Failures.await(reply), ErrorCode.UNAVAILABLE, "closed");
+    // The worker has one event loop, so it has seen the close by the time it answers this.
+    assertRefused(() -> seal("other", new byte[0]), ErrorCode.BAD_REQUEST, "no rows");
+
+    // Told that the collection is a new one, it builds again and comes to submit once more.
+    coordinator.rules = FakeCoordinator.rules(2, 1);
+    answer.completeExceptionally(new TidemarkException(ErrorCode.CONFLICT, "created again"));
+    restart(""); // Stopping lets the writes in hand finish.
+    assertThat(coordinator.saved).isEmpty();
   }
 
   @Test

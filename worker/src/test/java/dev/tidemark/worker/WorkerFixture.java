@@ -10,6 +10,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -94,6 +95,10 @@ abstract class WorkerFixture {
             WorkerProtocol.SEAL,
             new WorkerProtocol.Seal(FakeCoordinator.NAME, key, body),
             PATIENCE_MS));
+  }
+
+  Connection dialWorker() {
+    return node.connection(worker.address());
   }
 
   Call.Saved submit(Change change) {
