@@ -43,6 +43,8 @@ stalled or spun.
 | 12 | A node with a session had missed the leader's announcement, so its confirmations went nowhere. | Repeat it to everyone. |
 | 13 | With a fifth of messages lost, a node resynced every 10 ms. | One session a heartbeat at most. |
 | 14 | Gathers queued behind a slow compaction's outputs: 863 segments, against 71 now. Seen first in the benchmark. | Staged lanes by size. |
+| 15 | Seals reserved while a shard had no live copy were weighed against no node, and ate the reserve of the one that came back. A compaction that then could not fit kept its shard's garbage from being compacted. | Weigh them again when the copy returns; a stuck compaction holds up no other. |
+| 16 | A copy that could not fit had nobody to give shards back to, while an empty node stood by. | It gives them up, and they are placed afresh. |
 
 Bug 9 was first taken for a stalled next being replaced too eagerly. That got a limit of one in
 500 ms, and the loop went on. It had also passed every check, and showed only as a count in one

@@ -41,7 +41,9 @@ final class BarrierCheck {
     long reportedAtMs;
     long heardAtMs;
 
-    /** Routes up to this one were offered before a silence, and may have been given up. */
+    /**
+     * Routes up to this one were offered before a silence or a restart, and may have been given up.
+     */
     long expiredRoutes;
   }
 
@@ -80,7 +82,7 @@ final class BarrierCheck {
       watch.closed.remove(node);
     }
     holdings.put(node, new HashMap<>());
-    voices.putIfAbsent(node, new Voice());
+    voices.computeIfAbsent(node, _ -> new Voice()).expiredRoutes = lastRoute;
   }
 
   void commanded(ToPeer.Command command) {

@@ -92,6 +92,9 @@ final class History {
       case CatalogRecord.Saved save -> save(state(save.collection()), save.change());
       case CatalogRecord.NextChosen next -> checkNewest(state(next.collection()));
       case CatalogRecord.NextAbandoned abandoned -> abandon(state(abandoned.collection()));
+      // Giving up a change is progress, and cannot go on for ever.
+      case CatalogRecord.Discarded discarded ->
+          truth(state(discarded.collection()).spec()).abandonedAtMs.pollLast();
       case CatalogRecord.Promoted promoted -> promote(state(promoted.collection()));
       default -> {}
     }

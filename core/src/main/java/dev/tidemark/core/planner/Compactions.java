@@ -88,7 +88,11 @@ final class Compactions {
     }
     taken = ChangeRules.taken(plan.state);
     for (Waiting change : plan.state.waiting()) {
+      // One that cannot fit must not keep another from making the room.
+      boolean stuck =
+          plan.shortage != null && plan.shortage.lasting() && !plan.ticket(change).reserved;
       if (change instanceof Waiting.Compaction waiting
+          && !stuck
           && waiting.outputs().stream()
               .noneMatch(output -> output.origin() == Segment.Origin.GATHER)) {
         waiting.inputs().forEach(input -> merging = merging.union(input.shards()));

@@ -137,7 +137,10 @@ final class Placer {
     }
   }
 
-  /** Moves that each wait for the room that another holds are ended by giving shards back. */
+  /**
+   * Moves that each wait for the room that another holds are ended by giving shards back, or up for
+   * another node to take.
+   */
   private void undoIfCramped(Plan plan, Copy copy) {
     Holder holder = plan.holder(copy);
     if (!holder.node.live
@@ -159,6 +162,11 @@ final class Placer {
         if (!back.isEmpty()) {
           transfer(plan, holder.node, new Homes.Home(plan.holder(source).node, back, 0));
         }
+      }
+      ShardSet served = plan.state.placement().servedBy(copy.node());
+      if (!holder.following.isEmpty() && !holder.shards().containsAll(served)) {
+        place(
+            plan, plan.state.placement().assign(copy.node(), served.intersection(holder.shards())));
       }
     }
   }

@@ -60,7 +60,7 @@ final class Reservations {
       if (!holder.node.live || holder.following.contains(copy)) {
         continue;
       }
-      if (shortToFollow(holder, copy) > 0
+      if ((shortToFollow(holder, copy) > 0 || wouldUseLastReserve(holder, copy))
           && plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards())
           && !isCramped(holder, copy)) {
         // Serving current comes before loading anything newer.
@@ -75,6 +75,17 @@ final class Reservations {
       }
     }
     return began;
+  }
+
+  /** What was reserved while a shard had no copy has been weighed against no node's lines. */
+  private static boolean wouldUseLastReserve(Holder holder, Copy copy) {
+    ShardSet shards = holder.shards().union(copy.shards());
+    Version target = Footprint.withStaged(holder.plan);
+    long bytes = Footprint.settled(target, shards);
+    Ledger ledger = holder.node.ledger;
+    return bytes > Footprint.settled(holder.plan.state.current(), shards)
+        && ledger.settled - holder.settled + bytes
+            > ledger.turnLine(Footprint.largestSegment(target, shards));
   }
 
   /** The bytes that a copy's node lacks to hold current, next and all that is staged. */
@@ -141,6 +152,7 @@ final class Reservations {
   }
 
   private void reserveSeals(Plan plan) {
+
     List<Waiting.Seal> seals = plan.state.sealsBehindNext();
     for (int at = 0; at < Math.min(seals.size(), MAX_SEALS_AHEAD); at++) {
       Waiting.Seal seal = seals.get(at);
