@@ -88,11 +88,15 @@ final class Barrier {
       plan.route = route;
     }
     boolean complete = plan.missingFrom(copies).isEmpty();
+    // The old route may pin leaving copies in the very room that would make this one complete.
+    boolean inTheWay = plan.makingRoom && !plan.state.placement().leaving().isEmpty();
     for (Holder entry : plan.holders.values()) {
       Pin has = entry.admitting;
       // A node that the planner cannot hear may still serve the entry, so keep a route to it.
       boolean better =
-          has == null || has.version() < current || (complete && has.route() != route.id());
+          has == null
+              || has.version() < current
+              || ((complete || inTheWay) && has.route() != route.id());
       if (better && entry.offered == null && entry.node.live && entry.isEntry()) {
         entry.offered = route;
         entry.offeredIn = Holder.UNSENT;
