@@ -15,11 +15,12 @@ import java.util.stream.IntStream;
 
 /**
  * Finds free loopback ports. They lie below the range that kernels use for outgoing connections,
- * one of which could otherwise take a process's port while it is down.
+ * one of which could otherwise take a process's port while it is down. In some sandboxes that range
+ * starts as low as 16,384.
  */
 public final class Ports {
   private static final int FIRST = 10_240;
-  private static final int BLOCKS = 220;
+  private static final int BLOCKS = 61;
   private static final int BLOCK_PORTS = 100;
 
   /**
