@@ -120,6 +120,14 @@ final class CollectionEdit {
 
   void chooseNext(List<Long> numbers) {
     var chosen = Set.copyOf(numbers);
+    // A version's watermark promises every seal up to it.
+    if (waiting.stream()
+        .filter(Waiting.Seal.class::isInstance)
+        .map(Waiting::number)
+        .dropWhile(chosen::contains)
+        .anyMatch(chosen::contains)) {
+      throw new IllegalArgumentException("changes " + numbers + " pass over an older seal");
+    }
     next =
         Step.from(
             current,

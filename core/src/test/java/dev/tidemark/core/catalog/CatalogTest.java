@@ -56,6 +56,14 @@ class CatalogTest {
   }
 
   @Test
+  void aNextCannotPassOverASeal() {
+    seal("0");
+    long later = seal("1");
+    assertThatThrownBy(() -> promote(later)).hasMessageContaining("older seal");
+    assertThat(state().next()).isNull();
+  }
+
+  @Test
   void numbersRiseAcrossADropAndARecreation() {
     long before = seal("0");
     promote(before);
