@@ -62,7 +62,7 @@ final class CoordinatorCommand extends ServerCommand {
       names = "--max-segment-bytes",
       paramLabel = "SIZE",
       converter = ByteSize.class,
-      description = "Default: ${DEFAULT-VALUE}.")
+      description = "Node budgets and worker heaps may lower it. Default: ${DEFAULT-VALUE}.")
   long maxSegmentBytes = DEFAULTS.maxSegmentBytes();
 
   @Option(

@@ -51,7 +51,7 @@ final class SimWorker extends Peer {
     forgetOlderTerms();
     if (nowMs() >= beatDueMs) {
       beatDueMs = nowMs() + Timing.HEARTBEAT_MS - Timing.TICK_MS;
-      sendToLeader(new FromPeer.WorkerBeat(name, SLOTS, term, List.copyOf(running)));
+      sendToLeader(new FromPeer.WorkerBeat(name, SLOTS, term, List.copyOf(running), null));
     }
   }
 

@@ -41,7 +41,7 @@ class CoordinatorLinkTest {
   void messagesGoToTheHighestTerm() throws Exception {
     b.lead(5);
     a.lead(4);
-    var beat = new FromPeer.WorkerBeat("w", 1, 5, List.of());
+    var beat = new FromPeer.WorkerBeat("w", 1, 5, List.of(), 32L << 20);
     link.send(beat);
     assertThat(next(b.messages)).isEqualTo(beat);
     assertThat(a.messages).isEmpty();

@@ -29,6 +29,9 @@ final class Cell {
 
   Freshness freshness = Freshness.NONE;
 
+  /** The largest segment that every live worker can build. */
+  long buildableBytes = Long.MAX_VALUE;
+
   private final SequencedSet<Plan> agenda = new LinkedHashSet<>();
   private final SequencedSet<Plan> nextTick = new LinkedHashSet<>();
 

@@ -32,7 +32,7 @@ final class Chores {
   }
 
   BuildRules rules(Plan plan) {
-    long cap = cell.settings.maxSegmentBytes();
+    long cap = Math.min(cell.settings.maxSegmentBytes(), cell.buildableBytes);
     for (Holder holder : plan.holders.values()) {
       cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, holder.node.ledger.segmentCap()));
     }

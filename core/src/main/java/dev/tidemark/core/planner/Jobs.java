@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ final class Jobs {
     final Map<Long, Running> running = new LinkedHashMap<>();
     String address = "";
     int slots;
+    long maxSegmentBytes;
     long heardAt;
     int quickJobs;
 
@@ -76,7 +78,9 @@ final class Jobs {
     Worker worker = workers.computeIfAbsent(peer, Worker::new);
     worker.heardAt = cell.now;
     worker.slots = beat.slots();
-    if (!worker.address.equals(beat.address())) {
+    long maxSegmentBytes = Objects.requireNonNullElse(beat.maxSegmentBytes(), Long.MAX_VALUE);
+    if (!worker.address.equals(beat.address()) || worker.maxSegmentBytes != maxSegmentBytes) {
+      worker.maxSegmentBytes = maxSegmentBytes;
       worker.address = beat.address();
       announceWorkers();
     }
@@ -131,6 +135,10 @@ final class Jobs {
   }
 
   private void announceWorkers() {
+    workers.values().stream()
+        .mapToLong(worker -> worker.maxSegmentBytes)
+        .min()
+        .ifPresent(bytes -> cell.buildableBytes = bytes);
     directory.setWorkers(workers.values().stream().map(worker -> worker.address).sorted().toList());
   }
 

@@ -8,6 +8,7 @@ package dev.tidemark.core.planner;
  * @param gatherAt how many small segments a collection collects before they are gathered
  * @param spanBytes compaction puts neighbouring shards into one segment up to this charge
  * @param maxSegmentBytes the largest charge that workers give a segment, however large the nodes
+ *     and the workers' heaps
  */
 public record PlannerSettings(
     long replaceAfterMs, long epochMs, int gatherAt, long spanBytes, long maxSegmentBytes) {

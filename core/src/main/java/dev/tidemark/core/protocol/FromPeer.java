@@ -48,8 +48,11 @@ public sealed interface FromPeer {
    *
    * @param slots how many long jobs it runs at once. It takes as many quick ones beside them.
    * @param running its unfinished jobs of {@code term}
+   * @param maxSegmentBytes the largest segment that its heap can build, or null for no limit
    */
-  record WorkerBeat(String address, int slots, long term, List<Long> running) implements FromPeer {}
+  record WorkerBeat(
+      String address, int slots, long term, List<Long> running, @Nullable Long maxSegmentBytes)
+      implements FromPeer {}
 
   /**
    * A job has ended, and its change, if any, has been submitted.
