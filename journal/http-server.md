@@ -17,7 +17,7 @@ in turn on a shared 32-core machine. Ours also ran its guards and metrics. Serve
 
 The Vert.x server was a ten-line trial and was not committed. Netty stayed for other reasons: the
 server runs on the event loops that the node already has, with no second framework, and it decides
-for itself what happens between a request's headers and its body. The price is `Connection`, which
+for itself what happens between a request's headers and its body. The price is `HttpConnection`, which
 has to get pipelining, `Expect` and half-read bodies right. Raw-socket tests cover those.
 
 ## Refuse on the headers

@@ -49,7 +49,7 @@ public final class Query {
       keys.add(Ordering.Key.SCORE);
     }
     ordering = new Ordering(keys);
-    after = request.cursor() == null ? null : Cursors.read(ordering, request.cursor());
+    after = request.cursor() == null ? null : CursorText.read(ordering, request.cursor());
     facets =
         request.facets().stream().distinct().map(f -> Checks.field(spec, "facets", f)).toList();
     shards = shardsOf(spec, request.ids());
@@ -135,7 +135,7 @@ public final class Query {
             && page.size() == request.limit()
             && total > page.size()
             && request.vector() == null;
-    String cursor = more ? Cursors.write(ordering, page.getLast().position()) : null;
+    String cursor = more ? CursorText.write(ordering, page.getLast().position()) : null;
     return new SearchResponse(
         version,
         through,

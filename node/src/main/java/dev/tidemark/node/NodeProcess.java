@@ -8,7 +8,7 @@ import dev.tidemark.node.http.HttpServer;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.relay.Forwarder;
-import dev.tidemark.node.relay.Writes;
+import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.SearchPool;
 import dev.tidemark.node.search.SearchService;
 import dev.tidemark.node.search.ShardServer;
@@ -42,7 +42,7 @@ public final class NodeProcess implements AutoCloseable {
   private final Deque<AutoCloseable> parts;
 
   private final SearchPool pool;
-  private final Holder holder;
+  private final KeeperShell shell;
   private final String url;
 
   /** Starts a node, which joins the cluster as soon as a coordinator leads. */
@@ -70,10 +70,10 @@ public final class NodeProcess implements AutoCloseable {
 
     long incarnation = new SecureRandom().nextLong();
     var entry = new Entry(config.id(), incarnation, new EntryIo(), wire.nowMs());
-    holder = own(new Holder(config, wire, loader, events, engine, entry, incarnation));
-    Directory directory = holder.keeper.directory();
-    var shards = new ShardServer(config.id(), holder.keeper, pool);
-    var forwarder = new Forwarder(wire, holder.link, directory, entry.peers());
+    shell = own(new KeeperShell(config, wire, loader, events, engine, entry, incarnation));
+    Directory directory = shell.keeper.directory();
+    var shards = new ShardServer(config.id(), shell.keeper, pool);
+    var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches = new SearchService(wire, entry, directory, shards, forwarder);
 
     String bound =
@@ -84,13 +84,13 @@ public final class NodeProcess implements AutoCloseable {
                 .serve(ShardServer.SEARCH, (_, request) -> shards.serve(request))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
-    var backend = new NodeBackend(config, holder, entry, searches, new Writes(wire, directory));
-    HttpServer http = own(HttpServer.start(config.http(), wire, backend));
+    var service = new NodeService(config, shell, entry, searches, new WriteRelay(wire, directory));
+    HttpServer http = own(HttpServer.start(config.http(), wire, service));
     String scheme = wire.tls().isPresent() ? "https://" : "http://";
     url =
         Objects.requireNonNullElse(
             config.url(), scheme + Addresses.format(config.http().host(), http.port()));
-    holder.start(address, url);
+    shell.start(address, url);
     LOG.info("Node {} serves clients at {} and other nodes at {}", config.id(), url, address);
   }
 
@@ -102,7 +102,7 @@ public final class NodeProcess implements AutoCloseable {
   private final class EntryIo implements Entry.Io {
     @Override
     public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
-      var _ = holder.link.call(call, CONFIRM_TIMEOUT_MS).thenAccept(reply);
+      var _ = shell.link.call(call, CONFIRM_TIMEOUT_MS).thenAccept(reply);
     }
 
     @Override

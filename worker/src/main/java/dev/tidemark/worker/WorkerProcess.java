@@ -95,7 +95,7 @@ public final class WorkerProcess implements AutoCloseable {
     String bound =
         wire.listen(
             config.listen(),
-            own(new Writes(catalog, courier, builder, metrics, heap / 2)).handlers());
+            own(new WriteService(catalog, courier, builder, metrics, heap / 2)).handlers());
     address = Objects.requireNonNullElse(config.advertise(), bound);
     if (config.admin() != null) {
       own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));

@@ -23,13 +23,13 @@ public final class Poller {
   private static final long TIMEOUT_MS = 1_000;
 
   private final Roster roster;
-  private final Gate gate;
+  private final StartUpGate gate;
   private final Network network;
   private final Supplier<Standing> own;
   private volatile Map<String, Standing> heard = Map.of();
   private volatile String condition = "starting";
 
-  public Poller(Roster roster, Gate gate, Network network, Supplier<Standing> own) {
+  public Poller(Roster roster, StartUpGate gate, Network network, Supplier<Standing> own) {
     this.roster = roster;
     this.gate = gate;
     this.network = network;

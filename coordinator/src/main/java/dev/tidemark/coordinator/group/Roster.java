@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /**
  * Which address holds each seat. The seats never change, so Raft's own membership never does: a
- * replacement is the same member with an empty disk, which the {@link Gate} makes safe.
+ * replacement is the same member with an empty disk, which the {@link StartUpGate} makes safe.
  *
  * <p>Members exchange rosters, and for each seat the later generation wins. Replacements are saved
  * before they take effect, and from then on the address that was replaced is refused.

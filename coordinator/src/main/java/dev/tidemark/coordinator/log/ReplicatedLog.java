@@ -2,7 +2,6 @@ package dev.tidemark.coordinator.log;
 
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.coordinator.group.Gate;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
@@ -10,6 +9,7 @@ import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.group.Standing;
+import dev.tidemark.coordinator.group.StartUpGate;
 import dev.tidemark.wire.Faults;
 import java.io.Closeable;
 import java.io.IOException;
@@ -62,7 +62,7 @@ public final class ReplicatedLog implements Closeable {
 
   private final Roster roster;
   private final Listener listener;
-  private final Gate gate = new Gate();
+  private final StartUpGate gate = new StartUpGate();
   private final ClientId client = ClientId.randomId();
   private final ReplicaMachine machine;
   private final RaftServer server;

@@ -1,12 +1,12 @@
 package dev.tidemark.coordinator.log;
 
 import dev.tidemark.coordinator.disk.Format;
-import dev.tidemark.coordinator.group.Gate;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.group.StartUpGate;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -61,10 +61,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   private final Roster roster;
-  private final Gate gate;
+  private final StartUpGate gate;
   private final Network network;
 
-  Transport(Roster roster, Gate gate, Network network) {
+  Transport(Roster roster, StartUpGate gate, Network network) {
     this.roster = roster;
     this.gate = gate;
     this.network = network;
@@ -77,7 +77,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   }
 
   /** Applies the gate to a request for a vote, whether it is going out or coming in. */
-  static void checkVote(Gate gate, RequestVoteRequestProto request) throws IOException {
+  static void checkVote(StartUpGate gate, RequestVoteRequestProto request) throws IOException {
     LogEnd candidate =
         request.hasCandidateLastEntry()
             ? new LogEnd(

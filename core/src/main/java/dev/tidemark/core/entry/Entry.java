@@ -32,7 +32,7 @@ public final class Entry {
 
   final String self;
   final Io io;
-  final Cursors cursors;
+  final PinnedCursors cursors;
   final Confirmations confirmations;
   private final Peers peers = new Peers();
   private final Map<String, Gate> gates = new ConcurrentHashMap<>();
@@ -43,7 +43,7 @@ public final class Entry {
   public Entry(String self, long incarnation, Io io, long nowMs) {
     this.self = self;
     this.io = io;
-    this.cursors = new Cursors(incarnation);
+    this.cursors = new PinnedCursors(incarnation);
     this.confirmations = new Confirmations(io);
     this.latestMs = new AtomicLong(nowMs);
   }
@@ -54,7 +54,7 @@ public final class Entry {
     latestMs.accumulateAndGet(nowMs, Math::max);
     Gate gate = gates.get(collection);
     if (read instanceof Read.NextPage && gate == null) {
-      caller.refuse(Cursors.expired());
+      caller.refuse(PinnedCursors.expired());
     } else if (gate == null || (read instanceof Read.Current && gate.peek() == null)) {
       caller.forward();
     } else {

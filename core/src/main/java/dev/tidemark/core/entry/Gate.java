@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * methods are for the view keeper's thread.
  */
 public final class Gate {
-  private final Cursors cursors;
+  private final PinnedCursors cursors;
   private final Runnable unpinned;
 
   /** The routes that it has left, some of which are still pinned. */
@@ -29,7 +29,7 @@ public final class Gate {
   /** When it left the oldest route that is still pinned. */
   volatile long pinnedSinceMs = Long.MAX_VALUE;
 
-  Gate(Cursors cursors, Runnable unpinned) {
+  Gate(PinnedCursors cursors, Runnable unpinned) {
     this.cursors = cursors;
     this.unpinned = unpinned;
   }

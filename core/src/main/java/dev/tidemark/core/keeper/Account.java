@@ -32,14 +32,14 @@ final class Account {
     objects += sign;
     if (resident.state.charged()) {
       residentBytes += charge;
-      switch (resident.state.leaving() ? Role.SUPERSEDED : resident.role) {
+      switch (resident.state.leaving() ? Purpose.SUPERSEDED : resident.purpose) {
         case CURRENT -> currentBytes += charge;
         case NEXT -> nextBytes += charge;
         case STAGED -> stagedBytes += charge;
         case SUPERSEDED -> supersededBytes += charge;
       }
     }
-    if (resident.state != Resident.State.LOADED && resident.role != Role.SUPERSEDED) {
+    if (resident.state != Resident.State.LOADED && resident.purpose != Purpose.SUPERSEDED) {
       missingBytes += charge;
     }
     if (resident.state.leaving() && resident.failures > 0) {

@@ -7,13 +7,13 @@ import java.util.List;
 final class Claim {
   final List<Resident> objects = new ArrayList<>();
   final Runnable whenLoaded;
-  Role role;
+  Purpose purpose;
 
   /** How many of its objects are not loaded yet. */
   int missing;
 
-  Claim(Role role, Runnable whenLoaded) {
-    this.role = role;
+  Claim(Purpose purpose, Runnable whenLoaded) {
+    this.purpose = purpose;
     this.whenLoaded = whenLoaded;
   }
 }

@@ -47,14 +47,14 @@ public final class HeldSlice<S> {
   /** Set before the slice is published to searches. */
   @Nullable S opened;
 
-  HeldSlice(Shelf<S> shelf, CollectionSpec spec, SliceId id, Version version, Role role) {
+  HeldSlice(Shelf<S> shelf, CollectionSpec spec, SliceId id, Version version, Purpose purpose) {
     this.shelf = shelf;
     this.spec = spec;
     this.id = id;
     this.version = version;
     this.pieces = version.piecesOf(id.shards());
     this.digests = new Digests(spec.shards(), pieces);
-    this.claim = new Claim(role, shelf::changed);
+    this.claim = new Claim(purpose, shelf::changed);
     this.references = new References(() -> shelf.lastReleased(this));
   }
 

@@ -77,7 +77,7 @@ final class Lanes {
         .add(resident);
   }
 
-  /** Takes an object out of the lane of its present role, if it is there. */
+  /** Takes an object out of the lane of its present purpose, if it is there. */
   void remove(Resident resident) {
     var queues = laneOf(resident).queues;
     SequencedSet<Resident> queue = queues.get(resident.account);
@@ -89,7 +89,7 @@ final class Lanes {
   private Lane laneOf(Resident resident) {
     long length = resident.object.length();
     boolean small = length <= SMALL_BYTES;
-    if (resident.role == Role.STAGED) {
+    if (resident.purpose == Purpose.STAGED) {
       if (length <= MINOR_BYTES) {
         return length <= TINY_BYTES ? tinyStaged : minorStaged;
       }

@@ -41,7 +41,7 @@ final class Resident {
   final List<Claim> claims = new ArrayList<>(2);
 
   State state = State.GONE;
-  Role role = Role.SUPERSEDED;
+  Purpose purpose = Purpose.SUPERSEDED;
 
   /** The attempt under way, exactly while it is {@link State#LOADING}. */
   @Nullable Load load;
@@ -58,10 +58,10 @@ final class Resident {
     this.account = account;
   }
 
-  Role strongestClaim() {
-    Role strongest = Role.SUPERSEDED;
+  Purpose strongestClaim() {
+    Purpose strongest = Purpose.SUPERSEDED;
     for (Claim claim : claims) {
-      strongest = claim.role.compareTo(strongest) < 0 ? claim.role : strongest;
+      strongest = claim.purpose.compareTo(strongest) < 0 ? claim.purpose : strongest;
     }
     return strongest;
   }

@@ -26,7 +26,7 @@ final class Shelf<S> {
   final AtomicLong spentMicros = new AtomicLong();
   final AtomicLong usualMicros = new AtomicLong();
   private final ViewKeeper<S> keeper;
-  private final Ledger ledger;
+  private final ResidentLedger ledger;
   private final Account account = new Account(this::changed);
   private final Gate gate;
 
@@ -43,7 +43,7 @@ final class Shelf<S> {
   /** Dropped slices that searches still hold, or that the engine is still opening. */
   private int draining;
 
-  Shelf(String name, ViewKeeper<S> keeper, Ledger ledger, Entry entry) {
+  Shelf(String name, ViewKeeper<S> keeper, ResidentLedger ledger, Entry entry) {
     this.name = name;
     this.keeper = keeper;
     this.ledger = ledger;
@@ -103,16 +103,17 @@ final class Shelf<S> {
   private @Nullable HeldSlice<S> hold(CollectionSpec of, SliceId id, Version newCurrent) {
     Version version =
         id.isOf(newCurrent) ? newCurrent : next != null && id.isOf(next) ? next : null;
-    Role role = version == null ? Role.SUPERSEDED : id.isOf(newCurrent) ? Role.CURRENT : Role.NEXT;
+    Purpose purpose =
+        version == null ? Purpose.SUPERSEDED : id.isOf(newCurrent) ? Purpose.CURRENT : Purpose.NEXT;
     HeldSlice<S> slice = slices.get(id);
     if (slice != null && (version != null || slice.state == HeldSlice.State.READY)) {
-      ledger.setRole(slice.claim, role);
+      ledger.setPurpose(slice.claim, purpose);
       return slice;
     }
     if (version == null) {
       return null;
     }
-    slice = new HeldSlice<>(this, of, id, version, role);
+    slice = new HeldSlice<>(this, of, id, version, purpose);
     ledger.take(slice.claim, of, account, slice.objects());
     return slice;
   }
@@ -123,7 +124,7 @@ final class Shelf<S> {
     if (old != null && old.objects.stream().map(r -> r.object).toList().equals(change.objects())) {
       return old;
     }
-    var claim = new Claim(Role.STAGED, this::changed);
+    var claim = new Claim(Purpose.STAGED, this::changed);
     ledger.take(claim, of, account, change.objects());
     return claim;
   }
@@ -149,9 +150,9 @@ final class Shelf<S> {
     draining++;
     switch (slice.state) {
       case LOADING, FAILED -> dispose(slice);
-      case OPENING -> ledger.setRole(slice.claim, Role.SUPERSEDED);
+      case OPENING -> ledger.setPurpose(slice.claim, Purpose.SUPERSEDED);
       case READY -> {
-        ledger.setRole(slice.claim, Role.SUPERSEDED);
+        ledger.setPurpose(slice.claim, Purpose.SUPERSEDED);
         slice.release();
       }
     }
@@ -241,7 +242,7 @@ final class Shelf<S> {
         && slices.values().stream()
             .anyMatch(
                 slice ->
-                    slice.claim.role == Role.CURRENT
+                    slice.claim.purpose == Purpose.CURRENT
                         && slice.state != HeldSlice.State.READY
                         && slice.trouble == null);
   }

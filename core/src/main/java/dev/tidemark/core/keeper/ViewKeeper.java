@@ -67,7 +67,7 @@ public final class ViewKeeper<S> {
   final Io<S> io;
   private final String id;
   private final Entry entry;
-  private final Ledger ledger;
+  private final ResidentLedger ledger;
   private final Conversation conversation;
   private final Directory directory = new Directory();
   private final Map<String, Shelf<S>> shelves = new TreeMap<>();
@@ -95,7 +95,7 @@ public final class ViewKeeper<S> {
     this.self = self;
     this.entry = entry;
     this.io = io;
-    this.ledger = new Ledger(self.budgetBytes(), io, nowMs);
+    this.ledger = new ResidentLedger(self.budgetBytes(), io, nowMs);
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
     this.heatAtMs = nowMs;

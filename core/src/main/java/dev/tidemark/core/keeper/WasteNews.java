@@ -20,7 +20,7 @@ final class WasteNews {
 
   /** The news about those segments of current that one of {@code ready} reads whole. */
   List<Holding.Waste> take(List<? extends HeldSlice<?>> ready) {
-    var current = ready.stream().filter(slice -> slice.claim.role == Role.CURRENT).toList();
+    var current = ready.stream().filter(slice -> slice.claim.purpose == Purpose.CURRENT).toList();
     List<SliceId> ids = current.stream().map(HeldSlice::id).toList();
     if (ids.isEmpty() || ids.equals(examined)) {
       return List.of();

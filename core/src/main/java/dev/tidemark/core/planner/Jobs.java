@@ -52,7 +52,7 @@ final class Jobs {
 
   private final Cell cell;
   private final Chores chores;
-  private final Directory directory;
+  private final DirectoryNews directory;
   private final Map<String, Worker> workers = new LinkedHashMap<>();
   private final SequencedSet<Plan> quickTurns = new LinkedHashSet<>();
   private final SequencedSet<Plan> longTurns = new LinkedHashSet<>();
@@ -64,7 +64,7 @@ final class Jobs {
   private boolean sweepDue;
   private long lastJob;
 
-  Jobs(Cell cell, Chores chores, Directory directory) {
+  Jobs(Cell cell, Chores chores, DirectoryNews directory) {
     this.cell = cell;
     this.chores = chores;
     this.directory = directory;

@@ -43,7 +43,7 @@ public final class Leader {
   private static final int EPOCHS_PER_SWEEP = 5;
 
   private final Cell cell;
-  private final Directory directory;
+  private final DirectoryNews directory;
   private final Sessions sessions;
   private final Promotion promotion;
   private final Reservations reservations;
@@ -65,7 +65,7 @@ public final class Leader {
         new Cell(
             new Catalog(committed.image()), settings, new CommitGate(io, committed.position()));
     cell.record(new CatalogRecord.TermStarted());
-    directory = new Directory(cell);
+    directory = new DirectoryNews(cell);
     sessions = new Sessions(cell, directory);
     promotion = new Promotion(cell);
     reservations = new Reservations(cell, promotion);

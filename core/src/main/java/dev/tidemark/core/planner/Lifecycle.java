@@ -29,11 +29,11 @@ final class Lifecycle {
   private final Cell cell;
   private final Placer placer;
   private final Sessions sessions;
-  private final Directory directory;
+  private final DirectoryNews directory;
   private final List<Creation> creations = new ArrayList<>();
   private final Deque<Expectation> expectations = new ArrayDeque<>();
 
-  Lifecycle(Cell cell, Placer placer, Sessions sessions, Directory directory) {
+  Lifecycle(Cell cell, Placer placer, Sessions sessions, DirectoryNews directory) {
     this.cell = cell;
     this.placer = placer;
     this.sessions = sessions;

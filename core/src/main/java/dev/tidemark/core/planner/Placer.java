@@ -35,10 +35,10 @@ final class Placer {
   private static final int REPAIRS_PER_ROUND = 100;
 
   private final Cell cell;
-  private final Directory directory;
+  private final DirectoryNews directory;
   private final SequencedSet<Plan> misplaced = new LinkedHashSet<>();
 
-  Placer(Cell cell, Directory directory) {
+  Placer(Cell cell, DirectoryNews directory) {
     this.cell = cell;
     this.directory = directory;
   }

@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the conversation with each query node: see {@link Session}. */
 final class Sessions {
   private final Cell cell;
-  private final Directory directory;
+  private final DirectoryNews directory;
   private long lastSession;
 
   /** The nodes that may have something to be told. */
   private final Set<Node> touched = new LinkedHashSet<>();
 
-  Sessions(Cell cell, Directory directory) {
+  Sessions(Cell cell, DirectoryNews directory) {
     this.cell = cell;
     this.directory = directory;
   }

@@ -399,9 +399,9 @@ class EntryTest implements Entry.Io {
   void cursorsEndWhenFinishedIdleOrDropped() {
     entry.finishCursor(openCursor().cursor());
     openCursor();
-    pass(Cursors.FINISHED_MS);
+    pass(PinnedCursors.FINISHED_MS);
     assertThat(entry.openCursors()).isOne();
-    pass(Cursors.IDLE_MS);
+    pass(PinnedCursors.IDLE_MS);
     assertThat(entry.openCursors()).isZero();
     openCursor();
     gate.shut(nowMs);
@@ -410,7 +410,7 @@ class EntryTest implements Entry.Io {
 
   @Test
   void cursorsAreBounded() {
-    IntStream.range(0, Cursors.MAX_OPEN).forEach(_ -> openCursor());
+    IntStream.range(0, PinnedCursors.MAX_OPEN).forEach(_ -> openCursor());
     assertThat(search(new Read.Current(1L, 0, true)).finish()).isEqualTo("overloaded");
   }
 }

@@ -19,7 +19,7 @@ class SegmentCapTest {
     var plan = new Plan(catalog.collection("shop").orElseThrow(), 0);
     var cell = new Cell(catalog, PlannerSettings.DEFAULTS, new CommitGate(null, 0));
     var chores = new Chores(cell);
-    var jobs = new Jobs(cell, chores, new Directory(cell));
+    var jobs = new Jobs(cell, chores, new DirectoryNews(cell));
 
     jobs.beat("large", new FromPeer.WorkerBeat("a:1", 1, 0, List.of(), 4L << 30));
     assertThat(chores.rules(plan).maxSegmentBytes())

@@ -22,17 +22,17 @@ final class ClusterMetrics {
   /** A scrape must not hang with the coordinators: that is when it is needed. */
   private static final long TIMEOUT_SECONDS = 2;
 
-  private final Backend backend;
+  private final HttpService service;
 
-  ClusterMetrics(Backend backend) {
-    this.backend = backend;
+  ClusterMetrics(HttpService service) {
+    this.service = service;
   }
 
   CompletableFuture<List<MetricSnapshot>> collect() {
-    return backend
+    return service
         .call(new Call.Cluster())
         .thenCombine(
-            backend.call(new Call.ListCollections()),
+            service.call(new Call.ListCollections()),
             (cluster, all) -> of(cluster, all.collections()))
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(_ -> List.of(reachable(0)));

@@ -38,11 +38,11 @@ final class Endpoints {
 
   private record Probe(String status) {}
 
-  private final Backend backend;
+  private final HttpService service;
   private final Metrics metrics;
 
-  Endpoints(Backend backend, Metrics metrics) {
-    this.backend = backend;
+  Endpoints(HttpService service, Metrics metrics) {
+    this.service = service;
     this.metrics = metrics;
   }
 
@@ -108,20 +108,20 @@ final class Endpoints {
   private CompletableFuture<Reply> search(Request request) {
     String collection = request.collection();
     CompletableFuture<Reply> reply =
-        backend.search(collection, request.json(SearchRequest.class)).thenApply(Reply::json);
+        service.search(collection, request.json(SearchRequest.class)).thenApply(Reply::json);
     return request.headers().contains(Headers.WANT_ENTRIES)
         ? reply.thenApply(
-            answer -> answer.with(Headers.ENTRIES, String.join(" ", backend.entries(collection))))
+            answer -> answer.with(Headers.ENTRIES, String.join(" ", service.entries(collection))))
         : reply;
   }
 
   private CompletableFuture<Reply> write(Request request) {
-    return saved(backend.write(request.collection(), request.idempotencyKey(), request.body()));
+    return saved(service.write(request.collection(), request.idempotencyKey(), request.body()));
   }
 
   private CompletableFuture<Reply> submit(Request request) {
     return saved(
-        backend.submit(
+        service.submit(
             request.collection(), request.idempotencyKey(), request.json(ChangeRequest.class)));
   }
 
@@ -135,13 +135,13 @@ final class Endpoints {
       throw Checks.bad("a version is a whole number or current, not " + Checks.quote(named));
     }
     long number = named.equals("current") ? Call.GetVersion.CURRENT : Long.parseLong(named);
-    return backend
+    return service
         .call(new Call.GetVersion(request.collection(), number))
         .thenApplyAsync(version -> Reply.json(shape.apply(version)), Thread::startVirtualThread);
   }
 
   private CompletableFuture<Reply> collections(Request request) {
-    return backend
+    return service
         .call(new Call.ListCollections())
         .thenApplyAsync(
             all -> Reply.json(visible(all, request.grant())), Thread::startVirtualThread);
@@ -168,7 +168,7 @@ final class Endpoints {
   private CompletableFuture<Reply> setIndex(Request request) {
     IndexRequest wanted = request.json(IndexRequest.class);
     String field = request.item();
-    return backend
+    return service
         .call(new Call.Describe(request.collection()))
         .thenApply(rules -> wanted.settingsFor(rules.spec().fields(), field))
         .thenCompose(settings -> start(new Call.SetIndex(request.collection(), field, settings)));
@@ -180,7 +180,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> ready() {
-    Optional<String> reason = backend.whyNotReady();
+    Optional<String> reason = service.whyNotReady();
     return completedFuture(
         reason.isPresent()
             ? Reply.refusal(new TidemarkException(ErrorCode.UNAVAILABLE, reason.get()))
@@ -188,11 +188,11 @@ final class Endpoints {
   }
 
   private <R> CompletableFuture<Reply> ask(Call<R> call) {
-    return backend.call(call).thenApply(Reply::json);
+    return service.call(call).thenApply(Reply::json);
   }
 
   /** A call whose work goes on after the reply. */
   private CompletableFuture<Reply> start(Call.OnCollection call) {
-    return backend.call(call).thenApply(status -> Reply.json(202, status));
+    return service.call(call).thenApply(status -> Reply.json(202, status));
   }
 }

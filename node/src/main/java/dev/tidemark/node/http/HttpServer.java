@@ -31,18 +31,18 @@ public final class HttpServer implements AutoCloseable {
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
   private final @Nullable SslContext tls;
   private final @Nullable Tokens tokens;
-  private final Admission admission;
+  private final HttpAdmission admission;
   private final Channel listener;
 
-  private HttpServer(HttpConfig config, Wire wire, Backend backend) throws IOException {
+  private HttpServer(HttpConfig config, Wire wire, HttpService service) throws IOException {
     InetSocketAddress address = config.address(wire.options());
     tls = wire.tls().map(Tls::publicServer).orElse(null);
     tokens = config.tokens() == null ? null : new Tokens(config.tokens());
     boolean checkHost = tokens == null && address.getAddress().isLoopbackAddress();
-    var metrics = new Metrics(backend);
+    var metrics = new Metrics(service);
     admission =
-        new Admission(
-            new Endpoints(backend, metrics).all(),
+        new HttpAdmission(
+            new Endpoints(service, metrics).all(),
             new BrowserGuard(checkHost ? config.host() : null),
             tokens,
             Runtime.getRuntime().maxMemory());
@@ -77,9 +77,9 @@ public final class HttpServer implements AutoCloseable {
     listener = bound.channel();
   }
 
-  public static HttpServer start(HttpConfig config, Wire wire, Backend backend) {
+  public static HttpServer start(HttpConfig config, Wire wire, HttpService service) {
     try {
-      return new HttpServer(config, wire, backend);
+      return new HttpServer(config, wire, service);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -100,7 +100,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(64 << 10);
-    channel.pipeline().addLast(new HttpServerCodec(limits), new Connection(admission, metrics));
+    channel.pipeline().addLast(new HttpServerCodec(limits), new HttpConnection(admission, metrics));
   }
 
   public int port() {

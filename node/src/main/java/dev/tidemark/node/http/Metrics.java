@@ -27,7 +27,7 @@ final class Metrics {
   /** Stands for the call of a request that was refused on its headers. */
   static final String NOT_ADMITTED = "not_admitted";
 
-  private final Backend backend;
+  private final HttpService service;
   private final ClusterMetrics cluster;
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final AtomicBoolean watchingJvm = new AtomicBoolean();
@@ -50,9 +50,9 @@ final class Metrics {
           .withoutExemplars()
           .register(registry);
 
-  Metrics(Backend backend) {
-    this.backend = backend;
-    this.cluster = new ClusterMetrics(backend);
+  Metrics(HttpService service) {
+    this.service = service;
+    this.cluster = new ClusterMetrics(service);
     // A series must exist before its first event for a rate to see that event.
     durations.initLabelValues("search");
     for (ErrorCode code : ErrorCode.values()) {
@@ -63,7 +63,7 @@ final class Metrics {
     gauge(
         "tidemark_ready",
         "Whether this node takes searches.",
-        () -> backend.whyNotReady().isEmpty() ? 1 : 0);
+        () -> service.whyNotReady().isEmpty() ? 1 : 0);
   }
 
   void answered(String call, long nanos) {
@@ -83,7 +83,7 @@ final class Metrics {
   }
 
   CompletableFuture<Reply> scrape() {
-    Vitals vitals = backend.vitals();
+    Vitals vitals = service.vitals();
     return cluster
         .collect()
         .thenApplyAsync(ofCluster -> render(vitals, ofCluster), Thread::startVirtualThread);

@@ -31,8 +31,8 @@ class HttpServerTest {
   private static final String ROWS = "POST /v1/collections/shop/rows";
   private static final String NOTHING_HELD = "tidemark_http_held_bytes 4096.0";
 
-  private final SampleBackend backend = new SampleBackend();
-  @AutoClose private final TestServer server = new TestServer(backend);
+  private final SampleService service = new SampleService();
+  @AutoClose private final TestServer server = new TestServer(service);
 
   @Test
   void plainCurlWorks() {
@@ -40,7 +40,7 @@ class HttpServerTest {
         server.send(
             SEARCH, "{\"text\":\"a&b=%zz\"}", "Content-Type: application/x-www-form-urlencoded");
     assertThat(response.json().at("/hits/0/row/price").asDouble()).isEqualTo(12.5);
-    assertThat(backend.asked).containsExactly(SearchRequest.builder().text("a&b=%zz").build());
+    assertThat(service.asked).containsExactly(SearchRequest.builder().text("a&b=%zz").build());
   }
 
   @Test
@@ -52,7 +52,7 @@ class HttpServerTest {
                 + "Connection: close\r\n\r\n3\r\none\r\n1\r\n,\r\n3\r\ntwo\r\n0\r\n\r\n");
     assertThat(response.status()).isEqualTo(100);
     assertThat(response.body()).startsWith("HTTP/1.1 200").endsWith("{\"change\":41}");
-    assertThat(backend.asked).containsExactly("k one,two");
+    assertThat(service.asked).containsExactly("k one,two");
   }
 
   @Test
@@ -102,14 +102,14 @@ class HttpServerTest {
                 .status())
         .isEqualTo(400);
     TestServer.await(() -> server.send("GET /metrics", "").body().contains(NOTHING_HELD));
-    assertThat(backend.asked).noneMatch(String.class::isInstance);
+    assertThat(service.asked).noneMatch(String.class::isInstance);
   }
 
   @Test
   void aReplyThatIsNotTakenHoldsRoomUntilItsConnectionCloses() throws Exception {
     var hit = new Hit("a", 0, new RawJson(Json.write("x".repeat(32 << 20))));
     var large =
-        new SampleBackend() {
+        new SampleService() {
           @Override
           public CompletableFuture<SearchResponse> search(
               String collection, SearchRequest request) {
@@ -154,13 +154,13 @@ class HttpServerTest {
         .isEqualTo(400);
     assertThat(server.send(SEARCH, "", "X: " + "x".repeat(20_000)).message()).contains("too long");
     assertThat(server.sendRaw("hello\r\n\r\n").status()).isEqualTo(400);
-    assertThat(backend.asked).isEmpty();
+    assertThat(service.asked).isEmpty();
   }
 
   @Test
   void withoutALeaderCallsAreRetryableAndMetricsStillAnswer() {
     var cutOff =
-        new SampleBackend() {
+        new SampleService() {
           @Override
           public <R> CompletableFuture<R> call(Call<R> call) {
             return CompletableFuture.failedFuture(

@@ -52,7 +52,7 @@ class OpenApiTest {
               new CreateRequest(
                   2,
                   2,
-                  SampleBackend.SPEC.fields(),
+                  SampleService.SPEC.fields(),
                   Map.of("look", new IndexRequest(null, 8, 50)),
                   5),
           "submit",
@@ -60,13 +60,13 @@ class OpenApiTest {
                   1,
                   new Change.Compact(
                       List.of(new Change.Input(1, ShardSet.of(0))),
-                      List.of(SampleBackend.CONTENT),
+                      List.of(SampleService.CONTENT),
                       false)),
           "set_index", new IndexRequest("english", null, null),
           "set_copies", new CopiesRequest(3),
           "compact", Map.of());
 
-  @AutoClose private final TestServer server = new TestServer(new SampleBackend());
+  @AutoClose private final TestServer server = new TestServer(new SampleService());
 
   /** The file lets replies gain keys. Here a key that it does not describe is a failure. */
   private static JsonNode closed(JsonNode node) {
@@ -78,8 +78,8 @@ class OpenApiTest {
   }
 
   static List<Endpoint> endpoints() {
-    var backend = new SampleBackend();
-    return new Endpoints(backend, new Metrics(backend)).all();
+    var service = new SampleService();
+    return new Endpoints(service, new Metrics(service)).all();
   }
 
   @Test

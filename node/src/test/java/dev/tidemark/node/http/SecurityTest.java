@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SecurityTest {
   @TempDir Path dir;
 
-  private final SampleBackend backend = new SampleBackend();
+  private final SampleService service = new SampleService();
 
   private String issue(String name, Role role, String scope, int rate) throws IOException {
     return "Authorization: Bearer "
@@ -25,12 +25,12 @@ class SecurityTest {
   }
 
   private TestServer withTokens() {
-    return new TestServer(backend, dir.resolve("tokens.json"), WireOptions.DEFAULT);
+    return new TestServer(service, dir.resolve("tokens.json"), WireOptions.DEFAULT);
   }
 
   /** The names of the calls that get past authentication. */
   private List<String> allowedCalls(TestServer server, String... headers) {
-    return new Endpoints(backend, new Metrics(backend))
+    return new Endpoints(service, new Metrics(service))
         .all().stream()
             .filter(
                 endpoint -> {
@@ -88,7 +88,7 @@ class SecurityTest {
       TokenFile.revoke(dir.resolve("tokens.json"), "old");
       TestServer.await(() -> server.send("GET /v1/nodes", "", old).status() == 401);
       assertThat(allowedCalls(server, fresh))
-          .hasSameSizeAs(new Endpoints(backend, new Metrics(backend)).all());
+          .hasSameSizeAs(new Endpoints(service, new Metrics(service)).all());
     }
   }
 
@@ -130,13 +130,13 @@ class SecurityTest {
       127.0.0.1.example:7400, http://127.0.0.1.example:7400, 403
       """)
   void onlyOurOwnPagesMayCall(String host, String origin, int status) {
-    try (var server = new TestServer(backend)) {
+    try (var server = new TestServer(service)) {
       assertThat(
               server
                   .send("POST /v1/collections/shop/rows", "x", "Host: " + host, "Origin: " + origin)
                   .status())
           .isEqualTo(status);
-      assertThat(backend.asked).hasSize(status == 200 ? 1 : 0);
+      assertThat(service.asked).hasSize(status == 200 ? 1 : 0);
     }
   }
 

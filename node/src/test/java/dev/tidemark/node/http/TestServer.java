@@ -32,13 +32,13 @@ final class TestServer implements AutoCloseable {
   private final Wire wire;
   private final HttpServer server;
 
-  TestServer(Backend backend) {
-    this(backend, null, WireOptions.DEFAULT);
+  TestServer(HttpService service) {
+    this(service, null, WireOptions.DEFAULT);
   }
 
-  TestServer(Backend backend, Path tokens, WireOptions options) {
+  TestServer(HttpService service, Path tokens, WireOptions options) {
     wire = new Wire("n1", 1, options);
-    server = HttpServer.start(new HttpConfig("127.0.0.1", 0, tokens), wire, backend);
+    server = HttpServer.start(new HttpConfig("127.0.0.1", 0, tokens), wire, service);
   }
 
   int port() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An object is charged before its load starts and until its free has succeeded, and no load
  * starts that would pass the budget. Frees start at once and wait for nothing.
  */
-final class Ledger {
+final class ResidentLedger {
   private static final long BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2_000;
 
@@ -40,7 +40,7 @@ final class Ledger {
   private long nowMs;
   private long watchedAtMs;
 
-  Ledger(long budgetBytes, ViewKeeper.Io<?> io, long nowMs) {
+  ResidentLedger(long budgetBytes, ViewKeeper.Io<?> io, long nowMs) {
     this.budgetBytes = budgetBytes;
     this.io = io;
     this.nowMs = nowMs;
@@ -63,9 +63,9 @@ final class Ledger {
     }
   }
 
-  void setRole(Claim claim, Role role) {
-    if (claim.role != role) {
-      claim.role = role;
+  void setPurpose(Claim claim, Purpose purpose) {
+    if (claim.purpose != purpose) {
+      claim.purpose = purpose;
       claim.objects.forEach(resident -> move(resident, resident.state));
     }
   }
@@ -218,11 +218,13 @@ final class Ledger {
     return resident;
   }
 
-  /** The one place where an object's state or role changes, so that all else follows from them. */
+  /**
+   * The one place where an object's state or purpose changes, so that all else follows from them.
+   */
   private void move(Resident resident, State to) {
     State from = resident.state;
-    Role role = resident.strongestClaim();
-    if (from == to && role == resident.role) {
+    Purpose purpose = resident.strongestClaim();
+    if (from == to && purpose == resident.purpose) {
       return;
     }
     if (from == State.QUEUED && !awaitingRoom.remove(resident)) {
@@ -230,7 +232,7 @@ final class Ledger {
     }
     count(resident, -1);
     resident.state = to;
-    resident.role = role;
+    resident.purpose = purpose;
     count(resident, 1);
     roomGrew |= from.charged() && !to.charged();
     switch (to) {

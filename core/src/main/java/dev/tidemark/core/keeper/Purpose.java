@@ -1,7 +1,7 @@
 package dev.tidemark.core.keeper;
 
 /** Why an object is held. With several holders, the first of these that applies counts. */
-enum Role {
+enum Purpose {
   CURRENT,
   NEXT,
   STAGED,

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Works out what each node has yet to hear of where collections, nodes and workers are. */
-final class Directory {
+final class DirectoryNews {
   private final Cell cell;
 
   /** Collections by the revision at which their entries last changed. */
@@ -32,7 +32,7 @@ final class Directory {
   private List<String> workers = List.of();
   private long workersRevision;
 
-  Directory(Cell cell) {
+  DirectoryNews(Cell cell) {
     this.cell = cell;
     this.revision = cell.catalog.revision();
     cell.catalog.collections().forEach(state -> changed(state.spec().name(), state.placedAt()));

@@ -18,7 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Hands writes to workers. Every write has a key, so one that reaches two is saved once. */
-public final class Writes {
+public final class WriteRelay {
   private static final long TIMEOUT_MS = 120_000;
   private static final long HEDGE_MS = 1_000;
 
@@ -26,7 +26,8 @@ public final class Writes {
   private static final long BYTES_PER_MS = 500;
 
   /**
-   * Up to this size, a collection's writes all go to one worker, where they can share a segment.
+   * Up to this size, a collection's writes all go to one worker, which can then gather them without
+   * the store.
    */
   private static final int SMALL_BYTES = 64 << 10;
 
@@ -34,7 +35,7 @@ public final class Writes {
   private final Directory directory;
   private final Peers workers = new Peers();
 
-  public Writes(Wire wire, Directory directory) {
+  public WriteRelay(Wire wire, Directory directory) {
     this.wire = wire;
     this.directory = directory;
   }

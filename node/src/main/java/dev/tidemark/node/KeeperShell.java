@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the view keeper: gives it its events, and carries out what it decides. */
-final class Holder implements ViewKeeper.Io<Slice>, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Holder.class);
+final class KeeperShell implements ViewKeeper.Io<Slice>, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KeeperShell.class);
 
   /** The link knows which coordinator leads, so the keeper need not tell them apart. */
   private static final String LEADER = "leader";
@@ -53,7 +53,7 @@ final class Holder implements ViewKeeper.Io<Slice>, AutoCloseable {
   private long entryTickMs;
   private long trimAtMs;
 
-  Holder(
+  KeeperShell(
       NodeConfig config,
       Wire wire,
       Loader loader,

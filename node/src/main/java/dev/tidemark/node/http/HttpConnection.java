@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * to read it. Pipelined requests wait, with reading switched off.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class Connection extends ChannelInboundHandlerAdapter {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
   /** For a client to start a request, to finish sending one, or to take a reply. */
   private static final long CLIENT_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -52,7 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final class Exchange {
     final HttpRequest head;
     final long startNanos = System.nanoTime();
-    Admission.@Nullable Admitted admitted;
+    HttpAdmission.@Nullable Admitted admitted;
     boolean keepAlive;
     boolean bodyEnded;
     boolean handling;
@@ -65,7 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private final Admission admission;
+  private final HttpAdmission admission;
   private final Metrics metrics;
   private final Deque<HttpObject> waiting = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
@@ -73,7 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private long deadline = System.nanoTime() + CLIENT_NANOS;
   private boolean consuming;
 
-  Connection(Admission admission, Metrics metrics) {
+  HttpConnection(HttpAdmission admission, Metrics metrics) {
     this.admission = admission;
     this.metrics = metrics;
   }
@@ -147,7 +147,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     boolean broken = content.decoderResult().isFailure();
     current.keepAlive &= !broken;
     current.bodyEnded |= broken || content instanceof LastHttpContent;
-    Admission.Admitted admitted = current.admitted;
+    HttpAdmission.Admitted admitted = current.admitted;
     if (current.refused || admitted == null) {
       endIfOver(context, current);
       return;
@@ -174,7 +174,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void handle(
-      ChannelHandlerContext context, Exchange current, Admission.Admitted admitted) {
+      ChannelHandlerContext context, Exchange current, HttpAdmission.Admitted admitted) {
     current.handling = true;
     var request =
         new Request(

@@ -16,7 +16,7 @@ import java.util.List;
  *   <li>{@link Open}.
  * </ol>
  */
-public final class Gate {
+public final class StartUpGate {
   private sealed interface State {}
 
   private record Held() implements State {}

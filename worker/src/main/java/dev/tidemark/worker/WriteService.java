@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** What query nodes ask of a worker. Large writes have their own lane, so small ones never wait. */
-final class Writes implements AutoCloseable {
+final class WriteService implements AutoCloseable {
   private static final long SMALL_BYTES = 128 << 10;
   private static final int MAX_SMALL_WRITES = 512;
   private static final int MAX_LARGE_WRITES = 32;
@@ -19,7 +19,7 @@ final class Writes implements AutoCloseable {
   private final WriteLane small;
   private final WriteLane large;
 
-  Writes(
+  WriteService(
       CatalogClient catalog,
       Courier courier,
       ChangeBuilder builder,

@@ -7,9 +7,9 @@ import dev.tidemark.core.entry.Entry;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.NodeInfo;
-import dev.tidemark.node.http.Backend;
+import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
-import dev.tidemark.node.relay.Writes;
+import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.SearchService;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,9 +18,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Directs the HTTP server's calls to the parts of the node that answer them. */
-record NodeBackend(
-    NodeConfig config, Holder holder, Entry entry, SearchService searches, Writes writes)
-    implements Backend {
+record NodeService(
+    NodeConfig config, KeeperShell shell, Entry entry, SearchService searches, WriteRelay writes)
+    implements HttpService {
   private static final long CALL_TIMEOUT_MS = 10_000;
 
   /** Creating a collection waits for its copies to open. */
@@ -44,13 +44,12 @@ record NodeBackend(
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
-    return holder.link.call(
-        call, call instanceof Call.Create ? CREATE_TIMEOUT_MS : CALL_TIMEOUT_MS);
+    return shell.link.call(call, call instanceof Call.Create ? CREATE_TIMEOUT_MS : CALL_TIMEOUT_MS);
   }
 
   @Override
   public List<String> entries(String collection) {
-    Directory directory = holder.keeper.directory();
+    Directory directory = shell.keeper.directory();
     var urls = new ArrayList<String>();
     for (String id : directory.entries(collection)) {
       NodeInfo node = directory.node(id);
@@ -64,17 +63,17 @@ record NodeBackend(
   /** Losing the coordinators leaves it ready, since searches that carry a version go on. */
   @Override
   public Optional<String> whyNotReady() {
-    if (holder.keeper.caughtUp()) {
+    if (shell.keeper.caughtUp()) {
       return Optional.empty();
     }
     return Optional.of(
-        holder.link.isConnected()
+        shell.link.isConnected()
             ? "loading the current versions"
             : "waiting for a leading coordinator");
   }
 
   @Override
   public Vitals vitals() {
-    return new Vitals(config.budgetBytes(), holder.keeper.memory(), entry.oldestPinMs());
+    return new Vitals(config.budgetBytes(), shell.keeper.memory(), entry.oldestPinMs());
   }
 }

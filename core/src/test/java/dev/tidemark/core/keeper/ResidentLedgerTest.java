@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The budget, the lanes, and loads and frees that go wrong. */
-class LedgerTest {
+class ResidentLedgerTest {
   private final Script node = new Script(Long.MAX_VALUE);
 
   private static String[] names(String prefix, int count) {

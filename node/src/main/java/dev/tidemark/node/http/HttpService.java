@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * block. Each future ends by itself within a bounded time, and a refusal is a {@link
  * TidemarkException}.
  */
-public interface Backend {
+public interface HttpService {
   /** Answers a search that has not yet been through {@link SearchRequest#check}. */
   CompletableFuture<SearchResponse> search(String collection, SearchRequest request);
 

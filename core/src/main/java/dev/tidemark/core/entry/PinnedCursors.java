@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /** The pinned cursors of one entry. Each holds a reference to the route that its pages read. */
-final class Cursors {
+final class PinnedCursors {
   static final int MAX_OPEN = 1_024;
   static final long IDLE_MS = 60_000;
 
@@ -31,7 +31,7 @@ final class Cursors {
   private long lastId;
 
   /** Ids follow {@code seed}, so that a restarted process does not give out the same ones. */
-  Cursors(long seed) {
+  PinnedCursors(long seed) {
     lastId = seed >>> 2;
   }
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class GateTest {
-  private final Gate gate = new Gate();
+class StartUpGateTest {
+  private final StartUpGate gate = new StartUpGate();
 
   private static Standing at(long term, long entryTerm, long index) {
     var end = new LogEnd(entryTerm, index);

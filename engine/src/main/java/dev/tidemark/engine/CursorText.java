@@ -15,11 +15,11 @@ import java.util.zip.CRC32C;
  * A position as text: URL-safe Base64 of a format number, a checksum and the position. The checksum
  * also covers the sort keys, so a cursor that was damaged or is of another order is refused.
  */
-final class Cursors {
+final class CursorText {
   private static final byte FORMAT = 1;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-  private Cursors() {}
+  private CursorText() {}
 
   static String write(Ordering ordering, byte[] position) {
     var bytes = ByteBuffer.allocate(HEADER_BYTES + position.length);

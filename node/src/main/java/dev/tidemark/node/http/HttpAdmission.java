@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides from its headers alone whether a request is taken, so a refusal reads no body. */
-final class Admission {
+final class HttpAdmission {
   /** A request that may now send its body. */
   record Admitted(Endpoint endpoint, List<String> variables, Grant grant, Body body) {}
 
@@ -26,7 +26,7 @@ final class Admission {
   private final Room others;
   private final Room replies;
 
-  Admission(
+  HttpAdmission(
       List<Endpoint> endpoints,
       BrowserGuard browserGuard,
       @Nullable Tokens tokens,

@@ -38,7 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A node that answers every call with a sample in which every optional part is present. */
-class SampleBackend implements Backend {
+class SampleService implements HttpService {
   static final CollectionSpec SPEC =
       CreateRequest.of(
               2,
