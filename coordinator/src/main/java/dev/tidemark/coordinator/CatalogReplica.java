@@ -1,12 +1,12 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.Replica;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 

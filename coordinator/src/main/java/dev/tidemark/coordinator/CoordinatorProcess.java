@@ -15,11 +15,10 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.wire.AdminServer;
+import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -44,8 +43,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final ReplicatedLog log;
   private final ExecutorService appender;
 
-  /** What to close, the latest first. */
-  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private final Closer parts = new Closer();
 
   /** Returns once it is listening, which is before it has passed the gate. */
   public static CoordinatorProcess start(CoordinatorConfig config) throws IOException {
@@ -56,17 +54,18 @@ public final class CoordinatorProcess implements AutoCloseable {
     synchronized (parts) {
       try {
         List<String> ids = config.members().stream().map(Member::id).toList();
-        DataDirectory directory = own(new DataDirectory(config.directory(), config.id(), ids));
+        DataDirectory directory =
+            parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
-        wire = own(new Wire(config.id(), threads, config.wire()));
+        wire = parts.own(new Wire(config.id(), threads, config.wire()));
         appender =
-            own(
+            parts.own(
                 Executors.newSingleThreadExecutor(
                     Thread.ofPlatform().daemon().name("planner-appends").factory()));
         log =
-            own(
+            parts.own(
                 new ReplicatedLog(
                     directory,
                     roster,
@@ -76,7 +75,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     replica,
                     new LogNews()));
         PlannerLoop planner =
-            own(new PlannerLoop(inbox, config.planner(), new Surroundings(), this::fail));
+            parts.own(new PlannerLoop(inbox, config.planner(), new Surroundings(), this::fail));
         metrics.watch(log, inbox, planner);
         listen(config);
       } catch (IOException | RuntimeException e) {
@@ -87,7 +86,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private void listen(CoordinatorConfig config) throws IOException {
-    GroupServer group = own(new GroupServer(log::answer));
+    GroupServer group = parts.own(new GroupServer(log::answer));
     roster.watch(members -> peers.announce(Member.addresses(members)));
     String address =
         wire.listen(
@@ -96,7 +95,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .addTo(peers.handlers())
                 .serve(Network.METHOD, (_, request) -> group.serve(request)));
     if (config.admin() != null) {
-      own(new AdminServer(wire, config.admin(), log::isReady, metrics.registry()));
+      parts.own(new AdminServer(wire, config.admin(), log::isReady, metrics.registry()));
     }
     LOG.info("Coordinator {} is listening on {}", config.id(), address);
   }
@@ -105,11 +104,6 @@ public final class CoordinatorProcess implements AutoCloseable {
   private CompletableFuture<Boolean> commit(LogEntry entry) {
     return CompletableFuture.completedFuture(entry)
         .thenComposeAsync(e -> log.append(Format.encode(e)), appender);
-  }
-
-  private <T extends AutoCloseable> T own(T part) {
-    parts.push(part);
-    return part;
   }
 
   /** Completes once it is closed, or fails if it had to stop itself, as on a full disk. */
@@ -129,27 +123,15 @@ public final class CoordinatorProcess implements AutoCloseable {
         .name("coordinator-stop")
         .start(
             () -> {
-              closeParts();
+              parts.close();
               stopped.completeExceptionally(cause);
             });
   }
 
   @Override
   public void close() {
-    closeParts();
+    parts.close();
     stopped.complete(null);
-  }
-
-  private void closeParts() {
-    synchronized (parts) {
-      while (!parts.isEmpty()) {
-        try {
-          parts.pop().close();
-        } catch (Exception e) {
-          LOG.warn("A part of the coordinator did not close cleanly", e);
-        }
-      }
-    }
   }
 
   private ClusterStatus withMembers(ClusterStatus status) {

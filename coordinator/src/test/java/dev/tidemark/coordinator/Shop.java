@@ -21,10 +21,10 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
-import dev.tidemark.store.Checksums;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -65,8 +65,9 @@ final class Shop implements LiveCatalog {
     String file = new FileName(state(name).spec().id(), catalog.uploadEpoch(), "f" + ++files) + "";
     byte[] bytes = "rows %04d ... index %04d".formatted(files, files).getBytes(UTF_8);
     store.put(file, Payload.of(bytes));
-    var rows = new StoredObject(file, 0, 9, Checksums.crc32c(bytes, 0, 9));
-    var index = new StoredObject(file, 14, 10, Checksums.crc32c(bytes, 14, 10));
+    var rows = new StoredObject(file, 0, 9, StoredObject.checksum(ByteBuffer.wrap(bytes, 0, 9)));
+    var index =
+        new StoredObject(file, 14, 10, StoredObject.checksum(ByteBuffer.wrap(bytes, 14, 10)));
     return new Content(SHARDS, 3, 1, rows, List.of(new Index("title", STANDARD, index)));
   }
 

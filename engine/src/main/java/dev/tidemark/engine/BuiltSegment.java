@@ -25,6 +25,7 @@ public record BuiltSegment(
   }
 
   static StoredObject objectAt(String file, long offset, byte[] bytes) {
-    return new StoredObject(file, offset, bytes.length, Checksums.crc32c(ByteBuffer.wrap(bytes)));
+    return new StoredObject(
+        file, offset, bytes.length, StoredObject.checksum(ByteBuffer.wrap(bytes)));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import static dev.tidemark.engine.InvalidObjectException.require;
+import static dev.tidemark.engine.InvalidObjectException.requireIntact;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Row;
@@ -146,7 +147,7 @@ final class ChangeVerifier {
   private void checkIndex(Index index, IndexLabel label, List<SealedRow> rows) throws IOException {
     engine.checkIndex(
         label,
-        Checksums.check(index.object(), source.read(index.object())),
+        requireIntact(index.object(), source.read(index.object())),
         SealedRow.valuesOf(spec, label.field(), rows));
   }
 }

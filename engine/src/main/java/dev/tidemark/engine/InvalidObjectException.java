@@ -1,5 +1,7 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.model.StoredObject;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 
 /** An object is corrupt, of an unknown format, or not the one that its segment needs. */
@@ -20,6 +22,12 @@ public final class InvalidObjectException extends RuntimeException {
     if (!holds) {
       throw new InvalidObjectException(format.formatted(arguments));
     }
+  }
+
+  /** Returns {@code bytes} if they are those of {@code object}. */
+  public static ByteBuffer requireIntact(StoredObject object, ByteBuffer bytes) {
+    require(object.matches(bytes), "%s does not match its length and checksum", object.id());
+    return bytes;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tidemark.engine;
 
+import static dev.tidemark.engine.InvalidObjectException.requireIntact;
+
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.model.CollectionSpec;
@@ -90,7 +92,7 @@ final class RowMerge {
   private RowTable table(StoredObject object) throws IOException {
     RowTable table = tables.get(object);
     if (table == null) {
-      table = engine.readRows(spec, Checksums.check(object, source.read(object)));
+      table = engine.readRows(spec, requireIntact(object, source.read(object)));
       tables.put(object, table);
     }
     return table;

@@ -12,6 +12,7 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -152,7 +153,7 @@ public final class SegmentBuilder {
   private BuiltSegment build(List<SealedRow> rows, boolean urgent) {
     ShardSet shards = shardsOf(rows);
     byte[] object = engine.writeRows(spec, rows);
-    int crc32c = Checksums.crc32c(ByteBuffer.wrap(object));
+    int crc32c = StoredObject.checksum(ByteBuffer.wrap(object));
     var indexes = new ArrayList<BuiltIndex>();
     for (Field field : spec.fields()) {
       IndexSettings settings = spec.indexes().get(field.name());

@@ -1,5 +1,8 @@
 package dev.tidemark.model;
 
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
 /**
  * An immutable, checksummed run of bytes in the store: a segment's rows, or one index. It is loaded
  * and freed on its own, although several may share a file so that a seal is one upload.
@@ -12,6 +15,18 @@ public record StoredObject(String file, long offset, long length, int crc32c) {
   public static final long HEAP_BYTES = 16 << 10;
 
   private static final long PAGE_BYTES = 4 << 10;
+
+  /** The {@link #crc32c} of the bytes that remain in a buffer, which it leaves as it is. */
+  public static int checksum(ByteBuffer bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes.duplicate());
+    return (int) crc.getValue();
+  }
+
+  /** Whether these are its bytes, by length and checksum. */
+  public boolean matches(ByteBuffer bytes) {
+    return bytes.remaining() == length && checksum(bytes) == crc32c;
+  }
 
   /** What the object counts against a node's budget while it is resident. */
   public long charge() {

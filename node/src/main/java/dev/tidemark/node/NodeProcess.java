@@ -15,19 +15,15 @@ import dev.tidemark.node.search.ShardServer;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.wire.Addresses;
+import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.DirectoryLock;
-import dev.tidemark.wire.FaultPlan;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,8 +34,7 @@ public final class NodeProcess implements AutoCloseable {
   /** The entry sends an unanswered confirmation again well before this. */
   private static final long CONFIRM_TIMEOUT_MS = 3_000;
 
-  /** The last to be opened comes first. */
-  private final Deque<AutoCloseable> parts;
+  private final Closer parts;
 
   private final SearchPool pool;
   private final KeeperShell shell;
@@ -47,30 +42,33 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Starts a node, which joins the cluster as soon as a coordinator leads. */
   public static NodeProcess start(NodeConfig config) throws IOException {
-    var parts = new ArrayDeque<AutoCloseable>();
+    var parts = new Closer();
     try {
       return new NodeProcess(config, parts);
     } catch (IOException | RuntimeException e) {
-      closeAll(parts);
+      parts.close();
       throw e;
     }
   }
 
-  private NodeProcess(NodeConfig config, Deque<AutoCloseable> parts) throws IOException {
+  private NodeProcess(NodeConfig config, Closer parts) throws IOException {
     this.parts = parts;
-    own(new DirectoryLock(config.dir()));
-    Wire wire = own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
-    ObjectStore store = own(ObjectStore.open(config.store()));
-    wire.faults().watch(plan -> store.setConditions(conditions(config, plan)));
+    parts.own(new DirectoryLock(config.dir()));
+    Wire wire = parts.own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
+    ObjectStore store = parts.own(ObjectStore.open(config.store()));
+    wire.faults()
+        .watch(
+            plan ->
+                store.setConditions(StoreConditions.parse(config.storeConditions(), plan.store())));
     Engine engine = Engine.configured();
-    EventLog events = own(new EventLog(config.eventLog()));
+    EventLog events = parts.own(new EventLog(config.eventLog()));
     Loader loader =
-        own(new Loader(engine, store, config.dir().resolve("cache"), wire.faults(), events));
-    pool = own(new SearchPool(config.cores()));
+        parts.own(new Loader(engine, store, config.dir().resolve("cache"), wire.faults(), events));
+    pool = parts.own(new SearchPool(config.cores()));
 
     long incarnation = new SecureRandom().nextLong();
     var entry = new Entry(config.id(), incarnation, new EntryIo(), wire.nowMs());
-    shell = own(new KeeperShell(config, wire, loader, events, engine, entry, incarnation));
+    shell = parts.own(new KeeperShell(config, wire, loader, events, engine, entry, incarnation));
     Directory directory = shell.keeper.directory();
     var shards = new ShardServer(config.id(), shell.keeper, pool);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
@@ -85,7 +83,7 @@ public final class NodeProcess implements AutoCloseable {
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
     var service = new NodeService(config, shell, entry, searches, new WriteRelay(wire, directory));
-    HttpServer http = own(HttpServer.start(config.http(), wire, service));
+    HttpServer http = parts.own(HttpServer.start(config.http(), wire, service));
     String scheme = wire.tls().isPresent() ? "https://" : "http://";
     url =
         Objects.requireNonNullElse(
@@ -111,30 +109,8 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  private static StoreConditions conditions(NodeConfig config, FaultPlan plan) {
-    return StoreConditions.parse(
-        Stream.of(config.storeConditions(), plan.store())
-            .filter(text -> !text.isEmpty())
-            .collect(Collectors.joining(",")));
-  }
-
-  private <T extends AutoCloseable> T own(T part) {
-    parts.push(part);
-    return part;
-  }
-
   @Override
   public void close() {
-    closeAll(parts);
-  }
-
-  private static void closeAll(Deque<AutoCloseable> parts) {
-    for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
-      try {
-        part.close();
-      } catch (Exception e) {
-        LOG.warn("Cannot close {}", part.getClass().getSimpleName(), e);
-      }
-    }
+    parts.close();
   }
 }

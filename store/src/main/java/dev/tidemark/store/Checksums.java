@@ -13,13 +13,6 @@ import java.util.zip.CRC32C;
 public final class Checksums {
   private Checksums() {}
 
-  /** The value for {@link StoredObject#crc32c}. */
-  public static int crc32c(byte[] bytes, int offset, int length) {
-    var crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
-  }
-
   /** Whether {@code file} holds the object's bytes and nothing else. */
   public static boolean matches(StoredObject object, Path file) throws IOException {
     if (Files.size(file) != object.length()) {

@@ -47,6 +47,11 @@ public record StoreConditions(
     p99Ms = Math.max(p99Ms, p50Ms);
   }
 
+  /** {@code base} with the settings of {@code overrides} on top. Either may be empty. */
+  public static StoreConditions parse(String base, String overrides) {
+    return parse(overrides.isEmpty() ? base : base + "," + overrides);
+  }
+
   public static StoreConditions parse(String text) {
     double[] values = NONE.values();
     for (String setting : text.split(",", -1)) {

@@ -7,6 +7,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException.Reason;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ abstract class StoreContract {
   abstract String location();
 
   static StoredObject range(int offset, int length) {
-    return new StoredObject(FILE, offset, length, Checksums.crc32c(BYTES, offset, length));
+    return new StoredObject(
+        FILE, offset, length, StoredObject.checksum(ByteBuffer.wrap(BYTES, offset, length)));
   }
 
   static byte[] bytesOf(StoredObject object) {

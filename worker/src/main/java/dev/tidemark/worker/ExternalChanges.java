@@ -8,6 +8,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
@@ -58,7 +59,7 @@ final class ExternalChanges {
     BuildRules rules = catalog.freshRules(request.collection());
     CollectionSpec spec = rules.spec();
     Change change = request.change();
-    long digest = Digests.of(Cbor.write(change));
+    long digest = Sha256.first64Bits(Cbor.write(change));
     String key = Objects.requireNonNullElse(request.key(), "change-" + Long.toHexString(digest));
     Function<Change, Call.Saved> submit =
         what -> catalog.call(new Call.Submit(spec.name(), spec.id(), key, digest, what, true));

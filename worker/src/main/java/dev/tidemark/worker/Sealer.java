@@ -6,6 +6,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.WorkerProtocol;
@@ -78,7 +79,8 @@ final class Sealer {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");
     }
     courier.deliver(spec.name(), change);
-    var submit = new Call.Submit(spec.name(), spec.id(), key, Digests.of(body), change, false);
+    var submit =
+        new Call.Submit(spec.name(), spec.id(), key, Sha256.first64Bits(body), change, false);
     return catalog.submit(submit, () -> builder.discard(change));
   }
 }

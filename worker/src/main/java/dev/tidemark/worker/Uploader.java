@@ -9,12 +9,12 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.store.Checksums;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -116,7 +116,7 @@ final class Uploader {
     for (BuiltIndex index : segment.indexes()) {
       indexes.add(index.at(files.get(1 + indexes.size()), 0));
     }
-    int crc32c = Checksums.crc32c(rows, 0, rows.length);
+    int crc32c = StoredObject.checksum(ByteBuffer.wrap(rows));
     return uploaded(segment, new StoredObject(files.getFirst(), 0, rows.length, crc32c), indexes);
   }
 

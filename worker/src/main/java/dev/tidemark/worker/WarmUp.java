@@ -14,6 +14,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.List;
@@ -48,6 +49,6 @@ final class WarmUp {
     List<BuiltSegment> built =
         new SegmentBuilder(Engine.configured(), rules).seal(new RowParser(spec).parseLines(body));
     var change = new Change.Seal(SegmentFile.of("", built).contents());
-    Cbor.write(new Call.Submit(spec.name(), 0, null, Digests.of(body), change, false));
+    Cbor.write(new Call.Submit(spec.name(), 0, null, Sha256.first64Bits(body), change, false));
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.wire.AdminServer;
+import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.RecentObjects;
@@ -13,8 +14,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -27,8 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class WorkerProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
 
-  /** What has been started, to be closed in reverse. */
-  private final Deque<AutoCloseable> parts;
+  private final Closer parts;
 
   private final String address;
   private final JobLanes jobs;
@@ -38,32 +36,31 @@ public final class WorkerProcess implements AutoCloseable {
 
   /** Returns once it listens. It finds the leading coordinator in the background. */
   public static WorkerProcess start(WorkerConfig config) throws IOException {
-    var parts = new ArrayDeque<AutoCloseable>();
+    var parts = new Closer();
     try {
       return new WorkerProcess(config, parts);
     } catch (IOException | RuntimeException e) {
-      closeAll(parts);
+      parts.close();
       throw e;
     }
   }
 
-  private WorkerProcess(WorkerConfig config, Deque<AutoCloseable> parts) throws IOException {
+  private WorkerProcess(WorkerConfig config, Closer parts) throws IOException {
     this.parts = parts;
     long heap = Runtime.getRuntime().maxMemory();
-    own(new DirectoryLock(config.dir()));
-    Wire wire = own(new Wire(config.id(), 1, config.wire()));
-    ObjectStore store = own(ObjectStore.open(config.store()));
+    parts.own(new DirectoryLock(config.dir()));
+    Wire wire = parts.own(new Wire(config.id(), 1, config.wire()));
+    ObjectStore store = parts.own(ObjectStore.open(config.store()));
     store.setConditions(StoreConditions.parse(config.storeConditions()));
     wire.faults()
         .watch(
             plan ->
-                store.setConditions(
-                    StoreConditions.parse(conditions(config.storeConditions(), plan.store()))));
+                store.setConditions(StoreConditions.parse(config.storeConditions(), plan.store())));
 
     control = Executors.newSingleThreadScheduledExecutor(Threads.named("control"));
     var started = new CompletableFuture<WorkerProcess>();
     CoordinatorLink link =
-        own(
+        parts.own(
             new CoordinatorLink(
                 wire,
                 config.coordinators(),
@@ -73,7 +70,7 @@ public final class WorkerProcess implements AutoCloseable {
                     started.join().received(message);
                   }
                 }));
-    parts.push(control::shutdownNow);
+    parts.<AutoCloseable>own(control::shutdownNow);
 
     WarmUp.run();
     var metrics = new WorkerMetrics();
@@ -81,24 +78,24 @@ public final class WorkerProcess implements AutoCloseable {
     var courier = new Courier(wire, link, recent);
     var catalog = new CatalogClient(link, wire::nowMs);
     ChangeBuilder builder =
-        own(new ChangeBuilder(store, emptyScratch(config.dir()), recent, catalog::forUpload));
+        parts.own(new ChangeBuilder(store, emptyScratch(config.dir()), recent, catalog::forUpload));
     var runner =
         new JobRunner(
             catalog,
             courier,
             builder,
             store,
-            new Hedger(own(new Threads())),
+            new Hedger(parts.own(new Threads())),
             new BuildMemory(heap / 3));
-    jobs = own(new JobLanes(runner, config.slots(), link::send, metrics));
+    jobs = parts.own(new JobLanes(runner, config.slots(), link::send, metrics));
     metrics.gauge("tidemark_worker_jobs", "Jobs running or queued.", jobs::running);
     String bound =
         wire.listen(
             config.listen(),
-            own(new WriteService(catalog, courier, builder, metrics, heap / 2)).handlers());
+            parts.own(new WriteService(catalog, courier, builder, metrics, heap / 2)).handlers());
     address = Objects.requireNonNullElse(config.advertise(), bound);
     if (config.admin() != null) {
-      own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));
+      parts.own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));
     }
 
     started.complete(this);
@@ -126,10 +123,6 @@ public final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  private static String conditions(String configured, String injected) {
-    return injected.isEmpty() ? configured : configured + "," + injected;
-  }
-
   private static Path emptyScratch(Path dir) throws IOException {
     Path scratch = Files.createDirectories(dir.resolve("scratch"));
     try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(scratch, "*.tmp")) {
@@ -140,24 +133,9 @@ public final class WorkerProcess implements AutoCloseable {
     return scratch;
   }
 
-  private <T extends AutoCloseable> T own(T part) {
-    parts.push(part);
-    return part;
-  }
-
   /** Lets the writes in hand finish, and abandons its jobs, which the planner gives out again. */
   @Override
-  public synchronized void close() {
-    closeAll(parts);
-  }
-
-  private static void closeAll(Deque<AutoCloseable> parts) {
-    while (!parts.isEmpty()) {
-      try {
-        parts.pop().close();
-      } catch (Exception e) {
-        LOG.warn("Could not stop cleanly", e);
-      }
-    }
+  public void close() {
+    parts.close();
   }
 }

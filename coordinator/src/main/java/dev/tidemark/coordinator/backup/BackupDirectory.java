@@ -1,11 +1,11 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.Checksums;
 import dev.tidemark.wire.DirectoryLock;
+import dev.tidemark.wire.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

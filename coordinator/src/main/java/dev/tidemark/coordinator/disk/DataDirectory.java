@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.disk;
 
 import dev.tidemark.wire.DirectoryLock;
+import dev.tidemark.wire.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator.group;
 
-import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.coordinator.disk.DurableFiles;
+import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

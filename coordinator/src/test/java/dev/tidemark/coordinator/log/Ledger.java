@@ -2,8 +2,8 @@ package dev.tidemark.coordinator.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidemark.coordinator.disk.DurableFiles;
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;

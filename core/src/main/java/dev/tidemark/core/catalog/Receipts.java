@@ -1,10 +1,8 @@
 package dev.tidemark.core.catalog;
 
-import java.nio.ByteBuffer;
+import dev.tidemark.model.Sha256;
 import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -76,12 +74,7 @@ public final class Receipts {
    * refused as a conflict and nothing is lost.
    */
   public static long key(long collectionId, String text) {
-    try {
-      byte[] bytes = (collectionId + ":" + text).getBytes(StandardCharsets.UTF_8);
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes)).getLong();
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    return Sha256.first64Bits((collectionId + ":" + text).getBytes(StandardCharsets.UTF_8));
   }
 
   public Optional<Receipt> find(long key) {

@@ -1,6 +1,7 @@
 package dev.tidemark.engine.lucene;
 
-import dev.tidemark.engine.Checksums;
+import static dev.tidemark.engine.InvalidObjectException.requireIntact;
+
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
@@ -80,7 +81,7 @@ public final class LuceneEngine implements Engine {
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer bytes =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
-      Checksums.check(object, bytes);
+      requireIntact(object, bytes);
       return new Mapped(
           object, arena, RowsObject.isOne(bytes) ? new RowsObject(bytes) : IndexObject.read(bytes));
     } catch (IOException | RuntimeException | Error e) {

@@ -2,7 +2,6 @@ package dev.tidemark.engine.lucene;
 
 import static dev.tidemark.engine.InvalidObjectException.require;
 
-import dev.tidemark.engine.Checksums;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.SealedRow;
@@ -10,6 +9,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.StoredObject;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -129,7 +129,7 @@ final class RowsObject implements RowTable {
                     .append(f.type())
                     .append(':')
                     .append(f.dimensions()));
-    return Checksums.crc32c(StandardCharsets.UTF_8.encode(text.toString()));
+    return StoredObject.checksum(StandardCharsets.UTF_8.encode(text.toString()));
   }
 
   void checkLayout(int wanted) {

@@ -1,12 +1,13 @@
 package dev.tidemark.engine.example;
 
+import static dev.tidemark.engine.InvalidObjectException.requireIntact;
+
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.ShardView;
-import dev.tidemark.engine.Checksums;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
@@ -151,7 +152,7 @@ public final class KeyValueEngine implements Engine {
 
   @Override
   public OpenObject open(Path file, StoredObject object) throws IOException {
-    return parse(Checksums.check(object, ByteBuffer.wrap(Files.readAllBytes(file))));
+    return parse(requireIntact(object, ByteBuffer.wrap(Files.readAllBytes(file))));
   }
 
   @Override

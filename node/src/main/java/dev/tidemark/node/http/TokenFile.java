@@ -3,14 +3,13 @@ package dev.tidemark.node.http;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -75,23 +74,14 @@ public record TokenFile(int format, List<Entry> tokens) {
 
   /** Replaces the file whole, since running nodes read it. */
   private static void write(Path file, List<Entry> entries) throws IOException {
-    Path fresh = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(
-        fresh,
+    String json =
         Json.MAPPER
-                .writerWithDefaultPrettyPrinter()
-                .writeValueAsString(new TokenFile(FORMAT, entries))
-            + "\n");
-    Files.move(fresh, file, StandardCopyOption.ATOMIC_MOVE);
+            .writerWithDefaultPrettyPrinter()
+            .writeValueAsString(new TokenFile(FORMAT, entries));
+    DurableFiles.replace(file, out -> out.write((json + "\n").getBytes(StandardCharsets.UTF_8)));
   }
 
   static String hash(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(
-              MessageDigest.getInstance("SHA-256").digest(token.getBytes(StandardCharsets.UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JVM has SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Sha256.of(token.getBytes(StandardCharsets.UTF_8)));
   }
 }

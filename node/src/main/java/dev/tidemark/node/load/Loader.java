@@ -6,12 +6,12 @@ import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.node.load.EventLog.Kind;
-import dev.tidemark.store.Checksums;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Faults;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -118,9 +118,7 @@ public final class Loader implements AutoCloseable {
   private Path fetch(StoredObject object, Download download)
       throws IOException, InterruptedException {
     Optional<byte[]> bytes =
-        delivered
-            .take(object)
-            .filter(sent -> Checksums.crc32c(sent, 0, sent.length) == object.crc32c());
+        delivered.take(object).filter(sent -> object.matches(ByteBuffer.wrap(sent)));
     if (bytes.isEmpty()) {
       return download.await(loads);
     }

@@ -1,4 +1,4 @@
-package dev.tidemark.coordinator.disk;
+package dev.tidemark.wire;
 
 import java.io.IOException;
 import java.io.OutputStream;
