@@ -52,7 +52,7 @@ public final class CoordinatorLink implements AutoCloseable {
    *     It must not block, and may be called before this constructor returns.
    */
   public CoordinatorLink(Wire wire, List<String> coordinators, Consumer<ToPeer> receiver) {
-    this.loop = wire.eventLoops().next();
+    this.loop = wire.linkLoop();
     this.receiver = receiver;
     this.wire = wire;
     coordinators.forEach(this::dial);

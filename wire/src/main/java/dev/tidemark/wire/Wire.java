@@ -46,6 +46,7 @@ public final class Wire implements AutoCloseable {
   private final @Nullable SslContext clientTls;
   private final Faults faults = new Faults();
   private final EventLoopGroup eventLoops;
+  private final EventLoopGroup linkLoops;
   private final Map<EventLoop, Map<String, Dialer>> pools = new LinkedHashMap<>();
   private final long startNanos = System.nanoTime();
 
@@ -58,11 +59,8 @@ public final class Wire implements AutoCloseable {
     this.id = id;
     this.options = options;
     clientTls = tls().map(Tls::client).orElse(null);
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory("wire", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops = newLoops(threads, "wire");
+    linkLoops = newLoops(1, "link");
     for (EventExecutor loop : eventLoops) {
       pools.put((EventLoop) loop, new ConcurrentHashMap<>());
     }
@@ -73,6 +71,18 @@ public final class Wire implements AutoCloseable {
           eventLoops.scheduleWithFixedDelay(
               () -> faults.reload(file), Faults.RELOAD_MS, Faults.RELOAD_MS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private static EventLoopGroup newLoops(int threads, String name) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** A loop apart for the coordinators' link, so that a flood of searches cannot silence a node. */
+  EventLoop linkLoop() {
+    return linkLoops.next();
   }
 
   public String id() {
@@ -214,6 +224,8 @@ public final class Wire implements AutoCloseable {
   /** Closes every listener and connection. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+    for (EventLoopGroup loops : List.of(linkLoops, eventLoops)) {
+      loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+    }
   }
 }
