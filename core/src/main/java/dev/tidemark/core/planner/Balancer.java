@@ -29,9 +29,11 @@ final class Balancer {
 
   private final Cell cell;
   private final Placer placer;
+  private final Packer packer;
   private int round;
 
-  Balancer(Cell cell, Placer placer) {
+  Balancer(Cell cell, Placer placer, Packer packer) {
+    this.packer = packer;
     this.cell = cell;
     this.placer = placer;
   }
@@ -64,6 +66,9 @@ final class Balancer {
     }
     List<Node> targets = nodes.subList(0, Math.min(TARGETS, nodes.size()));
     sources.stream().limit(MOVES_PER_ROUND).forEach(source -> relieve(source, targets));
+    if (!spread) {
+      packer.pack((1 + EMPTY_SHARE) / 2 * mean, (mean + 3 * high) / 4);
+    }
   }
 
   /** Whether some step or copy cannot fit on the node. */
@@ -121,7 +126,7 @@ final class Balancer {
         .map(home -> new Move(plan, home, home.shards().equals(shards)));
   }
 
-  private static boolean keepsZonesApart(Plan plan, ShardSet shards, Node source, Node target) {
+  static boolean keepsZonesApart(Plan plan, ShardSet shards, Node source, Node target) {
     String zone = target.info.zone();
     return isShort(source)
         || zone.equals(source.info.zone())

@@ -8,15 +8,18 @@ import java.util.Set;
 /** Gives a hot collection more copies, and takes them away when it has cooled. */
 final class Heat {
   /** A node whose searches use this share of its cores sheds load, if the others are calmer. */
-  private static final double HOT = 0.35;
+  private static final double HOT = 0.25;
+
+  /** A hot collection gets enough copies to use this share of each of its nodes. */
+  private static final double WARM = 0.1;
 
   /** A copy goes if those that stay would then use less than this share of their nodes. */
-  private static final double COOL = 0.1;
+  private static final double COOL = 0.06;
 
   private static final long COOL_FOR_MS = 30_000;
 
   /** Lets the last copy take its load, and the reports show it, before another is added. */
-  private static final long SETTLE_MS = 3_000;
+  private static final long SETTLE_MS = 2_000;
 
   /** Every copy loads every seal, so there is a limit to what more of them can gain. */
   private static final int MAX_COPIES = 32;
@@ -51,17 +54,20 @@ final class Heat {
     widened.forEach(this::narrowIfCool);
   }
 
+  /**
+   * Goes straight to as many copies as the heat needs, since the two that it had may be drowning.
+   */
   private void widen(Plan plan, int nodes) {
+    int most = Math.min(nodes, MAX_COPIES);
     boolean settled =
         placedCopies(plan) == plan.wantedCopies()
             && plan.inSync().containsAll(plan.state.placement().serving());
     if (!settled) {
       plan.widenAt = cell.now + SETTLE_MS;
-    } else if (cell.now >= plan.widenAt && plan.wantedCopies() < Math.min(nodes, MAX_COPIES)) {
+    } else if (cell.now >= plan.widenAt && plan.wantedCopies() < most) {
+      long needed = Math.round(plan.wantedCopies() * meanLoad(plan) / WARM);
       plan.extraCopies =
-          Math.min(
-              plan.extraCopies + Math.max(1, plan.wantedCopies() / 2),
-              Math.min(nodes, MAX_COPIES) - plan.state.spec().copies());
+          Math.clamp(needed, plan.wantedCopies() + 1, most) - plan.state.spec().copies();
       plan.widenAt = cell.now + SETTLE_MS;
       plan.hotAt = cell.now;
       widened.add(plan);
@@ -69,9 +75,12 @@ final class Heat {
     }
   }
 
+  private static double meanLoad(Plan plan) {
+    return plan.holders.values().stream().mapToDouble(Heat::load).average().orElse(0);
+  }
+
   private void narrowIfCool(Plan plan) {
-    double mean = plan.holders.values().stream().mapToDouble(Heat::load).average().orElse(0);
-    if (mean * plan.wantedCopies() / (plan.wantedCopies() - 1) >= COOL) {
+    if (meanLoad(plan) * plan.wantedCopies() / (plan.wantedCopies() - 1) >= COOL) {
       plan.hotAt = cell.now;
     } else if (cell.now - plan.hotAt >= COOL_FOR_MS) {
       plan.extraCopies--;

@@ -51,6 +51,7 @@ public final class Leader {
   private final Barrier barrier;
   private final Placer placer;
   private final Balancer balancer;
+  private final Packer packer;
   private final Heat heat;
   private final Jobs jobs;
   private final Lifecycle lifecycle;
@@ -72,7 +73,8 @@ public final class Leader {
     losses = new Losses(cell, promotion);
     barrier = new Barrier(cell);
     placer = new Placer(cell, directory);
-    balancer = new Balancer(cell, placer);
+    packer = new Packer(cell, placer);
+    balancer = new Balancer(cell, placer, packer);
     heat = new Heat(cell);
     var chores = new Chores(cell);
     jobs = new Jobs(cell, chores, directory);
@@ -176,6 +178,7 @@ public final class Leader {
     Reservations.weigh(plan);
 
     placer.advance(plan);
+    packer.note(plan);
     jobs.review(plan);
     sessions.publish(plan);
     wakeWaiters.forEach(Runnable::run);

@@ -181,7 +181,7 @@ final class Placer {
     // A node that has not yet spoken to this planner may only be starting, with the whole cluster.
     boolean orphaned =
         plan.missingFrom(live).intersects(copy.shards())
-            && (isLost(node) || (node.heard && node.downFor(ORPHAN_MS, cell.now)));
+            && (isLost(node) || (node.heard && node.downFor(ORPHAN_MS, cell.now) && !isOutage()));
     boolean sick =
         holder.stalledAt >= 0
             && cell.now - holder.stalledAt >= cell.settings.replaceAfterMs()
@@ -241,6 +241,12 @@ final class Placer {
                 place(
                     plan,
                     plan.state.placement().assign(copy.node(), copy.shards().minus(surplus))));
+  }
+
+  /** Many nodes falling silent at once is overload or the network, which moves would make worse. */
+  private boolean isOutage() {
+    long silent = cell.nodes.values().stream().filter(node -> !node.live && !isLost(node)).count();
+    return silent > Math.max(2, cell.nodes.size() / 50);
   }
 
   private boolean isLost(Node node) {

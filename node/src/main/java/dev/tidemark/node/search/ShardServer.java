@@ -40,6 +40,10 @@ public final class ShardServer {
   }
 
   private static final long LIGHT_MICROS = 1_000;
+
+  /** About what a search costs outside the engine: sockets, JSON and wake-ups. */
+  private static final long HANDLING_MICROS = 200;
+
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final String self;
@@ -121,7 +125,9 @@ public final class ShardServer {
       }
       return parts;
     } finally {
-      slices.getFirst().spent((CPU.getCurrentThreadCpuTime() - startNanos) / 1_000);
+      slices
+          .getFirst()
+          .spent((CPU.getCurrentThreadCpuTime() - startNanos) / 1_000 + HANDLING_MICROS);
     }
   }
 }
