@@ -34,9 +34,6 @@
         <configuration>
           <!-- One JVM, and so one cluster at a time, for every four cores. -->
           <forkCount>0.25C</forkCount>
-          <systemPropertyVariables>
-            <fork>${surefire.forkNumber}</fork>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

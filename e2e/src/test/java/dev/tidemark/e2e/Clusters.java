@@ -36,7 +36,7 @@ final class Clusters {
    */
   static synchronized LocalCluster shared() {
     if (shared == null) {
-      shared = named("shared-" + System.getProperty("fork", "1")).start();
+      shared = named("shared-" + ProcessHandle.current().pid()).start();
     }
     return shared;
   }
