@@ -67,7 +67,7 @@ final class Chores {
     Stream<Job> replacements =
         Stream.concat(compactions.wanted(), rebuilds(plan, rules, compactions));
     return Stream.concat(
-        fold(plan, rules).stream(),
+        fold(plan, rules, compactions).stream(),
         replacements.filter(
             job ->
                 outstanding < MAX_OUTSTANDING
@@ -122,20 +122,23 @@ final class Chores {
                         && swap.index().field().equals(field));
   }
 
-  private Optional<Job> fold(Plan plan, BuildRules rules) {
+  private Optional<Job> fold(Plan plan, BuildRules rules, Compactions compactions) {
     List<Waiting.Seal> seals = plan.state.sealsBehindNext();
     if (seals.isEmpty() || plan.jobs.values().stream().anyMatch(job -> job instanceof Job.Fold)) {
       return Optional.empty();
     }
     List<Segment> inputs =
-        foldable(plan, seals, rules).stream().flatMap(seal -> seal.segments().stream()).toList();
+        foldable(plan, seals, rules, compactions).stream()
+            .flatMap(seal -> seal.segments().stream())
+            .toList();
     boolean quick =
         inputs.stream().mapToLong(segment -> segment.content().rowCount()).sum()
             <= Compactions.QUICK_ROWS;
     return inputs.isEmpty() ? Optional.empty() : Optional.of(new Job.Fold(rules, inputs, quick));
   }
 
-  private List<Waiting.Seal> foldable(Plan plan, List<Waiting.Seal> seals, BuildRules rules) {
+  private List<Waiting.Seal> foldable(
+      Plan plan, List<Waiting.Seal> seals, BuildRules rules, Compactions compactions) {
     // Folding one seal alone builds its lost index again.
     for (Waiting.Seal seal : seals) {
       if (!plan.lost.isEmpty()
@@ -145,13 +148,19 @@ final class Chores {
         return List.of(seal);
       }
     }
-    // Later seals may have deleted or replaced the rows that do not fit.
+    // Later seals may have deleted or replaced the rows that do not fit. It is the last resort:
+    // a fold enters whole, where its seals might have passed one at a time.
     Plan.Shortage shortage = plan.shortage;
     if (shortage != null
         && shortage.lasting()
         && cell.now - shortage.since() >= FOLD_AFTER_MS
         && seals.size() > 1
-        && !plan.ticket(seals.getFirst()).reserved) {
+        && !plan.ticket(seals.getFirst()).reserved
+        && plan.jobs.isEmpty()
+        && plan.state.next() == null
+        && plan.staged().isEmpty()
+        && plan.state.placement().moving().isEmpty()
+        && compactions.wanted().findAny().isEmpty()) {
       return seals;
     }
     if (seals.size() < FOLD_AT) {
