@@ -76,6 +76,9 @@ public final class ReplicatedLog implements Closeable {
   private long flushed;
   private int stalledRounds;
 
+  /** From giving up the lead until the log is written again, lest it win the lead straight back. */
+  private volatile boolean diskHangs;
+
   /**
    * Loads the snapshot and the log, and starts behind the gate.
    *
@@ -101,7 +104,7 @@ public final class ReplicatedLog implements Closeable {
             .setGroup(RaftGroup.valueOf(GROUP, seats))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.of(directory.log(), seats.size(), snapshotEvery))
-            .setParameters(new Transport(roster, gate, network).asParameters())
+            .setParameters(new Transport(roster, gate, network, () -> diskHangs).asParameters())
             .setStateMachine(machine)
             .build();
     try {
@@ -244,13 +247,17 @@ public final class ReplicatedLog implements Closeable {
   private void giveWayIfDiskHangs() throws IOException {
     RaftLog log = division.getRaftLog();
     long index = log.getFlushIndex();
-    boolean stalled =
-        division.getInfo().isLeader() && index == flushed && index < log.getNextIndex() - 1;
+    boolean stuck = index == flushed && index < log.getNextIndex() - 1;
+    boolean stalled = stuck && division.getInfo().isLeader();
+    if (!stuck) {
+      diskHangs = false;
+    }
     flushed = index;
     stalledRounds = stalled ? stalledRounds + 1 : 0;
     if (stalledRounds >= STALLED_ROUNDS && roster.members().size() > 1) {
       LOG.warn("The disk has stopped taking writes, so this member gives up the lead");
       stalledRounds = 0;
+      diskHangs = true;
       var _ =
           server.transferLeadershipAsync(
               new TransferLeadershipRequest(

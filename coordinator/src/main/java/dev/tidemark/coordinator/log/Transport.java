@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -63,11 +64,13 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Roster roster;
   private final StartUpGate gate;
   private final Network network;
+  private final BooleanSupplier diskHangs;
 
-  Transport(Roster roster, StartUpGate gate, Network network) {
+  Transport(Roster roster, StartUpGate gate, Network network, BooleanSupplier diskHangs) {
     this.roster = roster;
     this.gate = gate;
     this.network = network;
+    this.diskHangs = diskHangs;
   }
 
   Parameters asParameters() {
@@ -96,6 +99,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkVote(gate, request);
+    if (diskHangs.getAsBoolean()) {
+      throw new IOException("a member that cannot write does not stand for election");
+    }
     byte[] reply =
         await(send(request.getServerRequest(), GroupRequest.Kind.VOTE, request, VOTE_TIMEOUT_MS));
     // Ratis discounts a vote from an empty log, which its reply would show. The gate has already
