@@ -45,6 +45,12 @@ stalled or spun.
 | 14 | Gathers queued behind a slow compaction's outputs: 863 segments, against 71 now. Seen first in the benchmark. | Staged lanes by size. |
 | 15 | Seals reserved while a shard had no live copy were weighed against no node, and ate the reserve of the one that came back. A compaction that then could not fit kept its shard's garbage from being compacted. | Weigh them again when the copy returns; a stuck compaction holds up no other. |
 | 16 | A copy that could not fit had nobody to give shards back to, while an empty node stood by. | It gives them up, and they are placed afresh. |
+| 17 | Entries kept an old route until the new one was complete, and it pinned leaving copies in the room that the new one needed. | Offer the incomplete route in that case. |
+| 18 | Seals short of room were folded at once, into a step too large ever to fit. | Fold only when nothing else is under way. |
+| 19 | A second copy that came back took its node to 99.9%, where no compaction could load. | It follows only while its node keeps room to turn. |
+
+The last five took from 20,000 to 97,000 seeds to appear, and all are about memory during recovery.
+That is where any others are likely to be.
 
 Bug 9 was first taken for a stalled next being replaced too eagerly. That got a limit of one in
 500 ms, and the loop went on. It had also passed every check, and showed only as a count in one

@@ -60,8 +60,13 @@ final class Reservations {
       if (!holder.node.live || holder.following.contains(copy)) {
         continue;
       }
+      boolean needed = plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards());
+      if (!needed && !holder.canServe(plan.state.current(), copy) && passesTurnLine(holder, copy)) {
+        continue; // With its reserve gone, the node could load no compaction, and would block them
+        // all.
+      }
       if ((shortToFollow(holder, copy) > 0 || wouldUseLastReserve(holder, copy))
-          && plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards())
+          && needed
           && !isCramped(holder, copy)) {
         // Serving current comes before loading anything newer.
         promotion.abandon(plan);
@@ -80,12 +85,19 @@ final class Reservations {
   /** What was reserved while a shard had no copy has been weighed against no node's lines. */
   private static boolean wouldUseLastReserve(Holder holder, Copy copy) {
     ShardSet shards = holder.shards().union(copy.shards());
+    return passesTurnLine(holder, copy)
+        && Footprint.settled(Footprint.withStaged(holder.plan), shards)
+            > Footprint.settled(holder.plan.state.current(), shards);
+  }
+
+  /** Whether following would add to the node, and leave it without room to turn. */
+  private static boolean passesTurnLine(Holder holder, Copy copy) {
+    ShardSet shards = holder.shards().union(copy.shards());
     Version target = Footprint.withStaged(holder.plan);
-    long bytes = Footprint.settled(target, shards);
+    long growth = Footprint.settled(target, shards) - holder.settled;
     Ledger ledger = holder.node.ledger;
-    return bytes > Footprint.settled(holder.plan.state.current(), shards)
-        && ledger.settled - holder.settled + bytes
-            > ledger.turnLine(Footprint.largestSegment(target, shards));
+    return growth > 0
+        && ledger.settled + growth > ledger.turnLine(Footprint.largestSegment(target, shards));
   }
 
   /** The bytes that a copy's node lacks to hold current, next and all that is staged. */
