@@ -478,7 +478,11 @@ components:
           type: integer
           format: int64
           minimum: 0
-        timeout_ms: {type: integer, minimum: 1, maximum: 10000, default: 5000}
+        timeout_ms:
+          type: integer
+          minimum: 1
+          default: 5000
+          description: Includes the wait for `min_change`. More than 120,000 counts as that, and the search itself gets at most 10,000.
         cursor: {description: From the previous page of the same search., type: string}
         pin: {description: Read every page at the first page's version., type: boolean}
         explain: {description: List the segments and indexes that each shard read., type: boolean}

@@ -34,7 +34,9 @@ public final class Limits {
   public static final int MAX_FACET_SIZE = 10_000;
   public static final int MAX_CANDIDATES = 10_000;
   public static final int MAX_CURSOR_CHARS = 32 << 10;
-  public static final int MAX_TIMEOUT_MS = 10_000;
+
+  /** A longer timeout counts as this one. */
+  public static final int MAX_TIMEOUT_MS = 120_000;
 
   private Limits() {}
 }

@@ -59,7 +59,8 @@ public record SearchRequest(
     Checks.between("limit", limit, 0, Limits.MAX_HITS);
     Checks.between("min_version", minVersion, 0, Long.MAX_VALUE);
     Checks.between("min_change", minChange, 0, Long.MAX_VALUE);
-    Checks.between("timeout_ms", timeoutMs, 1, Limits.MAX_TIMEOUT_MS);
+    Checks.between("timeout_ms", timeoutMs, 1, Integer.MAX_VALUE);
+    timeoutMs = Math.min(timeoutMs, Limits.MAX_TIMEOUT_MS);
     if (cursor != null) {
       Checks.atMost("cursor", cursor.length(), Limits.MAX_CURSOR_CHARS);
     }
@@ -96,7 +97,13 @@ public record SearchRequest(
    * @throws TidemarkException if it does not suit the collection's fields
    */
   public SearchRequest check(CollectionSpec spec) {
-    sort.forEach(key -> checkColumn(spec, "sort", key.field()));
+    for (Sort key : sort) {
+      if (!key.byId()) {
+        checkColumn(spec, "sort", key.field());
+      } else if (key.order() == Sort.Order.DESC) {
+        throw Checks.bad("sort: ids can only be sorted in ascending order");
+      }
+    }
     facets.forEach(name -> checkColumn(spec, "facets", name));
     if (vector != null) {
       Field field = Checks.field(spec, "vector", vector.field());

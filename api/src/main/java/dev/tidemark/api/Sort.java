@@ -17,6 +17,11 @@ public record Sort(String field, Order order) {
     this.order = order == null ? Order.ASC : order;
   }
 
+  /** Whether this key is the id, which is unique, so that later keys make no difference. */
+  public boolean byId() {
+    return field.equals("id");
+  }
+
   public static Sort asc(String field) {
     return new Sort(field, Order.ASC);
   }

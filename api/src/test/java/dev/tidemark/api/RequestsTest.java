@@ -63,6 +63,11 @@ class RequestsTest {
   }
 
   @Test
+  void aLongTimeoutIsCutRatherThanRefused() {
+    assertThat(search("{\"timeout_ms\": 600000}").timeoutMs()).isEqualTo(Limits.MAX_TIMEOUT_MS);
+  }
+
+  @Test
   void aLookUpReturnsAllItsIds() {
     assertThat(SearchRequest.builder().ids(Collections.nCopies(25, "a")).build().limit())
         .isEqualTo(25);

@@ -35,6 +35,8 @@ import picocli.CommandLine.Parameters;
     name = "import",
     description = "Save the rows of a CSV or JSON Lines file, creating the collection if need be.")
 final class ImportCommand implements Callable<Integer> {
+  private static final int SERVICE_WAIT_MS = 10_000;
+
   /** A bulk load may be pushed back for as long as the cluster takes to catch up. */
   private static final Duration BATCH_TIMEOUT = Duration.ofMinutes(5);
 
@@ -157,7 +159,7 @@ final class ImportCommand implements Callable<Integer> {
 
   /** So that a search typed next finds the rows. They are saved whether or not this works. */
   private void awaitService(TidemarkClient client, long change) {
-    var probe = SearchRequest.builder().limit(0).minChange(change).timeoutMs(Limits.MAX_TIMEOUT_MS);
+    var probe = SearchRequest.builder().limit(0).minChange(change).timeoutMs(SERVICE_WAIT_MS);
     try {
       client.search(collection, probe.build());
     } catch (TidemarkException e) {

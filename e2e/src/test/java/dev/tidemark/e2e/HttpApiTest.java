@@ -231,6 +231,26 @@ class HttpApiTest {
     assertThat(reply.json().at("/error/retryable").booleanValue()).isTrue();
   }
 
+  @Test
+  void hitsCanBeSortedByIdInsteadOfScore() {
+    String path = "/v1/collections/by-id";
+    http.put(path, "{\"fields\": {\"title\": \"text\"}}").ok();
+    writeAndRead(
+        path,
+        "{\"id\": \"a\", \"title\": \"long oak table\"}\n{\"id\": \"b\", \"title\": \"oak\"}");
+    String search = "{\"text\": \"oak\", \"sort\": [{\"field\": \"id\", \"order\": \"%s\"}]}";
+    assertThat(http.post(path + "/search", search.formatted("asc")).ok().findValuesAsString("id"))
+        .containsExactly("a", "b");
+    assertThat(http.post(path + "/search", search.formatted("desc")).status()).isEqualTo(400);
+  }
+
+  @Test
+  void aCollectionWithMoreCopiesThanNodesSaysSo() {
+    JsonNode status = http.put("/v1/collections/crowded", "{\"copies\": 16, \"fields\": {}}").ok();
+    assertThat(status.findValuesAsString("message"))
+        .contains("each shard should have 16 copies, and the average is " + nodes.size());
+  }
+
   private static String create(String name) {
     String path = "/v1/collections/" + name;
     http.put(path, DEFINITION).ok();

@@ -42,10 +42,13 @@ public final class Query {
     words = words(request.text());
     var keys = new ArrayList<Ordering.Key>();
     for (Sort sort : request.sort()) {
+      if (sort.byId()) {
+        break; // Every ordering ends with the id.
+      }
       Field field = Checks.field(spec, "sort", sort.field());
       keys.add(new Ordering.Key(field, sort.order() == Sort.Order.DESC));
     }
-    if (keys.isEmpty() && (!words.isEmpty() || request.vector() != null)) {
+    if (request.sort().isEmpty() && (!words.isEmpty() || request.vector() != null)) {
       keys.add(Ordering.Key.SCORE);
     }
     ordering = new Ordering(keys);

@@ -48,7 +48,10 @@ public final class Entry {
     this.latestMs = new AtomicLong(nowMs);
   }
 
-  /** Starts a search, which ends by {@code timeoutMs} or {@link Timing#MAX_DEADLINE_MS}. */
+  /**
+   * Starts a search, which ends by {@code timeoutMs}, and within {@link Timing#MAX_DEADLINE_MS} of
+   * pinning a route.
+   */
   public <P> void search(
       String collection, Read read, long timeoutMs, Caller<P> caller, long nowMs) {
     latestMs.accumulateAndGet(nowMs, Math::max);
@@ -58,7 +61,7 @@ public final class Entry {
     } else if (gate == null || (read instanceof Read.Current && gate.peek() == null)) {
       caller.forward();
     } else {
-      long deadlineMs = nowMs + Math.min(timeoutMs, Timing.MAX_DEADLINE_MS);
+      long deadlineMs = nowMs + timeoutMs;
       var search =
           new Search<>(this, gate, started.incrementAndGet(), collection, read, deadlineMs, caller);
       if (running.size() >= (search.awaitsConfirmation() ? MAX_SEARCHES / 2 : MAX_SEARCHES)) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.entry;
 
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
@@ -26,9 +27,9 @@ final class Search<P> {
   private final Gate gate;
   private final Read read;
   private final Caller<P> caller;
-  private final long deadlineMs;
   private final Mailbox mailbox = new Mailbox();
 
+  private long deadlineMs;
   private long minVersion;
   private long behindSinceMs = Long.MAX_VALUE;
   private volatile boolean awaitsConfirmation;
@@ -188,6 +189,8 @@ final class Search<P> {
   }
 
   private void attempt(Admission at) {
+    // Waiting for a seal pins nothing, so only from here is the time bounded.
+    deadlineMs = Math.min(deadlineMs, entry.nowMs() + Timing.MAX_DEADLINE_MS);
     admission = at;
     fanOut = new FanOut<>(entry, this, at, caller.prepare(at.spec));
     proceed();

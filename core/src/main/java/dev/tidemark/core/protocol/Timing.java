@@ -19,7 +19,7 @@ public final class Timing {
 
   public static final long LEASE_MS = 10_000;
 
-  /** The longest deadline that a search may have. */
+  /** The longest that a search may run once it has pinned a route. */
   public static final long MAX_DEADLINE_MS = 10_000;
 
   /** A silent entry's pins expire after this long. */

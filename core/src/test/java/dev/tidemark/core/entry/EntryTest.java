@@ -323,6 +323,18 @@ class EntryTest implements Entry.Io {
   }
 
   @Test
+  void aSearchMayWaitLongForASealButNotPinForLong() {
+    var patient = new Client();
+    entry.search("shop", new Read.Current(1L, 20, false), 120_000, patient, nowMs);
+    pass(6 * Timing.MAX_DEADLINE_MS);
+    offer(2, COPIES);
+    pass(Timing.MAX_DEADLINE_MS - Entry.TICK_MS);
+    assertThat(patient.outcome).isEqualTo("waiting");
+    pass(Entry.TICK_MS);
+    assertThat(patient.outcome).isEqualTo("timeout");
+  }
+
+  @Test
   void aNodeThatStopsBeingAnEntryForwards() {
     Client waiting = search(2L);
     gate.stop(nowMs);
