@@ -167,13 +167,17 @@ final class Attempts {
       if (!Thread.currentThread().isInterrupted()) {
         node.avoid();
       }
-      ErrorCode code =
-          e.getCause() instanceof CertificateException
-              ? ErrorCode.UNAUTHENTICATED
-              : ErrorCode.UNAVAILABLE;
+      boolean untrusted = e.getCause() instanceof CertificateException;
+      String problem =
+          untrusted
+              ? "the certificate of %s is not trusted, so check that the cluster's ca.pem was given: %s"
+              : "cannot reach %s: %s";
       return new Failed(
           node,
-          new TidemarkException(code, "cannot reach " + node.url() + ": " + e.getMessage(), e));
+          new TidemarkException(
+              untrusted ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
+              problem.formatted(node.url(), e.getMessage()),
+              e));
     }
   }
 }

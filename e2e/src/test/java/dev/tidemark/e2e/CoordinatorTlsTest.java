@@ -44,7 +44,7 @@ class CoordinatorTlsTest {
       cli.ok("backup", dir.resolve("backup"), "--store", dir.resolve("store"), "--tls-dir", tls);
 
       Member c3 = members.getLast();
-      assertThat(cli.fails("replace-member", c3)).contains("no coordinator answers");
+      assertThat(cli.fails("replace-member", c3)).contains("no coordinator answers", "--tls-dir");
       assertThat(cli.fails("replace-member", c3, "--tls-dir", certificateOf("theirs")))
           .contains("no coordinator answers");
     }

@@ -116,7 +116,7 @@ class SecureClusterTest {
   void aClientNeedsATokenAndACertificateThatItTrustsForThatName() {
     Map.of(
             client(URL, null), "send a token",
-            client(URL, adminToken).tls(null), "certification path",
+            client(URL, adminToken).tls(null), "ca.pem",
             client("https://localhost:" + PORT, adminToken), "localhost")
         .forEach(
             (settings, cause) -> {

@@ -68,6 +68,22 @@ class UpTest {
   }
 
   @Test
+  void aNodeThatCannotReadTheStoreSaysSoInItsLog() throws Exception {
+    Process up = up();
+    try (var client = TidemarkClient.connect(ClusterFile.read(dir).url())) {
+      new Shop(client, "shop", 2).write(1).checkWhole(client);
+    }
+    up.destroy();
+    up.waitFor();
+    for (String folder : List.of("store", "n1")) {
+      Files.move(dir.resolve(folder), dir.resolve(folder + ".gone"));
+    }
+    started.add(Cli.process(log(), "up", "--dir=" + dir, "--port=0", "--nodes=2").start());
+    Eventually.holds(
+        () -> assertThat(dir.resolve("logs/n1.log")).content().contains("Cannot load 1/"));
+  }
+
+  @Test
   void aFailedStartSaysWhy() {
     assertThat(
             Cli.OFFLINE.fails(

@@ -28,7 +28,9 @@ public record Saved(long rows, long change, List<Lines> lines, List<Lines> unsur
             ? "No rows were saved."
             : String.format(
                 Locale.ROOT,
-                "Saved %,d rows (lines %s), up to change %d.",
+                rows == 1
+                    ? "Saved %d row (line %s), as change %d."
+                    : "Saved %,d rows (lines %s), up to change %d.",
                 rows,
                 join(lines),
                 change);

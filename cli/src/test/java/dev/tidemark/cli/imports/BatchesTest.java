@@ -54,6 +54,12 @@ class BatchesTest {
   }
 
   @Test
+  void oneRowIsSingular() {
+    assertThat(new Saved(1, 7, List.of(new Saved.Lines(2, 2)), List.of()).describe())
+        .isEqualTo("Saved 1 row (line 2), as change 7.");
+  }
+
+  @Test
   void saysWhichLinesAreSavedAfterAFailure() {
     Iterator<CompletableFuture<Long>> outcomes =
         List.of(

@@ -71,6 +71,9 @@ public final class RemoteCatalog implements LiveCatalog {
   private String leader() {
     Collection<Standing> standings =
         Poller.poll(Network.over(wire), List.copyOf(addresses), List.of()).values();
+    if (standings.isEmpty()) {
+      throw Poller.nobodyAnswers(addresses);
+    }
     standings.forEach(standing -> addresses.addAll(Member.addresses(standing.roster())));
     return standings.stream()
         .filter(Standing::leading)
@@ -79,8 +82,6 @@ public final class RemoteCatalog implements LiveCatalog {
         .orElseThrow(
             () ->
                 new TidemarkException(
-                    ErrorCode.UNAVAILABLE,
-                    "no coordinator %s at %s"
-                        .formatted(standings.isEmpty() ? "answers" : "leads", addresses)));
+                    ErrorCode.UNAVAILABLE, "no coordinator leads at " + addresses));
   }
 }

@@ -5,9 +5,12 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,5 +135,13 @@ public final class Poller {
       condition = now;
       LOG.info("Coordinator {} is {}", roster.self().id(), now);
     }
+  }
+
+  /** The failure of an operator's command whose poll came back empty. */
+  public static TidemarkException nobodyAnswers(Collection<String> addresses) {
+    return new TidemarkException(
+        ErrorCode.UNAVAILABLE,
+        "no coordinator answers at %s. Give their cluster ports, and --tls-dir if they use TLS"
+            .formatted(addresses));
   }
 }

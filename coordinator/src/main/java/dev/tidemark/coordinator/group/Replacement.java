@@ -34,7 +34,7 @@ public final class Replacement {
       Network network, List<String> addresses, Member wanted, boolean force) {
     Map<String, Member> seats = seats(Poller.poll(network, addresses, List.of()).values());
     if (seats.isEmpty()) {
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "no coordinator answers at " + addresses);
+      throw Poller.nobodyAnswers(addresses);
     }
     Member old = seats.remove(wanted.id());
     if (old == null) {

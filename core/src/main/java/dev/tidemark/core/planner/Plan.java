@@ -143,6 +143,7 @@ final class Plan {
 
   Plan(CollectionState state, long now) {
     this.state = state;
+    promotedAt = now;
     update(state, now);
   }
 

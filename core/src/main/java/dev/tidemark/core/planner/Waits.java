@@ -12,8 +12,10 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
 import dev.tidemark.model.status.Wait.Cause;
+import java.text.NumberFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +139,11 @@ final class Waits {
           .add(
               new Wait(
                   Cause.MOVING,
-                  "its shards have %d copies in all, and should have %d".formatted(placed, wanted),
+                  "each shard should have %d copies, and the average is %s"
+                      .formatted(
+                          plan.wantedCopies(),
+                          NumberFormat.getInstance(Locale.ROOT)
+                              .format((double) placed / plan.state.spec().shards())),
                   plan.unrepairable ? "add a node with room, on another machine" : "nothing",
                   null,
                   null,
@@ -160,7 +166,7 @@ final class Waits {
                   new Wait(
                       Cause.OBJECT_LOST,
                       "the store has lost object %s, or has it corrupt".formatted(object.id()),
-                      "an index is rebuilt, and rows are put back by any node that has them; otherwise restore file %s from a backup"
+                      "an index is rebuilt, and rows are put back by any node that has them; otherwise check that every process has the same --store, or restore file %s from a backup"
                           .formatted(object.file()),
                       shardOf(object),
                       troubled == null ? null : troubled.node.id(),
@@ -369,15 +375,19 @@ final class Waits {
     } else if ((report != null && (report.supersededBytes() > 0 || !holder.isPlaced()))
         || (holder.sent != null && holder.sent.command() > holder.node.applied)
         || (holder.node.live && holder.node.changed.contains(holder))) {
+      long bytes = report == null ? 0 : report.supersededBytes();
       passing.add(
           new Wait(
               Cause.FREEING,
-              "node %s has not yet freed all superseded data".formatted(id),
-              "nothing: it goes with the last search that reads it",
+              (bytes > 0
+                      ? "node %s has not yet freed all superseded data"
+                      : "node %s has yet to confirm what it holds")
+                  .formatted(id),
+              bytes > 0 ? "nothing: it goes with the last search that reads it" : "nothing",
               null,
               id,
               null,
-              report == null ? 0 : report.supersededBytes(),
+              bytes,
               now - plan.promotedAt));
     }
   }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,9 @@ public final class Loader implements AutoCloseable {
 
   /** Room for deliveries that no load has asked for yet. It is part of the fixed allowance. */
   private static final int DELIVERED_BYTES = 4 * Delivery.MAX_BYTES;
+
+  /** A broken store fails every load at each retry, so one failure is logged in this long. */
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
 
@@ -58,6 +62,7 @@ public final class Loader implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("free").factory());
   private final ExecutorService chores =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("cache").factory());
+  private long quietUntilNanos = System.nanoTime();
 
   public Loader(Engine engine, ObjectStore store, Path cacheDir, Faults faults, EventLog events)
       throws IOException {
@@ -82,10 +87,21 @@ public final class Loader implements AutoCloseable {
           } catch (IOException | InterruptedException | RuntimeException e) {
             failure = e;
           }
-          downloads.remove(load);
+          boolean cancelled = downloads.remove(load) == null;
+          if (failure != null && !cancelled) {
+            warn(object, failure);
+          }
           events.log(failure == null ? Kind.LOADED : Kind.LOAD_FAILED, object);
           ended.accept(failure);
         });
+  }
+
+  private synchronized void warn(StoredObject object, Exception failure) {
+    long now = System.nanoTime();
+    if (now - quietUntilNanos >= 0) {
+      quietUntilNanos = now + QUIET_NANOS;
+      LOG.warn("Cannot load {}: {}", object.id(), failure.getMessage());
+    }
   }
 
   private OpenObject open(Load load, Download download) throws IOException, InterruptedException {
@@ -146,7 +162,7 @@ public final class Loader implements AutoCloseable {
   }
 
   public void cancel(Load load) {
-    Download download = downloads.get(load);
+    Download download = downloads.remove(load);
     if (download != null) {
       download.cancel();
     }
