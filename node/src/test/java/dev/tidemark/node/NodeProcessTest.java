@@ -203,6 +203,31 @@ class NodeProcessTest {
   }
 
   @Test
+  void aFullDiskIsReportedWhileTheOldVersionServesAndTheLoadThenGoesOn() throws Exception {
+    rig.start("n1");
+    Version first = rig.seal(0, 10);
+    rig.serve(List.of(WHOLE));
+    rig.stop("n1");
+    new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("disk_full", 1.0))
+        .writeTo(dir.resolve("n1.faults"));
+    rig.start("n1");
+    rig.serve(List.of(WHOLE));
+
+    Version second = rig.seal(10, 20);
+    rig.loadAsNext(WHOLE, first, second);
+    rig.awaitHolding(
+        "n1",
+        held -> held.troubles().stream().anyMatch(t -> !t.lost() && t.detail().contains("space")));
+    assertThat(search("n1", SearchRequest.builder().minVersion(first.number())).total())
+        .isEqualTo(10);
+
+    Files.delete(dir.resolve("n1.faults"));
+    rig.serve(List.of(WHOLE));
+    assertThat(total("n1")).isEqualTo(20);
+    assertThat(cached("n1")).hasSize(4);
+  }
+
+  @Test
   void twoNodesCannotShareADirectory() throws Exception {
     rig.start("n1");
     assertThatThrownBy(() -> NodeProcess.start(rig.config("n1")))

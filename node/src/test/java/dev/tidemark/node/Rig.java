@@ -182,6 +182,22 @@ final class Rig implements PeerServer.Events, AutoCloseable {
     }
   }
 
+  /** Has a copy load {@code next}, while it goes on admitting searches at {@code served}. */
+  synchronized void loadAsNext(Copy copy, Version served, Version next) {
+    var assignment =
+        new Assignment(
+            "shop",
+            SPEC,
+            VersionDelta.between(null, served),
+            VersionDelta.between(served, next),
+            List.of(SliceId.of(served, copy.shards()), SliceId.of(next, copy.shards())),
+            List.of(),
+            null,
+            true,
+            0);
+    command(copy.node(), List.of(assignment), List.of(), null);
+  }
+
   void serve(List<Copy> copies, Version... kept) {
     assign(copies, kept);
     for (Copy copy : copies) {

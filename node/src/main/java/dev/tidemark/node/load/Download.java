@@ -1,6 +1,5 @@
 package dev.tidemark.node.load;
 
-import dev.tidemark.core.keeper.Load;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Brings one object from the store into a file. If the first byte is slow a second request races
@@ -34,8 +34,13 @@ final class Download {
     }
   }
 
-  private final Load load;
-  private final ObjectStore store;
+  /** One request, as {@link ObjectStore#download} makes it. */
+  interface Request {
+    void into(Path file, LongConsumer progress) throws IOException;
+  }
+
+  private final Request request;
+  private final LongConsumer progress;
   private final DiskCache cache;
   private final Pace pace;
   private final CompletableFuture<Path> result = new CompletableFuture<>();
@@ -43,9 +48,9 @@ final class Download {
   /** The file of the request that brought the first byte. The other one then gives up. */
   private final CompletableFuture<Path> chosen = new CompletableFuture<>();
 
-  Download(Load load, ObjectStore store, DiskCache cache, Pace pace) {
-    this.load = load;
-    this.store = store;
+  Download(Request request, LongConsumer progress, DiskCache cache, Pace pace) {
+    this.request = request;
+    this.progress = progress;
     this.cache = cache;
     this.pace = pace;
   }
@@ -82,8 +87,7 @@ final class Download {
     Path file = cache.newPartial();
     long startNanos = System.nanoTime();
     try {
-      store.download(
-          load.object(),
+      request.into(
           file,
           bytes -> {
             if (chosen.complete(file)) {
@@ -91,7 +95,7 @@ final class Download {
             } else if (!file.equals(chosen.join())) {
               throw new CancellationException();
             }
-            load.progress(bytes);
+            progress.accept(bytes);
           });
       if (!result.complete(file)) {
         DiskCache.delete(file);

@@ -76,7 +76,12 @@ public final class Loader implements AutoCloseable {
   /** Starts a load, and gives {@code ended} null or why it failed. */
   public void load(Load load, Consumer<@Nullable Exception> ended) {
     StoredObject object = load.object();
-    var download = new Download(load, store, cache, pace);
+    var download =
+        new Download(
+            (file, progress) -> store.download(object, file, progress),
+            load::progress,
+            cache,
+            pace);
     downloads.put(load, download);
     events.log(Kind.LOAD, object);
     loads.execute(

@@ -23,19 +23,11 @@ import java.util.ArrayList;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' searches: as the entry where this node is one, and otherwise by forwarding. */
 public final class SearchService {
-  /**
-   * Smaller replies are bounded by the number of searches, and are never refused for their size.
-   */
-  private static final long UNCOUNTED_BYTES = 8 << 10;
-
-  private static final long MAX_HELD_BYTES = 96 << 20;
-
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final ReplyMemory replies = new ReplyMemory();
   private final Wire wire;
   private final Entry entry;
   private final Directory directory;
@@ -118,28 +110,18 @@ public final class SearchService {
                   });
     }
 
-    /** A part stays on the heap until the search ends, which may be seconds later. */
     private void received(Ask<Partial> ask, ShardServer.Reply reply) {
       long bytes = 0;
       for (Part<Partial> part : reply.parts()) {
         bytes += part.found().heapBytes();
       }
-      if (bytes <= UNCOUNTED_BYTES || hold(bytes)) {
+      if (replies.hold(bytes, result)) {
         ask.answered(reply.parts(), reply.backlog());
       } else {
         ask.failed(
             new TidemarkException(
                 ErrorCode.OVERLOADED, "too many large answers are under way on " + wire.id()));
       }
-    }
-
-    private boolean hold(long bytes) {
-      if (heldBytes.addAndGet(bytes) > MAX_HELD_BYTES) {
-        heldBytes.addAndGet(-bytes);
-        return false;
-      }
-      var _ = result.whenComplete((_, _) -> heldBytes.addAndGet(-bytes));
-      return true;
     }
 
     private CompletableFuture<ShardServer.Reply> dispatch(Ask<Partial> ask, Query compiled) {
