@@ -87,7 +87,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private void listen(CoordinatorConfig config) throws IOException {
     GroupServer group = parts.own(new GroupServer(log::answer));
-    roster.watch(members -> peers.announce(Member.addresses(members)));
+    roster.watch(this::announce);
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
@@ -98,6 +98,11 @@ public final class CoordinatorProcess implements AutoCloseable {
       parts.own(new AdminServer(wire, config.admin(), log::isReady, metrics.registry()));
     }
     LOG.info("Coordinator {} is listening on {}", config.id(), address);
+  }
+
+  private void announce(List<Member> members) {
+    long group = roster.group();
+    peers.announce(Member.addresses(members), group == Roster.NO_GROUP ? null : group);
   }
 
   /** Encodes and appends on a thread of its own, which also keeps each entry's parts together. */

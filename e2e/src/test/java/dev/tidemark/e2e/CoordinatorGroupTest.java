@@ -9,14 +9,14 @@ import dev.tidemark.coordinator.CoordinatorProcess;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Ports;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.status.ClusterStatus;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +77,8 @@ class CoordinatorGroupTest {
       awaitWholeGroup();
       writer.writeAndFindAll();
     }
+    // A second claim would stop the sweep.
+    assertThat(cluster.dir().resolve("store/clusters").toFile().list()).hasSize(1);
   }
 
   private void writeAfter(String fault, Runnable inflict) {
@@ -130,9 +132,7 @@ class CoordinatorGroupTest {
     }
   }
 
-  static String freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + socket.getLocalPort();
-    }
+  static String freeAddress() {
+    return "127.0.0.1:" + Ports.next(Set.of());
   }
 }

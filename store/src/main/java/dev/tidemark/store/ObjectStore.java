@@ -8,6 +8,7 @@ import dev.tidemark.store.LostObjectException.Reason;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStore implements Closeable {
   /** Sorts after every collection's folder. */
   private static final String RESTORED = "restored/";
+
+  /** Holds one file for each cluster that has used the store. */
+  private static final String CLUSTERS = "clusters/";
 
   private static final int PAGE = 1_000;
 
@@ -179,6 +183,23 @@ public final class ObjectStore implements Closeable {
             .distinct()
             .toList();
     return new Page(files, keys.size() < limit ? null : keys.getLast());
+  }
+
+  /** Records that the cluster with this coordinator group keeps its files here. */
+  public void claim(long group) throws IOException {
+    byte[] note = "A Tidemark cluster keeps its files here.\n".getBytes(StandardCharsets.UTF_8);
+    backend.put(claimKey(group), Payload.of(note));
+  }
+
+  /** The keys of the claims of all other clusters. */
+  public List<String> otherClaims(long group) throws IOException {
+    return backend.list(CLUSTERS, PAGE).stream()
+        .filter(key -> key.startsWith(CLUSTERS) && !key.equals(claimKey(group)))
+        .toList();
+  }
+
+  private static String claimKey(long group) {
+    return CLUSTERS + Long.toHexString(group);
   }
 
   @Override

@@ -157,4 +157,13 @@ abstract class StoreContract {
     } while (from != null);
     return files;
   }
+
+  @Test
+  void aClusterSeesTheClaimsOfOthers() throws IOException {
+    store.claim(0xa);
+    assertThat(store.otherClaims(0xa)).isEmpty();
+    store.claim(0xb);
+    assertThat(store.otherClaims(0xa)).containsExactly("clusters/b");
+    assertThat(store.list(null, 10).files()).noneMatch(file -> file.startsWith("clusters"));
+  }
 }

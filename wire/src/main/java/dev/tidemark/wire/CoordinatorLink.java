@@ -6,10 +6,12 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import io.netty.channel.EventLoop;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +34,7 @@ public final class CoordinatorLink implements AutoCloseable {
   /** How long the first attempt may take. Each one that times out doubles it. */
   private static final long FIRST_ATTEMPT_MS = 2_000;
 
-  private record Lead(long term, Connection connection) {}
+  private record Lead(long term, Connection connection, @Nullable Long group) {}
 
   private final EventLoop loop;
   private final Consumer<ToPeer> receiver;
@@ -44,6 +46,7 @@ public final class CoordinatorLink implements AutoCloseable {
 
   // Confined to the event loop.
   private final Set<Retried<?>> calls = new LinkedHashSet<>();
+  private final Map<String, Long> groupOf = new HashMap<>();
 
   /**
    * Starts to connect.
@@ -68,6 +71,11 @@ public final class CoordinatorLink implements AutoCloseable {
   public long term() {
     Lead known = lead;
     return known == null ? 0 : known.term();
+  }
+
+  /** The number that tells the leader's coordinator group from any other, once it is known. */
+  public Optional<Long> group() {
+    return Optional.ofNullable(lead).map(Lead::group);
   }
 
   /** Whether there is an open connection to that term's leader. */
@@ -121,15 +129,18 @@ public final class CoordinatorLink implements AutoCloseable {
     Handlers handlers =
         new Handlers()
             .receive(CoordinatorProtocol.TO_PEER, this::received)
-            .receive(
-                CoordinatorProtocol.MEMBERS,
-                (_, members) -> members.addresses().forEach(this::dial));
+            .receive(CoordinatorProtocol.MEMBERS, this::learn);
     dialers.computeIfAbsent(address, _ -> wire.dialer(address, loop, handlers));
+  }
+
+  private void learn(Connection from, CoordinatorProtocol.Members members) {
+    groupOf.compute(from.peer(), (_, _) -> members.group());
+    members.addresses().forEach(this::dial);
   }
 
   private void received(Connection from, ToPeer message) {
     if (message instanceof ToPeer.Leading(long term) && isNews(term, from)) {
-      lead = new Lead(term, from);
+      lead = new Lead(term, from, groupOf.get(from.peer()));
       List.copyOf(calls).forEach(Retried::attempt);
     }
     receiver.accept(message);

@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** How the core protocol travels. A call's reply is the CBOR of its {@link Call#replyType}. */
 final class CoordinatorProtocol {
@@ -13,8 +14,12 @@ final class CoordinatorProtocol {
 
   static final Topic<Members> MEMBERS = Topic.cbor(4, Members.class);
 
-  /** The addresses of the coordinator group. */
-  record Members(List<String> addresses) {}
+  /**
+   * The coordinator group.
+   *
+   * @param group tells it from every other group, once it has been founded
+   */
+  record Members(List<String> addresses, @Nullable Long group) {}
 
   private CoordinatorProtocol() {}
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator's end of every {@link CoordinatorLink}. */
 public final class PeerServer {
@@ -26,7 +27,7 @@ public final class PeerServer {
 
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final Events events;
-  private CoordinatorProtocol.Members members = new CoordinatorProtocol.Members(List.of());
+  private CoordinatorProtocol.Members members = new CoordinatorProtocol.Members(List.of(), null);
 
   public PeerServer(Events events) {
     this.events = events;
@@ -61,8 +62,8 @@ public final class PeerServer {
   }
 
   /** Tells present and future peers where the group's members are, so that they dial new ones. */
-  public synchronized void announce(List<String> addresses) {
-    members = new CoordinatorProtocol.Members(List.copyOf(addresses));
+  public synchronized void announce(List<String> addresses, @Nullable Long group) {
+    members = new CoordinatorProtocol.Members(List.copyOf(addresses), group);
     connections
         .values()
         .forEach(connection -> connection.send(CoordinatorProtocol.MEMBERS, members));

@@ -87,7 +87,7 @@ class CoordinatorLinkTest {
   @Test
   void anAnnouncedMemberIsDialled() throws Exception {
     var c = new Coordinator("c");
-    a.server.announce(List.of(a.address, c.address));
+    a.server.announce(List.of(a.address, c.address), 7L);
     assertThat(next(c.joined)).isEqualTo("n1");
   }
 

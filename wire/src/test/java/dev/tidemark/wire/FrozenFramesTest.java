@@ -98,7 +98,7 @@ class FrozenFramesTest {
     print(
         Frame.MESSAGE,
         CoordinatorProtocol.MEMBERS.id(),
-        new CoordinatorProtocol.Members(List.of("c1:7300")));
+        new CoordinatorProtocol.Members(List.of("c1:7300"), 7L));
     var replyTypes = new HashSet<Class<?>>();
     samples(Call.class)
         .forEach(

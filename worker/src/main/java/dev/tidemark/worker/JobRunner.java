@@ -23,6 +23,7 @@ final class JobRunner {
   private final ChangeBuilder builder;
   private final ObjectStore store;
   private final Hedger hedger;
+  private final StoreClaim claim;
   private final BuildMemory longJobMemory;
 
   JobRunner(
@@ -31,12 +32,14 @@ final class JobRunner {
       ChangeBuilder builder,
       ObjectStore store,
       Hedger hedger,
+      StoreClaim claim,
       BuildMemory longJobMemory) {
     this.catalog = catalog;
     this.courier = courier;
     this.builder = builder;
     this.store = store;
     this.hedger = hedger;
+    this.claim = claim;
     this.longJobMemory = longJobMemory;
   }
 
@@ -102,7 +105,11 @@ final class JobRunner {
             .filter(file -> FileName.parse(file).orElseThrow().uploadEpoch() < uploadFloor)
             .toList();
     if (!old.isEmpty()) {
-      delete(catalog.call(new Call.Unused(old)).files());
+      List<String> unused = catalog.call(new Call.Unused(old)).files();
+      if (!unused.isEmpty()) {
+        claim.requireSole();
+        delete(unused);
+      }
     }
     return Optional.ofNullable(page.next());
   }

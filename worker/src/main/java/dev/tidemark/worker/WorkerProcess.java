@@ -79,14 +79,10 @@ public final class WorkerProcess implements AutoCloseable {
     var catalog = new CatalogClient(link, wire::nowMs);
     ChangeBuilder builder =
         parts.own(new ChangeBuilder(store, emptyScratch(config.dir()), recent, catalog::forUpload));
+    var hedger = new Hedger(parts.own(new Threads()));
+    StoreClaim claim = parts.own(new StoreClaim(store, link, hedger));
     var runner =
-        new JobRunner(
-            catalog,
-            courier,
-            builder,
-            store,
-            new Hedger(parts.own(new Threads())),
-            new BuildMemory(heap / 3));
+        new JobRunner(catalog, courier, builder, store, hedger, claim, new BuildMemory(heap / 3));
     jobs = parts.own(new JobLanes(runner, config.slots(), link::send, metrics));
     metrics.gauge("tidemark_worker_jobs", "Jobs running or queued.", jobs::running);
     String bound =

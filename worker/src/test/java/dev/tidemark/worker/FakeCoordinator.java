@@ -33,6 +33,7 @@ import java.util.stream.Collectors;
 /** A catalog of one collection, whose next answers a test can override. */
 final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   static final String NAME = "shop";
+  static final long GROUP = 7;
 
   final List<Call.Submit> saved = new CopyOnWriteArrayList<>();
   final BlockingQueue<FromPeer.JobEnded> ended = new LinkedBlockingQueue<>();
@@ -53,6 +54,10 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           server.handlers().receive(Delivery.TOPIC, (_, delivery) -> deliveries.add(delivery)));
   volatile BuildRules rules = rules(1, 1);
   private final Map<Long, Segment> segments = new TreeMap<>();
+
+  FakeCoordinator() {
+    server.announce(List.of(), GROUP);
+  }
 
   static BuildRules rules(long collectionId, long epoch) {
     List<Field> fields =

@@ -135,4 +135,23 @@ class JobTest extends WorkerFixture {
     run(new Job.Delete(List.of("1/2-young")));
     assertStoreHoldsWhatIsSaved();
   }
+
+  @Test
+  void aStoreThatAnotherClusterUsesIsNotSwept() throws Exception {
+    store.claim(FakeCoordinator.GROUP + 1);
+    store.put("1/1-theirs", Payload.of(new byte[1]));
+    give(new Job.Sweep(2));
+    assertThat(next(coordinator.ended).failure()).contains("another cluster");
+    assertThat(storedFiles()).containsExactly("1/1-theirs");
+  }
+
+  @Test
+  void aWorkerClaimsItsStore() throws Exception {
+    long stranger = FakeCoordinator.GROUP + 1;
+    for (int i = 0; i < PATIENCE_MS / 10 && store.otherClaims(stranger).isEmpty(); i++) {
+      Thread.sleep(10);
+    }
+    assertThat(store.otherClaims(stranger)).containsExactly("clusters/7");
+    assertThat(store.otherClaims(FakeCoordinator.GROUP)).isEmpty();
+  }
 }

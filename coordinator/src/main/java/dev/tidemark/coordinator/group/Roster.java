@@ -66,6 +66,7 @@ public final class Roster {
   synchronized void join(long newGroup) throws IOException {
     save(newGroup, seats);
     group = newGroup;
+    watcher.accept(members());
   }
 
   public List<Member> members() {
@@ -99,7 +100,9 @@ public final class Roster {
     }
   }
 
-  /** Tells {@code newWatcher} of the members now and after each replacement. */
+  /**
+   * Tells {@code newWatcher} of the members now, on joining a group, and after each replacement.
+   */
   public synchronized void watch(Consumer<List<Member>> newWatcher) {
     watcher = newWatcher;
     watcher.accept(members());
