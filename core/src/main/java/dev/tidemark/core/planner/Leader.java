@@ -46,6 +46,7 @@ public final class Leader {
   private final DirectoryNews directory;
   private final Sessions sessions;
   private final Promotion promotion;
+  private final Followers followers;
   private final Reservations reservations;
   private final Losses losses;
   private final Barrier barrier;
@@ -69,7 +70,8 @@ public final class Leader {
     directory = new DirectoryNews(cell);
     sessions = new Sessions(cell, directory);
     promotion = new Promotion(cell);
-    reservations = new Reservations(cell, promotion);
+    followers = new Followers(promotion);
+    reservations = new Reservations(cell);
     losses = new Losses(cell, promotion);
     barrier = new Barrier(cell);
     placer = new Placer(cell, directory);
@@ -162,7 +164,7 @@ public final class Leader {
             .toList();
     plan.holders.values().forEach(Assignments::withdrawUnsentOffer);
 
-    if (reservations.follow(plan)) {
+    if (followers.follow(plan)) {
       barrier.retain(plan);
     }
     losses.handle(plan);

@@ -12,10 +12,8 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
 import dev.tidemark.model.status.Wait.Cause;
-import java.text.NumberFormat;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,17 +28,16 @@ final class Waits {
 
   private final Plan plan;
   private final long now;
-  private final List<Wait> blocking = new ArrayList<>();
-  private final List<Wait> passing = new ArrayList<>();
+  final List<Wait> blocking = new ArrayList<>();
+  final List<Wait> passing = new ArrayList<>();
 
   /** Worth knowing, but nothing is being done about them or needs to be. */
-  private final List<Wait> notes = new ArrayList<>();
+  final List<Wait> notes = new ArrayList<>();
 
   Waits(Plan plan, long now, boolean hasWork, boolean hasWorkers) {
     this.plan = plan;
     this.now = now;
-    copies();
-    copyCount();
+    new CopyWaits(plan, now, this).add();
     objects();
     memory();
     loads();
@@ -59,98 +56,6 @@ final class Waits {
 
   List<Wait> all() {
     return Stream.of(blocking, passing, notes).flatMap(List::stream).limit(MAX_LISTED).toList();
-  }
-
-  private void copies() {
-    ShardSet homeless = plan.missingFrom(plan.state.placement().following());
-    if (!homeless.isEmpty()) {
-      blocking.add(
-          new Wait(
-              Cause.NO_COPY,
-              "no node has room for shards " + homeless,
-              "add a node",
-              homeless.first(),
-              null,
-              null,
-              Footprint.planned(plan, homeless),
-              0));
-    }
-    ShardSet orphans = plan.missingFrom(plan.copiesWhere((_, _) -> true));
-    for (Copy copy : plan.state.placement().following()) {
-      Holder holder = plan.holder(copy);
-      boolean needed = copy.shards().intersects(orphans);
-      int shard = (needed ? copy.shards().intersection(orphans) : copy.shards()).first();
-      if (!holder.node.live) {
-        String message =
-            needed
-                ? "shards %s have no live copy: node %s is down"
-                    .formatted(copy.shards().intersection(orphans), copy.node())
-                : "node %s is down, so shards %s have a copy fewer"
-                    .formatted(copy.node(), copy.shards());
-        (needed ? blocking : notes)
-            .add(
-                new Wait(
-                    Cause.NO_COPY,
-                    message,
-                    "start the node, or add one with room for a new copy",
-                    shard,
-                    copy.node(),
-                    null,
-                    0,
-                    now - holder.node.heardAt));
-      } else if (!holder.following.contains(copy)) {
-        long bytes = Math.max(1, Reservations.shortToFollow(holder, copy));
-        (needed ? blocking : passing)
-            .add(lack(holder.node, shard, bytes, "its copy of shards " + copy.shards(), 0));
-      }
-    }
-    for (Copy copy : plan.state.placement().all()) {
-      Node node = plan.holder(copy).node;
-      boolean serving = plan.state.placement().serving().contains(copy);
-      if (!serving || node.draining) {
-        String message =
-            (serving
-                    ? "shards %s wait for a node to take them from %s, which is draining"
-                    : "shards %s are moving off node %s")
-                .formatted(copy.shards(), copy.node());
-        (serving ? notes : passing)
-            .add(
-                new Wait(
-                    Cause.MOVING,
-                    message,
-                    serving
-                        ? "add a node with room if this lasts"
-                        : "nothing: it goes once its replacement serves",
-                    copy.shards().first(),
-                    copy.node(),
-                    null,
-                    0,
-                    0));
-      }
-    }
-  }
-
-  private void copyCount() {
-    int placed =
-        plan.state.placement().serving().stream().mapToInt(copy -> copy.shards().size()).sum();
-    int wanted = plan.wantedCopies() * plan.state.spec().shards();
-    if (placed != wanted) {
-      (plan.unrepairable ? notes : passing)
-          .add(
-              new Wait(
-                  Cause.MOVING,
-                  "each shard should have %d copies, and the average is %s"
-                      .formatted(
-                          plan.wantedCopies(),
-                          NumberFormat.getInstance(Locale.ROOT)
-                              .format((double) placed / plan.state.spec().shards())),
-                  plan.unrepairable ? "add a node with room, on another machine" : "nothing",
-                  null,
-                  null,
-                  null,
-                  0,
-                  0));
-    }
   }
 
   private void objects() {
@@ -233,7 +138,7 @@ final class Waits {
     }
   }
 
-  private static Wait lack(Node node, int shard, long bytes, String what, long waited) {
+  static Wait lack(Node node, int shard, long bytes, String what, long waited) {
     return new Wait(
         Cause.MEMORY,
         "node %s lacks %d bytes for %s".formatted(node.id(), bytes, what),
