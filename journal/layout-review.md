@@ -27,7 +27,7 @@ All four were found by reading. No test had met them.
 | A comment said that small writes share a segment. They do not. | Corrected. |
 | The loader's hedge, the bound on replies at an entry, a full disk on a node and trimming its cache had no tests. | They have. The hedge, the bound and trimming are tested as units, and the full disk on a real node through its fault hook. |
 
-The clone detector listed 171 pairs, 164 of them alike in shape only. The 60 largest were declarations of flags, builders, fields and test scripts, and none was logic worth sharing. The repeats above were each too short for it. The search found no stub and no test without a check. Each unbounded queue in the servers is bounded by what feeds it.
+The clone detector listed 171 pairs, 164 of them alike in shape only. The list of the first 60 was gone through by file and line, without opening each pair. Nearly all are runs of flags, builder methods, fields or test steps, and none was acted on. The repeats above were each too short for it. The search found no stub and no test without a check. Each unbounded queue in the servers is bounded by what feeds it.
 
 ## Left as it is
 
