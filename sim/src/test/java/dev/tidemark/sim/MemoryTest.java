@@ -86,6 +86,38 @@ class MemoryTest extends Script {
     settle();
   }
 
+  @Test
+  void aNodeThatUsedItsLastReserveToServeAloneGetsItBack() {
+    SimNode small = sim.addNode(GB);
+    cluster(1, 2 * GB);
+    SimNode large = sim.node("n2");
+    collection(SHOP, 50, 2, 0);
+    for (int row = 0; row < 10; row++) {
+      served(
+          SHOP,
+          saved(write(SHOP, IntStream.range(50 * row, 50 * (row + 1)), 1_750_000)),
+          30 * SECOND);
+    }
+    settle();
+
+    // Rows are replaced, and not compacted, until current only just fits on the small node.
+    small.kill();
+    sim.workers.forEach(worker -> worker.failures = 1);
+    for (int id = 0; status(SHOP).bytes() < 995 * MB; id++) {
+      served(SHOP, saved(write(SHOP, IntStream.of(id), 1_750_000)), 5 * SECOND);
+    }
+    large.kill();
+    small.start();
+    run(20 * SECOND);
+    assertThat(small.memory().bytes()).isGreaterThan(994 * MB);
+    large.start();
+    sim.workers.forEach(worker -> worker.failures = 0);
+    sim.call(new Call.CompactAll(SHOP));
+
+    sim.await(120 * SECOND, sim.convergence::unsettled);
+    assertThat(small.memory().bytes()).isBetween(875 * MB, 960 * MB);
+  }
+
   private String notYetRewritten(String[] names) {
     long left = 0;
     for (String name : names) {

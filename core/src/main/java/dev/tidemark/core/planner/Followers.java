@@ -9,9 +9,14 @@ import java.util.List;
 
 /** Decides which placed copies hold current and next. Their room comes before any change's. */
 final class Followers {
+  /** How long a node that is past its turn line may hold up a collection, while moves are tried. */
+  private static final long STUCK_MS = 5_000;
+
+  private final Cell cell;
   private final Promotion promotion;
 
-  Followers(Promotion promotion) {
+  Followers(Cell cell, Promotion promotion) {
+    this.cell = cell;
     this.promotion = promotion;
   }
 
@@ -29,13 +34,15 @@ final class Followers {
         plan.revision++;
       }
     }
+    stepBackIfStuck(plan);
     for (Copy copy : placed) {
       Holder holder = plan.holder(copy);
       if (!holder.node.live || holder.following.contains(copy)) {
         continue;
       }
       boolean needed = plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards());
-      if (!needed && !holder.canServe(plan.state.current(), copy) && passesTurnLine(holder, copy)) {
+      boolean inService = holder.canServe(plan.state.current(), copy) && !holder.steppedBack;
+      if (!needed && !inService && passesTurnLine(holder, copy)) {
         continue; // With its reserve gone, the node could load no compaction, and would block them
         // all.
       }
@@ -49,11 +56,39 @@ final class Followers {
       }
       if (shortToFollow(holder, copy) <= 0) {
         holder.following.add(copy);
+        holder.steppedBack = false;
         plan.revision++;
         began = true;
       }
     }
     return began;
+  }
+
+  /**
+   * A node gives its last reserve to a shard that nobody else can serve, and can then load no
+   * compaction, not even those that would give the room back. So once other copies are in sync, it
+   * lets go of the collection, and follows again when that has shrunk.
+   */
+  private void stepBackIfStuck(Plan plan) {
+    Plan.Shortage shortage = plan.shortage;
+    if (shortage == null || !shortage.lasting() || cell.now - shortage.since() < STUCK_MS) {
+      return;
+    }
+    Holder holder = plan.holders.get(shortage.node().id());
+    Ledger ledger = shortage.node().ledger;
+    if (holder == null
+        || holder.following.isEmpty()
+        || ledger.stuck > 0
+        || ledger.settled <= ledger.turnLine(0)) {
+      return;
+    }
+    List<Copy> others = plan.inSync().stream().filter(copy -> !holder.owns(copy)).toList();
+    if (!plan.missingFrom(others).intersects(holder.shards())) {
+      holder.following.clear();
+      holder.steppedBack = true;
+      plan.revision++;
+      Reservations.weigh(plan);
+    }
   }
 
   /** What was reserved while a shard had no copy has been weighed against no node's lines. */

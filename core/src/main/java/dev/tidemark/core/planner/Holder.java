@@ -61,6 +61,9 @@ final class Holder {
   /** Since when its serving copy would not fit even with everything in passing gone, or -1. */
   long crampedAt = -1;
 
+  /** Whether it stopped following to give its node room to turn. */
+  boolean steppedBack;
+
   // Its pins as an entry. They outlast a session, until they are reported again or expire.
   @Nullable Pin admitting;
   @Nullable Route offered;

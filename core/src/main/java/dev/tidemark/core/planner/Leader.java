@@ -70,7 +70,7 @@ public final class Leader {
     directory = new DirectoryNews(cell);
     sessions = new Sessions(cell, directory);
     promotion = new Promotion(cell);
-    followers = new Followers(promotion);
+    followers = new Followers(cell, promotion);
     reservations = new Reservations(cell);
     losses = new Losses(cell, promotion);
     barrier = new Barrier(cell);

@@ -57,7 +57,8 @@ final class DeadlineCheck {
         trace.statuses().stream()
             .filter(status -> isWithin(status.exchange(), calm.healedUs(), calm.untilUs()))
             .toList();
-    String last = samples.isEmpty() ? "it gave no status" : "at last " + samples.getLast();
+    String last =
+        samples.isEmpty() ? "its writers were still waiting" : "at last " + samples.getLast();
     // Work may follow a version that seemed the newest, so the last arrival is the one that counts.
     List<Status> arrived =
         samples.reversed().stream()
