@@ -66,3 +66,26 @@ The first model had four versions, delayed reports and searches with references.
 14 million states, and with three versions at 18 million. Asserting on routes instead of playing out
 searches, and merging a load with its report, gave 9,856,337 states and under a minute for all seven
 runs. The model knows no restarts, so it could not have found bug 10.
+
+## The long run
+
+Seeds 0 to 99,999 failed twice at dbd9050 (bugs 18 and 19), and were clean with the fix of fd37296:
+1.31 billion events and 2.2 million simulated seconds, in 545 s on 26 threads of a busy 32-core
+machine. A seed runs differently after any change to the planner, so a fixed seed's passing says
+little. A clean run bounds how often such bugs occur; it does not show that none is left.
+
+## The planner's cost
+
+300 nodes, 1,200 collections and 400 seals a second at 85% memory kept every check, with no refusal
+and a simulated freshness of 87 ms at the median, 268 ms at p99 and 485 ms at most. A seal offered
+as the leader crashed was current after 2.1 s.
+
+Profiles led to three changes. Weighing a replacement rebuilt the whole version for each waiting
+change and node, and was 46% of all the simulator's time on random seeds. Looking for jobs was 52% of
+the planner's time on the large cluster, and is now 19%. Reports that tell only of bytes no longer
+cause a pass. The profile is now flat.
+
+The time for each seal was 2.2 ms before the last two, and 1.3 to 2.5 ms after. That is elapsed time
+on a machine with a load of 40 to 150, so it shows no more than an upper bound. 4,000 seals a second
+needs under 0.25 ms. The run of 1,000 nodes and 12,000 collections did not finish in eight minutes
+there, so the simulator has not shown the growth target to be met.
