@@ -99,6 +99,11 @@ class BackupTest {
               }
 
               @Override
+              public long group() {
+                return shop.group();
+              }
+
+              @Override
               public void restore(CatalogImage image, long base) {
                 throw new AssertionError();
               }
@@ -162,6 +167,15 @@ class BackupTest {
     shop.compact("busy");
     restore(cluster("store"), NOON);
     assertThat(copied).hasValue(4);
+  }
+
+  @Test
+  void refusesAStoreThatAnotherClusterHasClaimed() throws IOException {
+    take(shop);
+    Shop fresh = cluster("store");
+    shop.store.claim(fresh.group() + 1);
+    assertThatThrownBy(() -> restore(fresh, NOON)).hasMessageContaining("another cluster has used");
+    assertThat(fresh.catalog.collections()).isEmpty();
   }
 
   @Test

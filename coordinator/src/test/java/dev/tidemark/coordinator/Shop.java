@@ -116,6 +116,11 @@ final class Shop implements LiveCatalog {
   }
 
   @Override
+  public long group() {
+    return 1;
+  }
+
+  @Override
   public void restore(CatalogImage backup, long base) {
     catalog = new Catalog(Restore.into(catalog.image(), backup, base));
   }

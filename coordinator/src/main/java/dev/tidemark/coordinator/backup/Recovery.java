@@ -59,6 +59,15 @@ public final class Recovery {
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }
+    // Two clusters with the same files would each delete what the other still needs.
+    List<String> claims = store.otherClaims(catalog.group());
+    if (!claims.isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "another cluster has used this store. Give the new cluster a store of its own or, if the other is gone for good, delete "
+              + claims
+              + " from the store");
+    }
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
 

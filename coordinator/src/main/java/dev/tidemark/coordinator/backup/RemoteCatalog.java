@@ -50,6 +50,11 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   @Override
+  public long group() {
+    return leader().group();
+  }
+
+  @Override
   public void restore(CatalogImage backup, long base) {
     askLeader(IMPORT, Format.pack(new Import(backup, base)));
   }
@@ -58,7 +63,8 @@ public final class RemoteCatalog implements LiveCatalog {
     long deadlineMs = wire.nowMs() + PATIENCE.toMillis();
     while (true) {
       try {
-        return Failures.await(wire.call(leader(), method, request, CALL_TIMEOUT.toMillis()));
+        return Failures.await(
+            wire.call(leader().member().address(), method, request, CALL_TIMEOUT.toMillis()));
       } catch (TidemarkException e) {
         if (!e.code().retryable() || wire.nowMs() > deadlineMs) {
           throw e;
@@ -68,7 +74,7 @@ public final class RemoteCatalog implements LiveCatalog {
     }
   }
 
-  private String leader() {
+  private Standing leader() {
     Collection<Standing> standings =
         Poller.poll(Network.over(wire), List.copyOf(addresses), List.of()).values();
     if (standings.isEmpty()) {
@@ -78,7 +84,6 @@ public final class RemoteCatalog implements LiveCatalog {
     return standings.stream()
         .filter(Standing::leading)
         .max(Comparator.comparingLong(Standing::term))
-        .map(standing -> standing.member().address())
         .orElseThrow(
             () ->
                 new TidemarkException(
