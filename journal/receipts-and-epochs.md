@@ -17,7 +17,7 @@ Three things need a bounded memory of the past. A retry with the same key must b
 
 The catalog closes an epoch before the sweep may touch its files, so a slow clock only delays the sweep. Files that the catalog itself releases are deleted within seconds.
 
-Receipts are kept by epoch and go with it. A pipeline's files each get a receipt, and by the time that goes the file's epoch is closed, so there is no moment at which it could be committed twice.
+Receipts are kept by epoch and go with it. Every file gets a receipt, and by the time that goes the file's epoch is closed, so there is no moment at which it could be committed twice. At first only a pipeline's files did, to halve the receipts. The layout review showed that a pipeline could then submit a worker's file again just as it was being deleted.
 
 At 4,000 seals a second, ten minutes are 2.4 million receipts. As objects in a hash map that is some 240 MB by estimate, copied for every snapshot. A closed epoch is instead one sorted array at 24 bytes a receipt, shared by the snapshots and both catalogs. Keys are hashed to 64 bits. A collision meets another digest and is refused as a conflict, so it loses nothing.
 

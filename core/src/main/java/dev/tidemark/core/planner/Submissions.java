@@ -67,17 +67,15 @@ final class Submissions {
   }
 
   /**
-   * A pipeline's files each get a receipt, so that none can be committed again after it has been
-   * compacted away and deleted. By the time the receipt goes, its upload epoch is over.
+   * Every file gets a receipt, so that none can be committed again after it has been compacted away
+   * and deleted. By the time the receipt goes, its upload epoch is over.
    */
   private static List<Long> keys(Call.Submit call) {
     Stream<String> files =
         call.change().objects().stream().map(object -> "file " + object.file()).distinct();
     Stream<String> names =
         Stream.concat(Stream.ofNullable(call.key()).map(key -> "key " + key), files);
-    return (call.external() ? names : names.limit(1))
-        .map(name -> Receipts.key(call.collectionId(), name))
-        .toList();
+    return names.map(name -> Receipts.key(call.collectionId(), name)).toList();
   }
 
   /**

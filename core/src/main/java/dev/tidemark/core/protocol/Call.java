@@ -75,7 +75,8 @@ public sealed interface Call<R> {
    *
    * @param key makes a repeat the same change. Without one, the change's first file serves.
    * @param digest of what the caller sent. The same key with another digest is a conflict.
-   * @param external whether a user's pipeline built the objects, and so might submit them again
+   * @param external whether a user's pipeline built the objects, so that no planner bounds how many
+   *     wait
    */
   record Submit(
       String collection,
