@@ -94,6 +94,12 @@ final class Statuses {
     if (plan.hasWork == null) {
       plan.hasWork = chores.wanted(plan).findAny().isPresent();
     }
+    if (plan.hasWork && plan.jobs.isEmpty()) {
+      // Work is wanted for as long as a node is tight, which may be too briefly for a review to
+      // see.
+      plan.needsReview = true;
+      cell.wake(plan);
+    }
     return new Waits(plan, cell.now, plan.hasWork, jobs.workerCount() > 0);
   }
 
