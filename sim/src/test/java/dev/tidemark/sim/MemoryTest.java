@@ -6,11 +6,15 @@ import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.Wait;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** With memory tight, nothing is freed too early and nothing waits for ever. */
@@ -209,6 +213,40 @@ class MemoryTest extends Script {
 
     saved(write(SHOP, IntStream.range(next, next + 15), 10 * MB));
     settle();
+  }
+
+  /** Fills a node with rows of 2 KB until not even a few more fit, and counts them. */
+  private int fillToTheBrim() {
+    cluster(1, 16 * MB);
+    collection(SHOP, 8, 1, 0);
+    int next = 0;
+    for (int batch = 32; batch > 0; ) {
+      Client.Write write = write(SHOP, IntStream.range(next, next + batch), 2_000);
+      until(SECOND, "an answer", write::ended);
+      settle();
+      next += write.refusal == null ? batch : 0;
+      batch /= write.refusal == null ? 1 : 2;
+    }
+    return next;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32, false", "128, false", "32, true", "128, true"})
+  void aFullNodeCanBeEmptiedByABurstOfDeletes(int batch, boolean shuffled) {
+    int rows = fillToTheBrim();
+    var order = new ArrayList<>(IntStream.range(0, rows).boxed().toList());
+    if (shuffled) {
+      Collections.shuffle(order, new Random(1));
+    }
+
+    for (int from = 0; from < rows; from += batch) {
+      IntStream ids = order.subList(from, Math.min(rows, from + batch)).stream().mapToInt(id -> id);
+      // Each delete takes a third of the room of its row.
+      saved(sim.client.write(SHOP, sim.client.rows(ids, 40_000, true)));
+    }
+
+    settle();
+    assertThat(holderOf(0).memory().bytes()).isLessThan(2 * MB);
   }
 
   @Test

@@ -16,6 +16,11 @@ public sealed interface Waiting {
 
   /** A seal, or a folded run of seals under the number of its last. */
   record Seal(long number, List<Segment> segments) implements Waiting {
+    public boolean hasRows() {
+      return segments.stream()
+          .anyMatch(segment -> segment.content().deleteCount() < segment.content().rowCount());
+    }
+
     public boolean hasDeletes() {
       return segments.stream().anyMatch(segment -> segment.content().deleteCount() > 0);
     }

@@ -155,6 +155,7 @@ final class Chores {
         && shortage.lasting()
         && cell.now - shortage.since() >= FOLD_AFTER_MS
         && seals.size() > 1
+        && seals.getFirst().hasRows()
         && !plan.ticket(seals.getFirst()).reserved
         && plan.jobs.isEmpty()
         && plan.state.next() == null
@@ -163,7 +164,8 @@ final class Chores {
         && compactions.wanted().findAny().isEmpty()) {
       return seals;
     }
-    if (seals.size() < FOLD_AT) {
+    // On a full node, deletes can only pass a few at a time.
+    if (seals.size() < FOLD_AT || new Headroom(plan).starved()) {
       return List.of();
     }
     // Large seals are left out of a backlog's fold, which would waste what they have loaded ahead.

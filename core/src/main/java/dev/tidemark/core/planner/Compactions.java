@@ -55,6 +55,8 @@ final class Compactions {
   private final BuildRules rules;
   private final List<Piece> pieces;
   private final boolean tight;
+  private final Headroom headroom;
+  private final boolean starved;
   private final long freshLimit;
 
   /** The shards that running and waiting compactions have taken from each segment. */
@@ -72,6 +74,8 @@ final class Compactions {
     this.rules = rules;
     pieces = plan.state.current().pieces();
     tight = plan.holders.values().stream().anyMatch(holder -> holder.node.ledger.tight());
+    headroom = new Headroom(plan);
+    starved = headroom.starved();
     long limit =
         Math.min(
             rules.maxSpanningBytes(),
@@ -140,9 +144,13 @@ final class Compactions {
   private Optional<Job> gather() {
     var inputs = new ArrayList<Piece>();
     long rows = 0;
+    long bytes = 0;
     for (Piece piece :
         gatherable().stream().sorted(Comparator.comparingInt(Compactions::rows)).toList()) {
-      if (rows(piece) <= Math.max(TINY_ROWS, GATHER_RATIO * rows)) {
+      bytes += length(piece);
+      if (starved
+          ? bytes <= rules.maxSpanningBytes()
+          : rows(piece) <= Math.max(TINY_ROWS, GATHER_RATIO * rows)) {
         inputs.add(piece);
         rows += rows(piece);
       }
@@ -165,6 +173,10 @@ final class Compactions {
     all.sort(
         Comparator.comparing((Piece piece) -> !dueIds.contains(piece.id()))
             .thenComparingLong(this::liveBytes));
+    boolean alone =
+        all.stream().anyMatch(piece -> headroom.gainsFrom(piece) && isFree(piece, group));
+    int started = 0;
+    long startedCharge = 0;
     var inputs = new ArrayList<Piece>();
     var context = new ArrayList<Piece>();
     long bytes = 0;
@@ -173,6 +185,12 @@ final class Compactions {
           dueIds.contains(piece.id())
               || (isBase(piece)
                   && liveBytes(piece) <= Math.max(MIN_FRESH_BYTES, MERGE_RATIO * bytes));
+      if (wanted
+          && isFree(piece, group)
+          && Headroom.starts(plan.state.current().piece(piece.id()).orElseThrow())) {
+        startedCharge += piece.content().charge();
+        wanted = !alone && headroom.allows(++started, startedCharge);
+      }
       if (wanted
           && isFree(piece, group)
           && (inputs.isEmpty() || bytes + liveBytes(piece) <= rules.maxSegmentBytes() * 7 / 8)) {
@@ -200,9 +218,12 @@ final class Compactions {
   }
 
   private boolean isDue(Piece piece) {
+    if (starved && Headroom.starts(piece)) {
+      return false;
+    }
     Segment segment = piece.segment();
     boolean begun = !piece.shards().equals(piece.content().shards());
-    if (begun || segment.change() <= plan.state.counters().rewrite()) {
+    if (begun || headroom.gainsFrom(piece) || segment.change() <= plan.state.counters().rewrite()) {
       return true;
     }
     if (!isBase(piece)) {

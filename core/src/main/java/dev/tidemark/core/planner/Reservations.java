@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
@@ -120,6 +121,9 @@ final class Reservations {
           change instanceof Waiting.Swap
               && needs.stream().anyMatch(need -> need.growth() > need.bytes() / 8);
       if (!fitsSettled(plan, change, needs, !largerIndex)) {
+        if (change instanceof Waiting.Compaction stuck && new Headroom(plan).isInTheWay(stuck)) {
+          cell.record(plan, new CatalogRecord.Discarded(plan.name(), stuck.number()));
+        }
         continue;
       }
       StoredObject lost = lostIndex(plan, change);

@@ -89,7 +89,7 @@ final class Submissions {
     if (waiting.size() >= MAX_WAITING_SEALS * (onlyDeletes ? 2 : 1)) {
       throw backlog(plan);
     }
-    if (onlyDeletes && plan.shortage != null) {
+    if (onlyDeletes && plan.shortage != null && waiting.stream().anyMatch(Waiting.Seal::hasRows)) {
       // They may be what lets a waiting seal fit.
       return;
     }
@@ -108,7 +108,13 @@ final class Submissions {
               + unreserved
               + bytes
               - (onlyDeletes ? ledger.turnLine(largest) : ledger.growthLine(largest));
-      if (bytes > 0 && missing > 0 && holder.node.live && !clusterHasRoom(plan, segments)) {
+      // A small batch of deletes passes once those before it have made room.
+      boolean passes = onlyDeletes && bytes <= ledger.segmentCap() / 2;
+      if (bytes > 0
+          && missing > 0
+          && !passes
+          && holder.node.live
+          && !clusterHasRoom(plan, segments)) {
         throw new TidemarkException(
             ErrorCode.NO_ROOM,
             "node "
