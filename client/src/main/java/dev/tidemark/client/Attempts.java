@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A retryable refusal or a broken connection sends it to another node, with a growing pause once
  * a few have failed. If a node falls silent it is also sent to another, and the first answer wins.
  * A node that still answers other calls is merely busy and gets ten times as long, so that hedging
- * adds little to an overload.
+ * adds little to an overload. Nor does a search leave its entries because they are busy: any other
+ * node would only forward it to them.
  */
 final class Attempts {
   private static final int MAX_AT_ONCE = 3;
@@ -118,7 +119,16 @@ final class Attempts {
         return true;
       }
     }
-    return now - lastStart >= BUSY_PATIENCE * patience;
+    return now - lastStart >= BUSY_PATIENCE * patience
+        && (latest.avoided(now) || !isDetour(nodes.choose(preferred, running.keySet())));
+  }
+
+  private boolean isDetour(@Nullable Node node) {
+    return node != null && !preferred.isEmpty() && !preferred.contains(node);
+  }
+
+  private boolean overloaded() {
+    return lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED;
   }
 
   private boolean canHedge() {
@@ -144,7 +154,7 @@ final class Attempts {
       return;
     }
     Node node = nodes.choose(preferred, tried);
-    if (node == null || node.avoided(System.nanoTime())) {
+    if (node == null || node.avoided(System.nanoTime()) || (overloaded() && isDetour(node))) {
       // Every healthy node has had its turn. Asking one again beats waiting on a dead one.
       tried.retainAll(running.keySet());
       node = nodes.choose(preferred, tried);

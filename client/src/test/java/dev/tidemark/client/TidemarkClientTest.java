@@ -115,6 +115,16 @@ class TidemarkClientTest {
   }
 
   @Test
+  void anOverloadedEntryIsAskedAgainAndNotThroughOtherNodes() throws IOException {
+    ScriptedNode entry = node(refuse(ErrorCode.OVERLOADED), refuse(ErrorCode.OVERLOADED), at(2));
+    ScriptedNode seed = node(naming(entry.url()));
+    TidemarkClient client = client(settings(seed));
+    client.search("a", ALL);
+    assertThat(client.search("a", ALL).version()).isEqualTo(2);
+    assertThat(seed.received).hasSize(1);
+  }
+
+  @Test
   void behindALoadBalancerItKeepsToItsUrl() throws IOException {
     ScriptedNode entry = node(at(2));
     TidemarkClient client = client(settings(node(naming(entry.url()))).routeToEntries(false));
