@@ -72,7 +72,7 @@ public final class NodeProcess implements AutoCloseable {
     Directory directory = shell.keeper.directory();
     var shards = new ShardServer(config.id(), shell.keeper, pool);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
-    var searches = new SearchService(wire, entry, directory, shards, forwarder);
+    var searches = new SearchService(wire, entry, directory, shards, pool, forwarder);
 
     String bound =
         wire.listen(
@@ -104,8 +104,8 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     @Override
-    public int backlog() {
-      return pool.backlog();
+    public int backlog(String collection) {
+      return pool.backlog(collection);
     }
   }
 

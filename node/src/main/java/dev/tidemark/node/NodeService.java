@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Directs the HTTP server's calls to the parts of the node that answer them. */
@@ -27,7 +28,8 @@ record NodeService(
   private static final long CREATE_TIMEOUT_MS = 30_000;
 
   @Override
-  public CompletableFuture<SearchResponse> search(String collection, SearchRequest request) {
+  public CompletableFuture<SearchResponse> search(
+      String collection, Supplier<SearchRequest> request) {
     return searches.search(collection, request);
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.ShardView;
+import dev.tidemark.api.Sort;
 import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
@@ -95,6 +96,24 @@ class NodeProcessTest {
     rig.serve(List.of(WHOLE));
     assertThat(total("n1")).isEqualTo(20);
     assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
+  }
+
+  @Test
+  void largePartsFromTwoNodesAreMergedExactly() throws Exception {
+    rig.start("n1", "n2");
+    rig.seal(0, 3_000);
+    rig.serve(SPLIT);
+    var request =
+        SearchRequest.builder()
+            .sort(List.of(Sort.desc("price")))
+            .facets(List.of("price"))
+            .limit(1_000);
+    SearchResponse answer = search("n1", request);
+    assertThat(answer.hits())
+        .extracting(hit -> hit.id())
+        .isEqualTo(Stream.iterate(2_999, i -> i - 1).limit(1_000).map(i -> "r" + i).toList());
+    assertThat(answer.facets().get("price")).isNotEmpty().allMatch(value -> value.count() == 1);
+    assertThat(search("n2", request)).isEqualTo(answer);
   }
 
   @Test

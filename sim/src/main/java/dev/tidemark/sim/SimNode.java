@@ -207,7 +207,7 @@ final class SimNode extends Peer {
     }
 
     @Override
-    public int backlog() {
+    public int backlog(String collection) {
       return 0;
     }
   }

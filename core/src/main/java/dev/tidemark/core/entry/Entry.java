@@ -26,8 +26,8 @@ public final class Entry {
     /** Calls the leading coordinator. A call that fails is simply not answered. */
     void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply);
 
-    /** How many searches wait for a core on this node. */
-    int backlog();
+    /** How many searches one of this collection would wait behind, for a core on this node. */
+    int backlog(String collection);
   }
 
   final String self;

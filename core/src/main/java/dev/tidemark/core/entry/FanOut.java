@@ -197,7 +197,7 @@ final class FanOut<P> {
           && !(avoidOverdue && overdue(node))) {
         int cost =
             node.equals(entry.self)
-                ? entry.io.backlog() - LOCAL_ADVANTAGE
+                ? entry.io.backlog(search.collection) - LOCAL_ADVANTAGE
                 : entry.peers().get(node).cost(nowMs);
         // Equally busy nodes take turns, in an order that differs from search to search.
         int turn = Integer.reverse((node.hashCode() ^ search.number * 0x61C88647) * 0x2C1B3C6D);

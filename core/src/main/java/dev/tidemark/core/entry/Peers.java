@@ -54,7 +54,7 @@ public final class Peers {
       }
     }
 
-    boolean silentFor(long periodMs, long nowMs) {
+    public boolean silentFor(long periodMs, long nowMs) {
       return nowMs - heardAtMs >= periodMs;
     }
 

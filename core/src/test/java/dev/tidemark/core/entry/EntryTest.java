@@ -48,7 +48,7 @@ class EntryTest implements Entry.Io {
   }
 
   @Override
-  public int backlog() {
+  public int backlog(String collection) {
     return backlog;
   }
 

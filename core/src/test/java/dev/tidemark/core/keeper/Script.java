@@ -55,7 +55,7 @@ final class Script implements ViewKeeper.Io<String> {
     public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {}
 
     @Override
-    public int backlog() {
+    public int backlog(String collection) {
       return 0;
     }
   }

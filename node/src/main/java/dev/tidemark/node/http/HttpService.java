@@ -7,6 +7,7 @@ import dev.tidemark.core.protocol.Call;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * TidemarkException}.
  */
 public interface HttpService {
-  /** Answers a search that has not yet been through {@link SearchRequest#check}. */
-  CompletableFuture<SearchResponse> search(String collection, SearchRequest request);
+  /**
+   * Answers a search that has not yet been through {@link SearchRequest#check}. One that is refused
+   * for overload may never be parsed.
+   */
+  CompletableFuture<SearchResponse> search(String collection, Supplier<SearchRequest> request);
 
   /** Has a worker seal a body of JSON Lines, and gives the change's number. */
   CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows);

@@ -27,7 +27,7 @@ public final class Forwarder {
 
   private static final long HEDGE_MS = 100;
 
-  /** A search that waits for a change is slow through no fault of its entry. */
+  /** For a search that waits for a change, or whose entry is answering others. */
   private static final long WAITING_HEDGE_MS = 1_000;
 
   /** Lets the entry's own refusal, which says more, arrive before the call times out. */
@@ -103,6 +103,7 @@ public final class Forwarder {
         new Race.Rules<>(
             node -> call(node, request, deadlineMs),
             request.search().minChange() == 0 ? HEDGE_MS : WAITING_HEDGE_MS,
+            WAITING_HEDGE_MS,
             // An entry that is overloaded has already tried the other copies.
             code -> code.httpStatus() == 503 && wire.nowMs() < deadlineMs));
   }

@@ -24,10 +24,14 @@ final class Race<T> {
    *
    * @param call asks one of the candidates
    * @param hedgeMs how long to wait before also asking the next
+   * @param busyHedgeMs the same, for one that answers other calls meanwhile
    * @param elsewhere whether another candidate might do better than this refusal
    */
   record Rules<T>(
-      Function<String, CompletableFuture<T>> call, long hedgeMs, Predicate<ErrorCode> elsewhere) {}
+      Function<String, CompletableFuture<T>> call,
+      long hedgeMs,
+      long busyHedgeMs,
+      Predicate<ErrorCode> elsewhere) {}
 
   private static final int MAX_ATTEMPTS = 4;
 
@@ -70,29 +74,34 @@ final class Race<T> {
     running.incrementAndGet();
     Peers.Peer peer = peers.get(candidates.get(attempt));
     peer.asked(wire.nowMs());
-    Future<?> hedge =
-        wire.eventLoop()
-            .schedule(
-                () -> {
-                  peer.suspect(wire.nowMs());
-                  tryNext();
-                },
-                rules.hedgeMs(),
-                TimeUnit.MILLISECONDS);
+    CompletableFuture<T> call = rules.call().apply(candidates.get(attempt));
+    hedgeLater(call, peer, rules.hedgeMs());
     var _ =
-        rules
-            .call()
-            .apply(candidates.get(attempt))
-            .whenComplete(
-                (answer, failure) -> {
-                  hedge.cancel(false);
-                  if (failure == null) {
-                    peer.heard(0, wire.nowMs());
-                    result.complete(answer);
-                  } else {
-                    failed(peer, Failures.refusal(failure));
-                  }
-                });
+        call.whenComplete(
+            (answer, failure) -> {
+              if (failure == null) {
+                peer.heard(0, wire.nowMs());
+                result.complete(answer);
+              } else {
+                failed(peer, Failures.refusal(failure));
+              }
+            });
+  }
+
+  /** Hedging early against a candidate that is merely busy would only add to the load. */
+  private void hedgeLater(CompletableFuture<T> call, Peers.Peer peer, long waitedByThenMs) {
+    Runnable check =
+        () -> {
+          if (waitedByThenMs >= rules.busyHedgeMs()
+              || peer.silentFor(rules.hedgeMs(), wire.nowMs())) {
+            peer.suspect(wire.nowMs());
+            tryNext();
+          } else {
+            hedgeLater(call, peer, waitedByThenMs + rules.hedgeMs());
+          }
+        };
+    Future<?> hedge = wire.eventLoop().schedule(check, rules.hedgeMs(), TimeUnit.MILLISECONDS);
+    var _ = call.whenComplete((_, _) -> hedge.cancel(false));
   }
 
   private void failed(Peers.Peer peer, TidemarkException refusal) {

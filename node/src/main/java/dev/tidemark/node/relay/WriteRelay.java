@@ -71,6 +71,7 @@ public final class WriteRelay {
         new Race.Rules<>(
             worker -> wire.call(worker, method, request, TIMEOUT_MS),
             hedgeMs,
+            hedgeMs,
             code ->
                 code == ErrorCode.UNAVAILABLE
                     || code == ErrorCode.OVERLOADED

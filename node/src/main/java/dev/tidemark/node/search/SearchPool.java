@@ -24,6 +24,9 @@ public final class SearchPool implements AutoCloseable {
   static final int MAX_QUEUED = 4_096;
   static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The most work that a collection may queue for each core, however suddenly it comes. */
+  static final long MAX_QUEUED_MICROS = 500_000;
+
   private record Task(Runnable work, long queuedAtNanos) {}
 
   /** A collection that has searches queued or running. */
@@ -58,37 +61,87 @@ public final class SearchPool implements AutoCloseable {
     }
   }
 
-  /** How many searches wait for a thread. */
-  public int backlog() {
-    return queued.get();
+  /** About how many searches a new one of this collection would wait behind, as turns go round. */
+  public int backlog(String collection) {
+    if (queued.get() == 0) {
+      return 0;
+    }
+    lock.lock();
+    try {
+      Tenant own = tenants.get(collection);
+      int rounds = own == null ? 0 : own.queue.size();
+      int ahead = 0;
+      for (Tenant tenant : tenants.values()) {
+        ahead += Math.min(tenant.queue.size(), rounds);
+      }
+      return ahead;
+    } finally {
+      lock.unlock();
+    }
   }
 
   /**
    * Queues {@code work}, which must not throw.
    *
+   * @param usualMicros the CPU time that the collection's searches take
    * @throws TidemarkException if it would wait too long
    */
-  void submit(String collection, Runnable work) {
+  void submit(String collection, long usualMicros, Runnable work) {
     long nowNanos = System.nanoTime();
     lock.lock();
     try {
       if (closed || queued.get() >= MAX_QUEUED) {
         throw overloaded(collection);
       }
-      Tenant tenant = tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
+      Tenant tenant = tenant(collection);
       Task oldest = tenant.queue.peek();
       if (tenant.queue.size() >= MAX_QUEUED / 4
+          || tenant.queue.size() * usualMicros > cores * MAX_QUEUED_MICROS
           || (oldest != null && nowNanos - oldest.queuedAtNanos() > MAX_WAIT_NANOS)) {
         throw overloaded(collection);
       }
       tenant.queue.add(new Task(work, nowNanos));
-      queued.incrementAndGet();
-      if (tenant.running < cores) {
-        runnable.signal();
-      }
-
+      added(tenant);
     } finally {
       lock.unlock();
+    }
+  }
+
+  /**
+   * Queues the last step of a search ahead of its collection's others. It is never refused, which
+   * would waste the work done, and the entry bounds how many searches can get this far.
+   */
+  void finish(String collection, Runnable work) {
+    lock.lock();
+    try {
+      Tenant tenant = tenant(collection);
+      Task oldest = tenant.queue.peek();
+      // It takes the age of the search that it passes, so that the queue looks no shorter.
+      tenant.queue.addFirst(
+          new Task(work, oldest == null ? System.nanoTime() : oldest.queuedAtNanos()));
+      added(tenant);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  boolean ownsCurrentThread() {
+    return threads.contains(Thread.currentThread());
+  }
+
+  /** Whether any of a collection's searches wait for a thread. */
+  boolean hasWaiting(String collection) {
+    return backlog(collection) > 0;
+  }
+
+  private Tenant tenant(String collection) {
+    return tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
+  }
+
+  private void added(Tenant tenant) {
+    queued.incrementAndGet();
+    if (tenant.running < cores) {
+      runnable.signal();
     }
   }
 

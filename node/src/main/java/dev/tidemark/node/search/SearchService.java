@@ -19,14 +19,25 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.relay.Forwarder;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' searches: as the entry where this node is one, and otherwise by forwarding. */
 public final class SearchService {
+
+  /** Parts that are larger than this in all are merged and encoded in the pool. */
+  private static final long LOOP_MERGE_BYTES = 128 << 10;
+
+  private final Map<EventLoop, Intake> intakes = new HashMap<>();
+  private final SearchPool pool;
   private final ReplyMemory replies = new ReplyMemory();
   private final Wire wire;
   private final Entry entry;
@@ -35,7 +46,15 @@ public final class SearchService {
   private final Forwarder forwarder;
 
   public SearchService(
-      Wire wire, Entry entry, Directory directory, ShardServer shards, Forwarder forwarder) {
+      Wire wire,
+      Entry entry,
+      Directory directory,
+      ShardServer shards,
+      SearchPool pool,
+      Forwarder forwarder) {
+    wire.eventLoops()
+        .forEach(loop -> intakes.put((EventLoop) loop, new Intake((EventLoop) loop, pool)));
+    this.pool = pool;
     this.wire = wire;
     this.entry = entry;
     this.directory = directory;
@@ -43,8 +62,13 @@ public final class SearchService {
     this.forwarder = forwarder;
   }
 
-  /** Answers a client. */
-  public CompletableFuture<SearchResponse> search(String collection, SearchRequest request) {
+  /** Answers a client. The request is parsed only when its turn comes. */
+  public CompletableFuture<SearchResponse> search(
+      String collection, Supplier<SearchRequest> request) {
+    return intake().admit(collection, () -> start(collection, request.get()));
+  }
+
+  private CompletableFuture<SearchResponse> start(String collection, SearchRequest request) {
     PinnedCursor pinned = PinnedCursor.parse(request.cursor());
     if (pinned != null && !pinned.node().equals(wire.id())) {
       return forwarder.toPin(pinned.node(), collection, request);
@@ -55,13 +79,17 @@ public final class SearchService {
   /** Answers a search that another node forwarded. It is never forwarded again. */
   public CompletableFuture<SearchResponse> serve(Forwarder.Request forwarded) {
     SearchRequest request = forwarded.search();
-    return new Admitted(
-            forwarded.collection(), request, PinnedCursor.parse(request.cursor()), false)
-        .start();
+    String collection = forwarded.collection();
+    PinnedCursor pinned = PinnedCursor.parse(request.cursor());
+    return intake().admit(collection, new Admitted(collection, request, pinned, false)::start);
+  }
+
+  private Intake intake() {
+    return Objects.requireNonNull(intakes.get(wire.eventLoop()));
   }
 
   /** One search, as the entry's state machine drives it. */
-  private final class Admitted implements Caller<Partial> {
+  private final class Admitted implements Caller<Found> {
     private final CompletableFuture<SearchResponse> result = new CompletableFuture<>();
     private final String collection;
     private final SearchRequest request;
@@ -97,7 +125,7 @@ public final class SearchService {
     }
 
     @Override
-    public void send(Ask<Partial> ask) {
+    public void send(Ask<Found> ask) {
       var _ =
           dispatch(ask, Objects.requireNonNull(query))
               .whenComplete(
@@ -110,12 +138,8 @@ public final class SearchService {
                   });
     }
 
-    private void received(Ask<Partial> ask, ShardServer.Reply reply) {
-      long bytes = 0;
-      for (Part<Partial> part : reply.parts()) {
-        bytes += part.found().heapBytes();
-      }
-      if (replies.hold(bytes, result)) {
+    private void received(Ask<Found> ask, ShardServer.Reply reply) {
+      if (replies.hold(heapBytes(reply.parts()), result)) {
         ask.answered(reply.parts(), reply.backlog());
       } else {
         ask.failed(
@@ -124,9 +148,17 @@ public final class SearchService {
       }
     }
 
-    private CompletableFuture<ShardServer.Reply> dispatch(Ask<Partial> ask, Query compiled) {
+    private static long heapBytes(List<Part<Found>> parts) {
+      long bytes = 0;
+      for (Part<Found> part : parts) {
+        bytes += part.found().heapBytes();
+      }
+      return bytes;
+    }
+
+    private CompletableFuture<ShardServer.Reply> dispatch(Ask<Found> ask, Query compiled) {
       if (ask.node().equals(wire.id())) {
-        return shards.serve(collection, ask.views(), _ -> compiled, deadlineNanos);
+        return shards.serve(collection, ask.views(), _ -> compiled, Found::local, deadlineNanos);
       }
       NodeInfo node = directory.node(ask.node());
       if (node == null) {
@@ -139,14 +171,31 @@ public final class SearchService {
     }
 
     @Override
-    public void answer(Answer<Partial> answer) {
+    public void answer(Answer<Found> answer) {
+      if (!pool.ownsCurrentThread() && heapBytes(answer.parts()) > LOOP_MERGE_BYTES) {
+        pool.finish(collection, () -> complete(answer));
+      } else {
+        complete(answer);
+      }
+    }
+
+    private void complete(Answer<Found> answer) {
+      try {
+        result.complete(merge(answer));
+      } catch (RuntimeException e) {
+        result.completeExceptionally(e);
+      }
+    }
+
+    private SearchResponse merge(Answer<Found> answer) {
       var partials = new ArrayList<Partial>(answer.parts().size());
-      for (Part<Partial> part : answer.parts()) {
-        partials.add(request.explain() ? part.found().servedBy(part.node()) : part.found());
+      for (Part<Found> part : answer.parts()) {
+        Partial found = part.found().unpack();
+        partials.add(request.explain() ? found.servedBy(part.node()) : found);
       }
       SearchResponse page =
           Objects.requireNonNull(query).merge(answer.version(), answer.through(), partials);
-      result.complete(answer.cursor() == 0 ? page : pinned(page, answer.cursor()));
+      return answer.cursor() == 0 ? page : pinned(page, answer.cursor());
     }
 
     private SearchResponse pinned(SearchResponse page, long cursor) {

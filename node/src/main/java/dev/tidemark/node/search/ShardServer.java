@@ -28,12 +28,16 @@ public final class ShardServer {
       String collection, List<SliceId> views, SearchRequest search, long timeoutMs) {}
 
   /** One part for each of the views, and how many searches wait here. */
-  public record Reply(List<Part<Partial>> parts, int backlog) {}
+  public record Reply(List<Part<Found>> parts, int backlog) {}
 
   public static final Method<Request, Reply> SEARCH = Method.cbor(40, Request.class, Reply.class);
 
   /** Views to search, each with the slice that is held for it. */
-  private record Work(List<HeldSlice<Slice>> slices, List<SliceId> views, Query query) {
+  private record Work(
+      List<HeldSlice<Slice>> slices,
+      List<SliceId> views,
+      Query query,
+      Function<Partial, Found> form) {
     boolean probablyLight() {
       return query.request().vector() == null && slices.getFirst().usualMicros() <= LIGHT_MICROS;
     }
@@ -62,6 +66,7 @@ public final class ShardServer {
         request.collection(),
         request.views(),
         spec -> Query.compile(spec, request.search()),
+        Found::packed,
         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.timeoutMs()));
   }
 
@@ -69,6 +74,7 @@ public final class ShardServer {
       String collection,
       List<SliceId> views,
       Function<CollectionSpec, Query> compile,
+      Function<Partial, Found> form,
       long deadlineNanos) {
     List<HeldSlice<Slice>> slices;
     try {
@@ -76,23 +82,31 @@ public final class ShardServer {
     } catch (TidemarkException notHeld) {
       return CompletableFuture.failedFuture(notHeld);
     }
-    CompletableFuture<List<Part<Partial>>> parts;
+    CompletableFuture<List<Part<Found>>> parts;
     try {
-      parts = run(new Work(slices, views, compile.apply(slices.getFirst().spec())), deadlineNanos);
+      parts =
+          run(
+              new Work(slices, views, compile.apply(slices.getFirst().spec()), form),
+              deadlineNanos);
     } catch (RuntimeException e) {
       parts = CompletableFuture.failedFuture(e);
     }
     return parts
         .whenComplete((_, _) -> slices.forEach(HeldSlice::release))
-        .thenApply(found -> new Reply(found, pool.backlog()));
+        .thenApply(found -> new Reply(found, pool.backlog(collection)));
   }
 
   /**
-   * Tries a search that is probably light on the caller's event loop, and otherwise in the pool.
+   * Tries a search that is probably light on the caller's event loop, and otherwise in the pool. A
+   * collection that is already queueing there leaves the loop to its neighbours.
    */
-  private CompletableFuture<List<Part<Partial>>> run(Work work, long deadlineNanos) {
+  private CompletableFuture<List<Part<Found>>> run(Work work, long deadlineNanos) {
     long startNanos = System.nanoTime();
-    LoopTime loop = work.probablyLight() ? LoopTime.available(startNanos) : null;
+    String collection = work.query().spec().name();
+    LoopTime loop =
+        work.probablyLight() && !pool.hasWaiting(collection)
+            ? LoopTime.available(startNanos)
+            : null;
     if (loop != null) {
       try {
         long turnNanos = Math.min(LoopTime.TURN_NANOS, deadlineNanos - startNanos);
@@ -106,10 +120,11 @@ public final class ShardServer {
       }
     }
     return CompletableFuture.supplyAsync(
-        () -> search(work, deadlineNanos), task -> pool.submit(work.query().spec().name(), task));
+        () -> search(work, deadlineNanos),
+        task -> pool.submit(collection, work.slices().getFirst().usualMicros(), task));
   }
 
-  private List<Part<Partial>> search(Work work, long deadlineNanos) {
+  private List<Part<Found>> search(Work work, long deadlineNanos) {
     List<HeldSlice<Slice>> slices = work.slices();
     List<SliceId> views = work.views();
     if (System.nanoTime() - deadlineNanos >= 0) {
@@ -117,11 +132,11 @@ public final class ShardServer {
     }
     long startNanos = CPU.getCurrentThreadCpuTime();
     try {
-      var parts = new ArrayList<Part<Partial>>(views.size());
+      var parts = new ArrayList<Part<Found>>(views.size());
       for (int i = 0; i < views.size(); i++) {
         ShardSet shards = views.get(i).shards();
         Partial found = slices.get(i).opened().search(work.query(), shards, deadlineNanos);
-        parts.add(slices.get(i).part(self, shards, found));
+        parts.add(slices.get(i).part(self, shards, work.form().apply(found)));
       }
       return parts;
     } finally {

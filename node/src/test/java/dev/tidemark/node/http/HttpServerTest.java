@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -112,7 +113,7 @@ class HttpServerTest {
         new SampleService() {
           @Override
           public CompletableFuture<SearchResponse> search(
-              String collection, SearchRequest request) {
+              String collection, Supplier<SearchRequest> request) {
             return CompletableFuture.completedFuture(
                 new SearchResponse(1, 1, 1, List.of(hit), Map.of(), null, null));
           }

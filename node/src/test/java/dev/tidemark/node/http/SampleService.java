@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /** A node that answers every call with a sample in which every optional part is present. */
 class SampleService implements HttpService {
@@ -104,7 +105,8 @@ class SampleService implements HttpService {
   final List<Object> asked = new CopyOnWriteArrayList<>();
 
   @Override
-  public CompletableFuture<SearchResponse> search(String collection, SearchRequest request) {
+  public CompletableFuture<SearchResponse> search(String collection, Supplier<SearchRequest> body) {
+    SearchRequest request = body.get();
     asked.add(request);
     return CompletableFuture.supplyAsync(() -> ANSWER);
   }

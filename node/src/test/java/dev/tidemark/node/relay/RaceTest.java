@@ -42,7 +42,7 @@ class RaceTest {
         wire,
         new Peers(),
         List.of("a", "b"),
-        new Race.Rules<>(call, hedgeMs, code -> code == ErrorCode.UNAVAILABLE));
+        new Race.Rules<>(call, hedgeMs, hedgeMs, code -> code == ErrorCode.UNAVAILABLE));
   }
 
   private void refuse(String id, ErrorCode code) {

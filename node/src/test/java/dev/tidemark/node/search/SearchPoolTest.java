@@ -25,14 +25,30 @@ class SearchPoolTest {
     assertThatThrownBy(
             () -> {
               for (int i = 0; i < SearchPool.MAX_QUEUED; i++) {
-                pool.submit("hot", heavy::acquireUninterruptibly);
+                pool.submit("hot", 0, heavy::acquireUninterruptibly);
               }
             })
         .hasMessageContaining("too many searches of hot");
 
     var neighbour =
-        CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", task));
+        CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", 0, task));
     assertThat(neighbour.join()).isEqualTo("served");
-    assertThat(pool.backlog()).isPositive();
+    assertThat(pool.backlog("hot")).isPositive();
+    assertThat(pool.backlog("quiet")).isZero();
+  }
+
+  @Test
+  void aBurstOfHeavySearchesIsRefusedButOneThatIsNearlyDoneIsNot() {
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 10; i++) {
+                pool.submit("hot", SearchPool.MAX_QUEUED_MICROS, heavy::acquireUninterruptibly);
+              }
+            })
+        .hasMessageContaining("too many searches of hot");
+
+    var merged = CompletableFuture.supplyAsync(() -> "merged", task -> pool.finish("hot", task));
+    heavy.release(2);
+    assertThat(merged.join()).isEqualTo("merged");
   }
 }
