@@ -4,8 +4,8 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.status.Wait;
 import dev.tidemark.model.status.Wait.Cause;
-import java.text.NumberFormat;
-import java.util.Locale;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 
 /** The part of {@link Waits} that concerns placement: copies that are down, missing or moving. */
 final class CopyWaits {
@@ -105,8 +105,13 @@ final class CopyWaits {
                   "each shard should have %d copies, and the average is %s"
                       .formatted(
                           plan.wantedCopies(),
-                          NumberFormat.getInstance(Locale.ROOT)
-                              .format((double) placed / plan.state.spec().shards())),
+                          BigDecimal.valueOf(placed)
+                              .divide(
+                                  BigDecimal.valueOf(plan.state.spec().shards()),
+                                  3,
+                                  RoundingMode.HALF_EVEN)
+                              .stripTrailingZeros()
+                              .toPlainString()),
                   plan.unrepairable ? "add a node with room, on another machine" : "nothing",
                   null,
                   null,
