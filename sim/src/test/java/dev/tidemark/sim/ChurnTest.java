@@ -52,13 +52,13 @@ class ChurnTest extends Script {
     figure("ms to serve the first", firstMs);
     assertThat(firstMs).isLessThan(100 * SECOND);
 
-    // Compactions of the rows that were replaced may take a fifth of each link.
+    // Each load may take its own time and 10 s more.
     run(30 * SECOND);
-    served(
-        SHOP, sim.state(SHOP).counters().seal(), 3 * 90 * SECOND * 5 / 4 - 30 * SECOND - firstMs);
-    figure("ms to serve all three", sim.clock.nowMs());
+    long restMs = served(SHOP, sim.state(SHOP).counters().seal(), 270 * SECOND - firstMs);
+    figure("ms to serve all three", firstMs + 30 * SECOND + restMs);
+    until(Convergence.FREE_MS, "the frees", () -> sim.state(SHOP).superseded().isEmpty());
     // Compacting the three into one is two more loads of 90 s.
-    run(2 * 90 * SECOND);
+    sim.await(2 * 90 * SECOND, sim.convergence::unsettled);
     settle();
     assertNoSearchWasRefused();
   }
