@@ -4,6 +4,7 @@ import dev.tidemark.bench.check.Audit;
 import dev.tidemark.local.Role;
 import java.util.ArrayList;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /** The conditions that every run must meet. */
 final class Guards {
@@ -26,8 +27,9 @@ final class Guards {
                 recall(report.audit()),
                 batches(report),
                 budget(report.resources())));
-    // A drill's load is not steady. That compaction kept up shows when everything settles.
-    if (report.workload().drill() == null) {
+    // Churn keeps seals waiting, and only what is served can be compacted.
+    JsonNode drill = report.workload().drill();
+    if (drill == null || !drill.path("name").asString().equals("churn")) {
       guards.add(compaction(report));
     }
     if (report.healthy()) {
