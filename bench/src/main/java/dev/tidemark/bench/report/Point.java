@@ -9,7 +9,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One run's main figures, small enough to keep beside a plot as a row of tab-separated values.
+ * One run's main figures, small enough to keep beside a plot as a row of comma-separated values.
+ * The name comes last, so it may hold commas.
  *
  * @param line the name of the line that it is on
  */
@@ -17,7 +18,7 @@ public record Point(String line, Map<Figure, Double> figures) {
   private static final String HEADER =
       Stream.of(Figure.values())
           .map(figure -> figure.name().toLowerCase(Locale.ROOT))
-          .collect(Collectors.joining("\t", "line\t", ""));
+          .collect(Collectors.joining(",", "", ",line"));
 
   /** A column, and so what an axis can show. */
   public enum Figure {
@@ -70,19 +71,18 @@ public record Point(String line, Map<Figure, Double> figures) {
   private String row() {
     return Stream.of(Figure.values())
         .map(figure -> Double.toString(Math.rint(10 * get(figure)) / 10).replaceAll("\\.0$", ""))
-        .collect(Collectors.joining("\t", line + "\t", ""));
+        .collect(Collectors.joining(",", "", "," + line));
   }
 
   private static Point parseRow(String row) {
-    Iterator<String> cells = List.of(row.split("\t", -1)).iterator();
-    String line = cells.next();
+    Iterator<String> cells = List.of(row.split(",", Figure.values().length + 1)).iterator();
     var figures = new EnumMap<Figure, Double>(Figure.class);
     for (Figure figure : Figure.values()) {
+      figures.put(figure, Double.parseDouble(cells.next()));
       if (!cells.hasNext()) {
         throw new IllegalArgumentException("a row of points is cut short: " + row);
       }
-      figures.put(figure, Double.parseDouble(cells.next()));
     }
-    return new Point(line, figures);
+    return new Point(cells.next(), figures);
   }
 }

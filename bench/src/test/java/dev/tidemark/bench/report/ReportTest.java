@@ -44,6 +44,16 @@ class ReportTest {
     assertThatIllegalArgumentException().isThrownBy(() -> both.plus(first));
   }
 
+  @Test
+  void pointsSurviveTheirTableAndAreDrawn() {
+    String table = Point.table(List.of(Point.of("A & B, one shard", part(1, 90, 10))));
+    List<Point> points = Point.parse((table + "\n" + table).lines().toList());
+    assertThat(points).hasSize(2);
+    assertThat(points.getFirst().get(Point.Figure.ANSWERED)).isEqualTo(90);
+    assertThat(Plot.svg(Point.Figure.OFFERED, Point.Figure.SEARCH_P99, points))
+        .contains("A &amp; B, one shard", "<circle");
+  }
+
   private static Report part(int index, int answered, int unanswered) {
     long due = System.nanoTime();
     var searches = new Stopwatch(due);
