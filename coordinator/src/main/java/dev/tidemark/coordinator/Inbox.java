@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.PeerServer;
@@ -26,6 +27,12 @@ final class Inbox implements PeerServer.Events {
 
   /** Few enough that a commit or a heartbeat does not wait long behind them. */
   private static final int BURST = 1_024;
+
+  /**
+   * With this many events waiting, seals are refused. Each one taken brings a dozen reports, and if
+   * those are dropped every node starts its session again, which is far more work.
+   */
+  static final int BEHIND = 2 * BURST;
 
   sealed interface Event {}
 
@@ -71,7 +78,7 @@ final class Inbox implements PeerServer.Events {
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
-    if (!calls.tryAcquire()) {
+    if ((isSeal(call) && events.size() >= BEHIND) || !calls.tryAcquire()) {
       return CompletableFuture.failedFuture(
           new TidemarkException(
               ErrorCode.OVERLOADED, "too many calls are waiting for the planner"));
@@ -79,6 +86,10 @@ final class Inbox implements PeerServer.Events {
     var answer = new CompletableFuture<R>();
     events.add(new Called<>(call, answer));
     return answer;
+  }
+
+  private static boolean isSeal(Call<?> call) {
+    return call instanceof Call.Submit submit && submit.change() instanceof Change.Seal;
   }
 
   void wake() {
