@@ -1,0 +1,147 @@
+# The independent check
+
+## The design
+
+The simulator runs the planner, keeper and entry. It leaves out Ratis, sockets, the engine, files and threads, and it was written by reading the code. So `tidemark chaos` was written from the documents, and judges only a recorded history.
+
+- **Its own model, not the benchmark's checker.** That one samples totals and facets, and runs beside the load. Here rows are simple enough that every answer is compared with a full scan afterwards, so a history can be judged again or gathered from many machines.
+- **Each writer owns its rows and retries until it is acknowledged.** Then every batch has a known change number, and the right answer at a watermark needs no search over orders. The price is that two writers never race on one id.
+- **Rounds.** The deadlines need a healed cluster, so a run heals three times. Lost objects and the outage open a round alone: losing an object together with all its holders is outside the promises.
+
+## What it found
+
+No run showed a wrong answer, a version going backwards, a batch lost or saved twice, a free in use, a false free or a node over its budget. Everything found was about progress.
+
+1. **Abandoned cursors stalled rolls** on full nodes, in the very first run (seed 1, before 239c05c). See [cursors-and-room.md](cursors-and-room.md). Fixed in c1a868a.
+2. **A leader whose log hung won the lead back twice,** so writes stopped for 11.9 s. It now does not stand until it can write, and they stop for 4.3 s. Found with one fault at a time, and fixed in fc48d8a. A real hung disk might also have kept it from saving its vote.
+3. **A node at 99.3% blocked two collections for good** (seed 801). It had no room to load the compactions that would have given room back. The first guess was the failovers just before, because the history had no status after them; the runner was only waiting for its writers. The simulator had just closed one way into this state (fd37296), but a node that serves a shard alone can still get there, which `MemoryTest` reproduced. It now steps back once other copies are in sync. Fixed in 05655da.
+4. **A collection stayed `rolling` with no job running** (four runs). Status works out whether jobs are wanted, which depends on a node being tight for a moment and can itself start a drain of the fresh tier, and no review followed. Status now asks for one. Fixed in f5c3293. The cause comes from reading the code, and no test reproduces it. It did not recur in the 26 runs since.
+5. **Local clusters' ports** lay where some machines put outgoing connections, so a restarted process found its port taken (seven runs). Fixed in 9fc79cb.
+6. **Not fixed: cold nodes refuse searches as `overloaded`.** In two runs of the last commit the outage began 1 to 3 s after the runner had restarted every process, on a shared, busy machine. In its first 3.3 s, 5 of 4,502 and 46 of 3,301 searches with a version got a 429. The same refusals came before the outage began, and at the start of the three other runs on that machine, so they are the nodes' admission control and not a need for coordinators. But the `outage` rule is broken as written, and neither it nor the run's timing was changed. A run that opens with the outage can fail this way on a busy machine.
+
+At 85% a drain cannot fit, so the operator's drains push the other nodes to their growth lines. Runs therefore spend much of their time at 95 to 100%, where most attempts to write get `no_room`. That is hard on the ledger, and easy on saves: a run saves only hundreds to a few thousand batches. The runs at 70% and 55% make up for some of that.
+
+The writers were made busier in 142b2c4. No limit, workload or seed was eased.
+
+## On many machines
+
+Thirteen virtual machines: three coordinators, two workers, six query nodes of 64 MiB at 85%, SeaweedFS as the S3 store, and the driver. Partitions were in the network, and a power cut dropped unsynced writes. A fourteenth ran a whole cluster on a directory store.
+
+| commit | store | faults | answers | batches | frees | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| fdd9ebc | S3 | 5 partitions (one one-way, one of the store); power cut to all coordinators, two of them, single nodes and all nodes | 64,152 | 3,050 | 41,494 | clean |
+| fdd9ebc | directory | 6 power cuts. Afterwards, wiped nodes loaded every collection from the store. | 18,499 | 694 | 13,462 | clean |
+| 95a41b0 | S3 | 4 partitions; the same kinds of power cut | 45,823 | 2,716 | 34,697 | clean |
+| 95a41b0 | directory | 2 power cuts, with the nodes wiped after the second | 19,299 | 2,334 | 32,078 | clean |
+
+Four more runs with `--url` gave one fault at a time: three at 85% on 142b2c4, and one at 55% on 05655da, which has the figures in docs/performance.md. All were clean, but had no event logs checked.
+
+## Every seeded run
+
+101 runs took 11.8 hours, counting filling and healing. 82 of them, and 9.6 hours, were clean at 85%. On the last commit, 95a41b0, 16 of 18 were clean (72 of 88 minutes). The first run (finding 1) and the suite's short run are not listed.
+
+*Five* is five coordinators. *Small* is `--nodes 4 --memory 16m --collections 3 --rate 40`. *Log* and *store* keep to the faults of processes and disks, and of the store and frees. A number in brackets is a finding above.
+
+| seed | commit | settings | minutes | result |
+| --- | --- | --- | --- | --- |
+| 1 | c1a868a |  | 1.6 | the runner crashed: one status call timed out, and it did not retry |
+| 2 | c1a868a |  | 8.7 | clean |
+| 3 | c1a868a | five | 8.6 | clean |
+| 4 | c1a868a |  | 7.8 | clean |
+| 5 | c1a868a |  | 8.5 | clean |
+| 6 | fdd9ebc | five | 7.7 | clean |
+| 7 | fdd9ebc |  | 8.0 | clean |
+| 8 | fdd9ebc |  | 8.4 | clean |
+| 9 | fdd9ebc | five | 8.1 | clean |
+| 110 | fdd9ebc |  | 8.1 | clean |
+| 111 | fdd9ebc | five | 7.1 | clean |
+| 112 | fdd9ebc |  | 7.7 | clean |
+| 113 | fdd9ebc |  | 7.5 | `no_crash` (5) |
+| 138 | fdd9ebc | five | 0.2 | did not start (5) |
+| 139 | fdd9ebc |  | 10.5 | `no_crash`, `deadline` (5) |
+| 140 | fdd9ebc |  | 7.4 | clean |
+| 141 | fdd9ebc | five | 0.1 | did not start (5) |
+| 10 | 142b2c4 |  | 9.1 | clean |
+| 11 | 142b2c4 |  | 8.2 | clean |
+| 12 | 142b2c4 | five | 8.0 | clean |
+| 13 | 142b2c4 |  | 8.4 | clean |
+| 403 | 142b2c4 |  | 7.7 | `no_crash` (5) |
+| 408 | 142b2c4 | five | 8.1 | clean |
+| 409 | 142b2c4 |  | 8.1 | clean |
+| 410 | 142b2c4 |  | 8.5 | clean |
+| 411 | 142b2c4 | five | 8.0 | clean |
+| 417 | 142b2c4 | five | 8.0 | clean |
+| 422 | 142b2c4 |  | 9.9 | `no_crash`, `deadline` (5) |
+| 423 | 142b2c4 | five | 7.5 | `no_crash` (5) |
+| 424 | 142b2c4 |  | 7.9 | clean |
+| 425 | 142b2c4 |  | 6.9 | clean |
+| 14 | 9fc79cb |  | 6.0 | **`deadline`** (4) |
+| 15 | 9fc79cb | five | 9.1 | clean |
+| 504 | 9fc79cb | --fill 93 five | 10.2 | could not fill the nodes past 92% |
+| 518 | 9fc79cb | --fill 93 | 5.9 | `deadline`: 94% full and settled, so writes were rightly refused |
+| 605 | 9fc79cb | log | 6.9 | clean |
+| 619 | 9fc79cb | log | 5.8 | clean |
+| 706 | 9fc79cb | store | 6.9 | clean |
+| 720 | 9fc79cb | store five | 6.9 | clean |
+| 800 | 9fc79cb | small | 6.9 | clean |
+| 801 | 9fc79cb | small five | 8.4 | **`deadline`** (3) |
+| 802 | 9fc79cb | small | 7.5 | clean |
+| 814 | 9fc79cb | small | 7.6 | clean |
+| 815 | 9fc79cb | small | 8.2 | **`deadline`** (4) |
+| 816 | 9fc79cb | small five | 7.2 | clean |
+| 912 | 9fc79cb | five | 8.6 | clean |
+| 913 | 9fc79cb |  | 7.9 | clean |
+| 926 | 9fc79cb |  | 7.4 | clean |
+| 927 | 9fc79cb | five | 7.5 | clean |
+| 16 | fc48d8a |  | 7.6 | clean |
+| 51 | fc48d8a | --fill 70 | 8.2 | clean |
+| 17 | 05655da |  | 7.5 | clean |
+| 52 | 05655da | --fill 70 five | 7.5 | clean |
+| 1000 | 05655da | small | 7.0 | clean |
+| 1002 | 05655da | small five | 8.1 | clean |
+| 1014 | 05655da | small five | 7.5 | clean |
+| 1016 | 05655da | small | 7.3 | clean |
+| 1110 | 05655da | five | 8.0 | clean |
+| 1111 | 05655da |  | 7.1 | clean |
+| 1112 | 05655da |  | 7.9 | clean |
+| 1113 | 05655da | five | 7.6 | clean |
+| 1138 | 05655da |  | 7.6 | clean |
+| 1139 | 05655da |  | 7.8 | clean |
+| 1140 | 05655da | five | 8.3 | **`deadline`** (4) |
+| 1141 | 05655da |  | 7.5 | clean |
+| 1203 | 05655da | --rate 100 five | 6.8 | clean |
+| 1208 | 05655da | --rate 100 | 6.0 | clean |
+| 1209 | 05655da | --rate 100 five | 7.6 | clean |
+| 1210 | 05655da | --rate 100 | 8.1 | clean |
+| 1211 | 05655da | --rate 100 | 6.6 | clean |
+| 1217 | 05655da | --rate 100 | 8.2 | **`deadline`** (4) |
+| 1222 | 05655da | --rate 100 | 7.0 | clean |
+| 1223 | 05655da | --rate 100 | 6.6 | clean |
+| 1224 | 05655da | --rate 100 five | 7.7 | clean |
+| 1225 | 05655da | --rate 100 | 6.4 | clean |
+| 18 | f5c3293 | five | 7.6 | clean |
+| 19 | 15cdecf |  | 7.2 | clean |
+| 20 | 15cdecf |  | 7.2 | clean |
+| 21 | 15cdecf | five | 8.0 | clean |
+| 1301 | 15cdecf | small | 7.7 | clean |
+| 1304 | 15cdecf | --rate 100 | 7.8 | clean |
+| 1312 | 15cdecf | --rate 100 | 6.5 | clean |
+| 1313 | 15cdecf | --rate 100 | 7.3 | clean |
+| 22 | 95a41b0 |  | 7.9 | **`outage`** (6) |
+| 2001 | 95a41b0 |  | 8.4 | **`outage`** (6) |
+| 2002 | 95a41b0 | five | 7.8 | clean |
+| 2003 | 95a41b0 |  | 8.2 | clean |
+| 2004 | 95a41b0 | five | 7.8 | clean |
+| 2110 | 95a41b0 | --rounds 2 | 5.2 | clean |
+| 2111 | 95a41b0 | --rounds 2 | 5.1 | clean |
+| 2112 | 95a41b0 | --rounds 2 five | 5.2 | clean |
+| 2113 | 95a41b0 | --rounds 2 | 5.1 | clean |
+| 2303 | 95a41b0 | --rounds 1 --rate 100 | 2.9 | clean |
+| 2304 | 95a41b0 | --rounds 1 --rate 100 five | 3.9 | clean |
+| 2307 | 95a41b0 | --rounds 1 --rate 100 five | 2.1 | clean |
+| 2308 | 95a41b0 | --rounds 1 --rate 100 | 3.1 | clean |
+| 2309 | 95a41b0 | --rounds 1 --rate 100 | 2.6 | clean |
+| 2310 | 95a41b0 | --rounds 1 --rate 100 five | 3.5 | clean |
+| 2311 | 95a41b0 | --rounds 1 --rate 100 | 3.0 | clean |
+| 2312 | 95a41b0 | --rounds 1 --rate 100 | 3.4 | clean |
+| 2313 | 95a41b0 | --rounds 1 --rate 100 five | 3.1 | clean |
