@@ -73,6 +73,8 @@ Seeds 0 to 99,999 failed twice at dbd9050 (bugs 18 and 19), and were clean with 
 1.31 billion events and 2.2 million simulated seconds, in 545 s on 26 threads of a busy 32-core
 machine. A seed runs differently after any change to the planner, so a fixed seed's passing says
 little. A clean run bounds how often such bugs occur; it does not show that none is left.
+The same seeds were clean again at 95a41b0, after the last change to `core`. On a quiet machine the
+planner took 468 µs a seal at 300 nodes.
 
 ## The planner's cost
 
