@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /** A running query node. */
 public final class NodeProcess implements AutoCloseable {
+  /** A new JVM runs searches many times slower for about this long. */
+  private static final long WARM_UP_MS = 20_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   /** The entry sends an unanswered confirmation again well before this. */
@@ -64,7 +67,7 @@ public final class NodeProcess implements AutoCloseable {
     EventLog events = parts.own(new EventLog(config.eventLog()));
     Loader loader =
         parts.own(new Loader(engine, store, config.dir().resolve("cache"), wire.faults(), events));
-    pool = parts.own(new SearchPool(config.cores()));
+    pool = parts.own(new SearchPool(config.cores(), () -> wire.nowMs() >= WARM_UP_MS));
 
     long incarnation = new SecureRandom().nextLong();
     var entry = new Entry(config.id(), incarnation, new EntryIo(), wire.nowMs());

@@ -13,13 +13,14 @@ import java.util.function.Supplier;
 final class Intake {
   private final EventLoop loop;
   private final SearchPool pool;
-  private final Turns turns = new Turns(System::nanoTime);
+  private final Turns turns;
   private boolean turnDue;
   private boolean wakeUpDue;
 
   Intake(EventLoop loop, SearchPool pool) {
     this.loop = loop;
     this.pool = pool;
+    this.turns = new Turns(System::nanoTime, pool.warm);
   }
 
   /** Starts {@code search} in its collection's turn, unless it is refused first. */

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class SearchPool implements AutoCloseable {
     }
   }
 
+  final BooleanSupplier warm;
   private final int cores;
   private final List<Thread> threads = new ArrayList<>();
   private final ReentrantLock lock = new ReentrantLock();
@@ -54,7 +56,12 @@ public final class SearchPool implements AutoCloseable {
 
   private boolean closed;
 
-  public SearchPool(int cores) {
+  /**
+   * Until the JVM is {@code warm}, its slowness is no sign of overload, and only a full queue
+   * refuses.
+   */
+  public SearchPool(int cores, BooleanSupplier warm) {
+    this.warm = warm;
     this.cores = cores;
     for (int i = 0; i <= cores; i++) {
       threads.add(Thread.ofPlatform().daemon().name("search-" + i).start(this::serve));
@@ -95,9 +102,10 @@ public final class SearchPool implements AutoCloseable {
       }
       Tenant tenant = tenant(collection);
       Task oldest = tenant.queue.peek();
-      if (tenant.queue.size() >= MAX_QUEUED / 4
-          || tenant.queue.size() * usualMicros > cores * MAX_QUEUED_MICROS
-          || (oldest != null && nowNanos - oldest.queuedAtNanos() > MAX_WAIT_NANOS)) {
+      boolean slow =
+          tenant.queue.size() * usualMicros > cores * MAX_QUEUED_MICROS
+              || (oldest != null && nowNanos - oldest.queuedAtNanos() > MAX_WAIT_NANOS);
+      if (tenant.queue.size() >= MAX_QUEUED / 4 || (slow && warm.getAsBoolean())) {
         throw overloaded(collection);
       }
       tenant.queue.add(new Task(work, nowNanos));

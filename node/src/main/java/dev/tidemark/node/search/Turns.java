@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ final class Turns {
   }
 
   private final LongSupplier clock;
+  private final BooleanSupplier warm;
   private final Map<String, Tenant> tenants = new LinkedHashMap<>();
   private int waiting;
   private long lastLookNanos;
@@ -70,7 +72,9 @@ final class Turns {
   /** The usage of the tenant last served. A newcomer starts there, with no credit saved up. */
   private long floorNanos;
 
-  Turns(LongSupplier clock) {
+  /** No search is refused for having waited until the JVM is {@code warm}. */
+  Turns(LongSupplier clock, BooleanSupplier warm) {
+    this.warm = warm;
     this.clock = clock;
     this.lastLookNanos = clock.getAsLong();
   }
@@ -138,7 +142,8 @@ final class Turns {
 
   private boolean isLate(Tenant tenant) {
     return nowNanos - tenant.sinceNanos > BURST_NANOS
-        && nowNanos - tenant.queue.element().sinceNanos() > MAX_WAIT_NANOS;
+        && nowNanos - tenant.queue.element().sinceNanos() > MAX_WAIT_NANOS
+        && warm.getAsBoolean();
   }
 
   private boolean isDone(Tenant tenant) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SearchPoolTest {
-  private final SearchPool pool = new SearchPool(2);
+  private final SearchPool pool = new SearchPool(2, () -> true);
   private final Semaphore heavy = new Semaphore(0);
 
   @AfterEach

@@ -12,7 +12,8 @@ class TurnsTest {
   private static final long SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private long nowNanos;
-  private final Turns turns = new Turns(() -> nowNanos);
+  private boolean warm = true;
+  private final Turns turns = new Turns(() -> nowNanos, () -> warm);
   private final List<String> started = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
   private long lastWaitNanos;
@@ -44,6 +45,19 @@ class TurnsTest {
       next = turns.take();
     }
     return next;
+  }
+
+  @Test
+  void aColdNodeWaitsOutWhatAWarmOneRefuses() {
+    warm = false;
+    add("shop", 4_000);
+    drain();
+    assertThat(refused).isEmpty();
+
+    warm = true;
+    add("shop", 4_000);
+    drain();
+    assertThat(refused).isNotEmpty();
   }
 
   @Test
