@@ -28,6 +28,26 @@ coordinators. The 22.2 million rows took 85% of 24 budgets of 539 MiB, and the f
 batches were served and 463 analyzer changes finished. The slowest batch was a bulk seal in a
 collection with vectors, and nearly all its time passed before it was saved.
 
+## Against the baseline
+
+`243b6e2` and `dba5a41` ran alternately on one quiet 32-core machine, with the seed above, no pinned
+cursors, 50 s of warm-up and 50 s timed. Each kept its own loaded data between runs. All six runs met
+every guard.
+
+| run | commit | freshness p50, p99, max, ms | search p99, ms | freeing p99, ms | searches per CPU-second |
+| --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 33.8, 1,036, 3,047 | 11.0 | 2,081 | 297 |
+| 2 | later | 29.1, 126, 659 | 9.7 | 713 | 296 |
+| 3 | baseline | 28.8, 145, 2,064 | 9.9 | 897 | 303 |
+| 4 | later | 29.4, 137, 340 | 10.2 | 586 | 291 |
+| 5 | baseline | 30.0, 144, 2,228 | 9.5 | 856 | 296 |
+| 6 | later | 26.9, 121, 289 | 9.2 | 688 | 308 |
+
+The tail of freshness fell, as seals no longer build vector graphs. **Cost did not change.** The
+baseline already had the faster engine format, and we suspect that compiling is much of the CPU of
+29 JVMs in runs this short, but did not measure it. Freshness p99 still misses 100 ms: 18 of the 1,609
+seals had 10,000 rows, and half of those took over 150 ms.
+
 ## The run before it
 
 The first attempt gave 24 cold JVMs the full rate at once, on a machine already at a load of 60. It
