@@ -15,9 +15,11 @@ No run showed a wrong answer, a version going backwards, a batch lost or saved t
 1. **Abandoned cursors stalled rolls** on full nodes, in the very first run (seed 1, before 239c05c). See [cursors-and-room.md](cursors-and-room.md). Fixed in c1a868a.
 2. **A leader whose log hung won the lead back twice,** so writes stopped for 11.9 s. It now does not stand until it can write, and they stop for 4.3 s. Found with one fault at a time, and fixed in fc48d8a. A real hung disk might also have kept it from saving its vote.
 3. **A node at 99.3% blocked two collections for good** (seed 801). It had no room to load the compactions that would have given room back. The first guess was the failovers just before, because the history had no status after them; the runner was only waiting for its writers. The simulator had just closed one way into this state (fd37296), but a node that serves a shard alone can still get there, which `MemoryTest` reproduced. It now steps back once other copies are in sync. Fixed in 05655da.
-4. **A collection stayed `rolling` with no job running** (four runs). Status works out whether jobs are wanted, which depends on a node being tight for a moment and can itself start a drain of the fresh tier, and no review followed. Status now asks for one. Fixed in f5c3293. The cause comes from reading the code, and no test reproduces it. It did not recur in the 26 runs since.
+4. **A collection stayed `rolling` with no job running** (four runs). Status works out whether jobs are wanted, which depends on a node being tight for a moment and can itself start a drain of the fresh tier, and no review followed. Status now asks for one. Fixed in f5c3293. The cause comes from reading the code, and no test reproduces it. It did not recur in the 56 runs since.
 5. **Local clusters' ports** lay where some machines put outgoing connections, so a restarted process found its port taken (seven runs). Fixed in 9fc79cb.
-6. **Not fixed: cold nodes refuse searches as `overloaded`.** In two runs of the last commit the outage began 1 to 3 s after the runner had restarted every process, on a shared, busy machine. In its first 3.3 s, 5 of 4,502 and 46 of 3,301 searches with a version got a 429. The same refusals came before the outage began, and at the start of the three other runs on that machine, so they are the nodes' admission control and not a need for coordinators. But the `outage` rule is broken as written, and neither it nor the run's timing was changed. A run that opens with the outage can fail this way on a busy machine.
+6. **Cold nodes refused searches as `overloaded`,** which broke the `outage` rule (seeds 22 and 2001 on 95a41b0). The outage began 1 to 3 s after the runner had restarted every process, on a shared, busy machine. In its first 3.3 s, 5 of 4,502 and 46 of 3,301 searches with a version got a 429. The same refusals came before the outage began, so they were the nodes' admission control and not a need for coordinators. For its first 20 s a node now refuses only when a queue is full. Fixed in df89a8e, with the checker, its rules and the runs' timing unchanged.
+
+   Both seeds then passed on that machine and on two others each. Of the 30 runs of that commit, 11 opened with the outage, and no search got `overloaded` during any outage. Outside the outages 2,688 searches did, in 13 runs, never within 23 s of the end of filling. The rules allow that. But the outage lasts longer than the 20 s, so a machine that is starved enough could still break the rule.
 
 At 85% a drain cannot fit, so the operator's drains push the other nodes to their growth lines. Runs therefore spend much of their time at 95 to 100%, where most attempts to write get `no_room`. That is hard on the ledger, and easy on saves: a run saves only hundreds to a few thousand batches. The runs at 70% and 55% make up for some of that.
 
@@ -38,9 +40,9 @@ Four more runs with `--url` gave one fault at a time: three at 85% on 142b2c4, a
 
 ## Every seeded run
 
-101 runs took 11.8 hours, counting filling and healing. 82 of them, and 9.6 hours, were clean at 85%. On the last commit, 95a41b0, 16 of 18 were clean (72 of 88 minutes). The first run (finding 1) and the suite's short run are not listed.
+131 runs took 15.5 hours, counting filling and healing. 112 of them, and 13.3 hours, were clean at 85%. On the last commit, df89a8e, all 30 were clean (224 minutes, 2,045 faults and 2,133,832 answers). They took at most 54.3 s from healing to the newest version, and 30.4 s more to free the rest. The first run (finding 1) and the suite's short run are not listed.
 
-*Five* is five coordinators. *Small* is `--nodes 4 --memory 16m --collections 3 --rate 40`. *Log* and *store* keep to the faults of processes and disks, and of the store and frees. A number in brackets is a finding above.
+*Five* is five coordinators. *Small* is `--nodes 4 --memory 16m --collections 3 --rate 40`. *Log* and *store* keep to the faults of processes and disks, and of the store and frees. *4 cores* and *8 cores* are virtual machines with one run each, and *busy* is the shared machine of finding 6, with a load average over 50 on 32 cores. A number in brackets is a finding above.
 
 | seed | commit | settings | minutes | result |
 | --- | --- | --- | --- | --- |
@@ -145,3 +147,33 @@ Four more runs with `--url` gave one fault at a time: three at 85% on 142b2c4, a
 | 2311 | 95a41b0 | --rounds 1 --rate 100 | 3.0 | clean |
 | 2312 | 95a41b0 | --rounds 1 --rate 100 | 3.4 | clean |
 | 2313 | 95a41b0 | --rounds 1 --rate 100 five | 3.1 | clean |
+| 22 | df89a8e | 4 cores | 7.5 | clean |
+| 22 | df89a8e | 8 cores | 7.2 | clean |
+| 22 | df89a8e | busy | 7.0 | clean |
+| 2001 | df89a8e | 4 cores | 8.0 | clean |
+| 2001 | df89a8e | 8 cores | 7.5 | clean |
+| 2001 | df89a8e | busy | 7.4 | clean |
+| 3069 | df89a8e | 4 cores | 7.5 | clean |
+| 3070 | df89a8e | 4 cores | 6.7 | clean |
+| 3071 | df89a8e | 4 cores | 7.8 | clean |
+| 3072 | df89a8e | 4 cores five | 8.6 | clean |
+| 3073 | df89a8e | 4 cores | 6.5 | clean |
+| 3074 | df89a8e | 4 cores | 7.8 | clean |
+| 3075 | df89a8e | 4 cores | 7.3 | clean |
+| 3076 | df89a8e | 4 cores five | 8.4 | clean |
+| 3077 | df89a8e | 4 cores | 7.8 | clean |
+| 3078 | df89a8e | 4 cores | 7.3 | clean |
+| 3079 | df89a8e | 4 cores | 7.3 | clean |
+| 3080 | df89a8e | 4 cores five | 8.1 | clean |
+| 3082 | df89a8e | 4 cores | 7.8 | clean |
+| 3083 | df89a8e | 4 cores | 7.6 | clean |
+| 3084 | df89a8e | 4 cores five | 7.9 | clean |
+| 3085 | df89a8e | 4 cores | 7.6 | clean |
+| 3124 | df89a8e | 8 cores five | 7.6 | clean |
+| 3125 | df89a8e | 8 cores | 6.9 | clean |
+| 3126 | df89a8e | 8 cores | 6.2 | clean |
+| 3127 | df89a8e | 8 cores | 7.5 | clean |
+| 3128 | df89a8e | 8 cores five | 7.7 | clean |
+| 3129 | df89a8e | 8 cores | 7.9 | clean |
+| 3130 | df89a8e | 8 cores | 7.4 | clean |
+| 3131 | df89a8e | 8 cores | 6.4 | clean |
