@@ -3,7 +3,9 @@ package dev.tidemark.model;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A target: the exact segments and indexes of every shard.
@@ -47,6 +49,32 @@ public record Version(long number, long through, List<Long> views, List<Piece> p
       }
     }
     return result;
+  }
+
+  /** Its pieces that {@code other} lacks or has in another form. */
+  public List<Piece> piecesNotIn(@Nullable Version other) {
+    if (other == null) {
+      return pieces;
+    }
+    var result = new ArrayList<Piece>();
+    int at = 0;
+    for (Piece piece : pieces) {
+      // Versions mostly share the very same pieces, which are then passed over without being read.
+      while (at < other.pieces.size() && isBefore(other.pieces.get(at), piece)) {
+        at++;
+      }
+      if (at < other.pieces.size() && Objects.equals(other.pieces.get(at), piece)) {
+        at++;
+      } else {
+        result.add(piece);
+      }
+    }
+    return result;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only a short cut.
+  private static boolean isBefore(Piece a, Piece b) {
+    return a != b && a.id() < b.id();
   }
 
   public Optional<Piece> piece(long segmentId) {

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.Slices.Slice;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Holding;
 import dev.tidemark.core.protocol.Holding.Pin;
@@ -23,11 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in one collection: what it should hold, what it reports, and what it pins. */
 final class Holder {
-  /**
-   * {@code since} is the command that first asked for the slice. An older report says nothing of
-   * it.
-   */
-  private record Slice(List<StoredObject> objects, long since) {}
 
   private record Stage(Waiting change, ShardSet shards, List<StoredObject> objects, long charge) {}
 
@@ -41,14 +37,17 @@ final class Holder {
    */
   final List<Copy> following = new ArrayList<>();
 
-  private final Map<SliceId, Slice> slices = new LinkedHashMap<>();
+  private final Slices slices = new Slices();
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
+
+  /** One for each stage that has the object, and one for all the slices that do. */
   private final Map<StoredObject, Integer> references = new HashMap<>();
 
   // Its shares of the node's ledger.
   long settled;
   long planned;
   private long largestSegment;
+  private Footprint.@Nullable Weight lastWeight;
 
   @Nullable Holding report;
 
@@ -114,10 +113,9 @@ final class Holder {
     if (old == null || fresh == null || (offered != null && offeredIn <= node.applied)) {
       return true;
     }
-    for (Map.Entry<SliceId, Slice> slice : slices.entrySet()) {
-      boolean wasReady =
-          slice.getValue().since() <= appliedBefore && old.ready().contains(slice.getKey());
-      if (wasReady != fresh.ready().contains(slice.getKey())) {
+    for (Slice slice : slices.all()) {
+      boolean wasReady = slice.since() <= appliedBefore && old.ready().contains(slice.id());
+      if (wasReady != fresh.ready().contains(slice.id())) {
         return true;
       }
     }
@@ -174,7 +172,7 @@ final class Holder {
   }
 
   List<SliceId> slices() {
-    return List.copyOf(slices.keySet());
+    return slices.ids();
   }
 
   List<Assignment.Staged> stages() {
@@ -192,10 +190,11 @@ final class Holder {
   void hold(Map<SliceId, Version> wanted, List<Waiting> staged) {
     wanted.forEach((id, version) -> addSlice(id, version, node.nextCommand));
     staged.forEach(this::stage);
-    slices
-        .entrySet()
-        .removeIf(
-            slice -> !wanted.containsKey(slice.getKey()) && count(slice.getValue().objects(), -1));
+    for (Slice slice : slices.all()) {
+      if (!wanted.containsKey(slice.id())) {
+        count(slices.remove(slice), -1);
+      }
+    }
     if (!stages.isEmpty()) {
       Set<Long> numbers = staged.stream().map(Waiting::number).collect(Collectors.toSet());
       stages
@@ -205,10 +204,8 @@ final class Holder {
   }
 
   private void addSlice(SliceId id, Version version, long since) {
-    if (!slices.containsKey(id)) {
-      var slice = new Slice(Footprint.objects(version, id.shards()), since);
-      slices.put(id, slice);
-      count(slice.objects(), 1);
+    if (slices.get(id) == null) {
+      count(slices.add(new Slice(id, version, since)), 1);
     }
   }
 
@@ -253,6 +250,15 @@ final class Holder {
     }
     node.changed.add(this);
     return true;
+  }
+
+  /** What the newest version comes to for {@code shards}. It is worked out once a version. */
+  Footprint.Weight weightOfNewest(ShardSet shards) {
+    Version newest = plan.state.newest();
+    if (lastWeight == null || !lastWeight.isOf(newest, shards)) {
+      lastWeight = Footprint.weigh(newest, shards);
+    }
+    return lastWeight;
   }
 
   void weigh(long newSettled, long newPlanned, long newLargest) {

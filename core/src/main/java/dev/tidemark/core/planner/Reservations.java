@@ -44,13 +44,15 @@ final class Reservations {
       return;
     }
     plan.weighedRevision = plan.revision;
-    Version withStaged = Footprint.withStaged(plan);
+    ToLongFunction<ShardSet> staged = Footprint.growth(plan.state.newest(), plan.staged());
     for (Holder holder : plan.holders.values()) {
-      ShardSet shards = holder.shards();
+      Footprint.Weight followed = holder.weightOfNewest(holder.shards());
+      Footprint.Weight served =
+          holder.weightOfNewest(plan.state.placement().servedBy(holder.node.id()));
       holder.weigh(
-          Footprint.settled(withStaged, shards),
-          Footprint.planned(plan, plan.state.placement().servedBy(holder.node.id())),
-          Footprint.largestSegment(plan.state.newest(), shards));
+          followed.settled() + staged.applyAsLong(followed.shards()),
+          Footprint.planned(plan, served),
+          followed.largestSegment());
     }
   }
 
@@ -115,7 +117,7 @@ final class Reservations {
         continue;
       }
       withStaged = withStaged == null ? Footprint.withStaged(plan) : withStaged;
-      ToLongFunction<ShardSet> growth = Footprint.growth(withStaged, change);
+      ToLongFunction<ShardSet> growth = Footprint.growth(withStaged, List.of(change));
       List<Need> needs = needs(plan, change, holder -> growth.applyAsLong(holder.shards()));
       boolean largerIndex =
           change instanceof Waiting.Swap
@@ -200,8 +202,7 @@ final class Reservations {
   /** The room that {@link Footprint#settled} has set aside for this collection's coming outputs. */
   private static long slack(Need need) {
     Holder holder = need.holder();
-    return Math.max(
-        0, holder.settled - Footprint.charge(holder.plan.state.newest(), holder.shards()));
+    return Math.max(0, holder.settled - holder.weightOfNewest(holder.shards()).charge());
   }
 
   private static boolean finishesSegment(Plan plan, Waiting change) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +26,12 @@ public record VersionDelta(
     if (base.number() == number) {
       return new VersionDelta(number, number, version.through(), List.of(), List.of(), List.of());
     }
-    var removed = new ArrayList<Long>();
-    var put = new ArrayList<Piece>();
-    List<Piece> old = base.pieces();
-    int at = 0;
-    for (Piece piece : version.pieces()) {
-      while (at < old.size() && old.get(at).id() < piece.id()) {
-        removed.add(old.get(at++).id());
-      }
-      Piece before = at < old.size() && old.get(at).id() == piece.id() ? old.get(at++) : null;
-      if (!Objects.equals(before, piece)) {
-        put.add(piece);
-      }
-    }
-    old.subList(at, old.size()).forEach(piece -> removed.add(piece.id()));
+    List<Piece> put = version.piecesNotIn(base);
+    List<Long> removed =
+        base.piecesNotIn(version).stream()
+            .map(Piece::id)
+            .filter(id -> version.indexOf(id) < 0)
+            .toList();
     return new VersionDelta(
         base.number(), number, version.through(), version.views(), removed, put);
   }
