@@ -88,6 +88,7 @@ final class Sessions {
         holder.sent = null;
         holder.stalledAt = -1;
         holder.plan.revision++;
+        holder.plan.settled = null;
       }
       cell.wakeAll(node);
     }

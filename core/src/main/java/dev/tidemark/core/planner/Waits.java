@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Holding;
+import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
@@ -246,13 +247,11 @@ final class Waits {
               null,
               0,
               now - plan.supersededAt.getOrDefault(oldest, 0L)));
-    } else if (entry.node.live
-        && entry.isEntry()
-        && (entry.admitting == null || entry.offered != null)) {
+    } else if (entry.isEntry() && awaitsRoute(entry)) {
       passing.add(
           new Wait(
               Cause.PIN,
-              "entry %s has yet to acknowledge version %d".formatted(id, current),
+              "entry %s has yet to acknowledge a whole route to version %d".formatted(id, current),
               "nothing",
               null,
               id,
@@ -260,6 +259,19 @@ final class Waits {
               0,
               now - plan.promotedAt));
     }
+  }
+
+  /**
+   * Whether an entry may be refusing searches for want of a route. A silent one counts until it
+   * expires, since its clients may still reach it.
+   */
+  private boolean awaitsRoute(Holder entry) {
+    Route route = entry.admitting == null ? null : plan.routes.get(entry.admitting.route());
+    if (route == null) {
+      return entry.node.live;
+    }
+    List<Copy> usable = plan.inSync().stream().filter(route.copies()::contains).toList();
+    return (entry.node.live && entry.offered != null) || !plan.missingFrom(usable).isEmpty();
   }
 
   /** A free counts only once the node has said so in a report that reflects the command. */
