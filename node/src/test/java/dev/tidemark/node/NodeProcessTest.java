@@ -14,8 +14,8 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
-import dev.tidemark.node.load.EventLog;
 import dev.tidemark.wire.FaultPlan;
+import dev.tidemark.wire.NodeEvent;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -217,8 +217,9 @@ class NodeProcessTest {
     rig.awaitHolding("n1", held -> held.supersededBytes() == 0);
     assertThat(cached("n1")).hasSize(2);
     assertThat(Files.readAllLines(dir.resolve("n1.events")))
-        .map(line -> Json.MAPPER.readValue(line, EventLog.Event.class).kind())
-        .containsSubsequence(EventLog.Kind.CLOSE, EventLog.Kind.FREE_FAILED, EventLog.Kind.FREED);
+        .map(line -> Json.MAPPER.readValue(line, NodeEvent.class).kind())
+        .containsSubsequence(
+            NodeEvent.Kind.CLOSE, NodeEvent.Kind.FREE_FAILED, NodeEvent.Kind.FREED);
   }
 
   @Test

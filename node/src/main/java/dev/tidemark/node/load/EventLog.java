@@ -3,6 +3,8 @@ package dev.tidemark.node.load;
 import dev.tidemark.api.Json;
 import dev.tidemark.core.keeper.HeldSlice;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.wire.NodeEvent;
+import dev.tidemark.wire.NodeEvent.Kind;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,34 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class EventLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EventLog.class);
-
-  /**
-   * What happened. An object takes room from {@code LOAD} to {@code LOAD_FAILED} or {@code FREED}.
-   */
-  public enum Kind {
-    /** The process started, holding nothing. */
-    START,
-    LOAD,
-    LOADED,
-    LOAD_FAILED,
-    /** A slice began to open. It reads its objects until its {@code CLOSE}. */
-    OPEN,
-    CLOSE,
-    FREE,
-    FREED,
-    FREE_FAILED
-  }
-
-  /**
-   * One line.
-   *
-   * @param timeMs by the machine's clock
-   * @param slice for {@code OPEN} and {@code CLOSE}: the collection, shards and stamp
-   * @param objects their {@link StoredObject#id ids}; none for {@code CLOSE}
-   * @param bytes their charge
-   */
-  public record Event(
-      long timeMs, Kind kind, @Nullable String slice, List<String> objects, long bytes) {}
 
   private final @Nullable OutputStream out;
 
@@ -73,7 +47,7 @@ public final class EventLog implements AutoCloseable {
     }
     List<String> ids = objects.stream().map(StoredObject::id).toList();
     long bytes = objects.stream().mapToLong(StoredObject::charge).sum();
-    var event = new Event(System.currentTimeMillis(), kind, slice, ids, bytes);
+    var event = new NodeEvent(System.currentTimeMillis(), kind, slice, ids, bytes);
     try {
       out.write((Json.MAPPER.writeValueAsString(event) + "\n").getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {

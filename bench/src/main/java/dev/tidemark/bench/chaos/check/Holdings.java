@@ -1,6 +1,6 @@
 package dev.tidemark.bench.chaos.check;
 
-import dev.tidemark.bench.chaos.history.NodeEvent;
+import dev.tidemark.wire.NodeEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

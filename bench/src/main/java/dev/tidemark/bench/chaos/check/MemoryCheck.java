@@ -8,7 +8,7 @@ import dev.tidemark.bench.chaos.history.Event.Nodes;
 import dev.tidemark.bench.chaos.history.Event.Status;
 import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;
-import dev.tidemark.bench.chaos.history.NodeEvent;
+import dev.tidemark.wire.NodeEvent;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

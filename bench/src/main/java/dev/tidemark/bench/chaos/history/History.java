@@ -1,6 +1,7 @@
 package dev.tidemark.bench.chaos.history;
 
 import dev.tidemark.api.Json;
+import dev.tidemark.wire.NodeEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
