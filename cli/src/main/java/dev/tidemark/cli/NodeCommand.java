@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.node.HeapLimit;
 import dev.tidemark.node.NodeConfig;
 import dev.tidemark.node.NodeProcess;
 import dev.tidemark.node.http.HttpConfig;
@@ -87,6 +88,7 @@ final class NodeCommand extends ServerCommand {
                 cores,
                 wireOptions(),
                 eventLog));
+    HeapLimit.enforce(node);
     return new Running(node::close);
   }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.core.entry.Entry;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.engine.Engine;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.node.http.HttpServer;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
@@ -39,6 +40,7 @@ public final class NodeProcess implements AutoCloseable {
 
   private final Closer parts;
 
+  private final Loader loader;
   private final SearchPool pool;
   private final KeeperShell shell;
   private final String url;
@@ -65,7 +67,7 @@ public final class NodeProcess implements AutoCloseable {
                 store.setConditions(StoreConditions.parse(config.storeConditions(), plan.store())));
     Engine engine = Engine.configured();
     EventLog events = parts.own(new EventLog(config.eventLog()));
-    Loader loader =
+    loader =
         parts.own(new Loader(engine, store, config.dir().resolve("cache"), wire.faults(), events));
     pool = parts.own(new SearchPool(config.cores(), () -> wire.nowMs() >= WARM_UP_MS));
 
@@ -98,6 +100,11 @@ public final class NodeProcess implements AutoCloseable {
   /** Where clients reach it. */
   public String url() {
     return url;
+  }
+
+  /** The heap that its resident objects are charged for in its budget. */
+  long chargedHeapBytes() {
+    return loader.residentObjects() * StoredObject.HEAP_BYTES;
   }
 
   private final class EntryIo implements Entry.Io {

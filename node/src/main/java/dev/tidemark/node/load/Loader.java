@@ -234,6 +234,10 @@ public final class Loader implements AutoCloseable {
   }
 
   /** Closes every object and keeps its file for the next run. No search may still be running. */
+  public int residentObjects() {
+    return resident.size();
+  }
+
   @Override
   public void close() throws IOException {
     for (ExecutorService threads : List.of(loads, frees, chores)) {

@@ -1,0 +1,76 @@
+package dev.tidemark.node;
+
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps the heap to the process's allowance, by collecting it whenever it has grown past that.
+ *
+ * <p>The serial collector leaves old garbage alone until the heap reaches {@code -Xmx}. A low
+ * {@code -Xmx} would stop that too, but would kill a node whose live objects passed it for a
+ * moment.
+ */
+public final class HeapLimit {
+  /** How far the heap may grow from its first size, besides what objects are charged for. */
+  static final long GROWTH_BYTES = 64L << 20;
+
+  /** After a collection, the next waits for this many times its length. */
+  static final int REST_PER_PAUSE = 50;
+
+  private static final Duration POLL = Duration.ofMillis(100);
+
+  /** The JVM's heap. */
+  interface Heap {
+    long committedBytes();
+
+    /** Collects and shrinks it, and returns how long that took. */
+    Duration collect();
+  }
+
+  private final Heap heap;
+  private final long allowedBytes;
+  private final LongSupplier chargedBytes;
+
+  HeapLimit(Heap heap, LongSupplier chargedBytes) {
+    this.heap = heap;
+    this.allowedBytes = heap.committedBytes() + GROWTH_BYTES;
+    this.chargedBytes = chargedBytes;
+  }
+
+  /** Watches this JVM until it exits. It must run nothing but {@code node}. */
+  public static void enforce(NodeProcess node) {
+    var limit = new HeapLimit(new OwnHeap(), node::chargedHeapBytes);
+    Thread.ofPlatform().name("heap-limit").daemon().start(limit::run);
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        Thread.sleep(check());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Collects if need be, and returns how long to wait before the next check. */
+  Duration check() {
+    return heap.committedBytes() <= allowedBytes + chargedBytes.getAsLong()
+        ? POLL
+        : heap.collect().multipliedBy(REST_PER_PAUSE).plus(POLL);
+  }
+
+  private static final class OwnHeap implements Heap {
+    @Override
+    public long committedBytes() {
+      return Runtime.getRuntime().totalMemory();
+    }
+
+    @Override
+    public Duration collect() {
+      long start = System.nanoTime();
+      System.gc();
+      return Duration.ofNanos(System.nanoTime() - start);
+    }
+  }
+}

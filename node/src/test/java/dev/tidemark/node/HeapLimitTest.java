@@ -1,0 +1,45 @@
+package dev.tidemark.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class HeapLimitTest implements HeapLimit.Heap {
+  private static final long FIRST_BYTES = 500 << 20;
+  private static final Duration PAUSE = Duration.ofMillis(80);
+
+  private long committed = FIRST_BYTES;
+  private long charged;
+  private int collections;
+  private final HeapLimit limit = new HeapLimit(this, () -> charged);
+
+  @Test
+  void aHeapIsCollectedOnlyOnceItOutgrowsItsFirstSizeAndItsObjects() {
+    charged = 10 << 20;
+    committed = FIRST_BYTES + HeapLimit.GROWTH_BYTES + charged;
+    limit.check();
+    assertThat(collections).isZero();
+
+    charged--;
+    limit.check();
+    assertThat(collections).isOne();
+  }
+
+  @Test
+  void aHeapThatCannotShrinkIsLeftToWorkMostOfTheTime() {
+    committed = 2 * FIRST_BYTES;
+    assertThat(limit.check()).isGreaterThan(PAUSE.multipliedBy(HeapLimit.REST_PER_PAUSE));
+  }
+
+  @Override
+  public long committedBytes() {
+    return committed;
+  }
+
+  @Override
+  public Duration collect() {
+    collections++;
+    return PAUSE;
+  }
+}
