@@ -2,6 +2,7 @@ package dev.tidemark.bench.drill;
 
 import dev.tidemark.bench.report.ClusterSample;
 import dev.tidemark.bench.report.ProcessSample;
+import dev.tidemark.bench.report.Summary;
 import dev.tidemark.bench.run.Drill;
 import dev.tidemark.bench.run.ProcessWatch;
 import dev.tidemark.bench.run.Run;
@@ -9,12 +10,9 @@ import dev.tidemark.bench.run.Tally;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.CollectionSummary;
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,46 +21,94 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Plain load for a long time, with everything that could creep sampled every {@code sampleSeconds}.
  * Logs, heaps and stores all grow and shrink in cycles, so each is judged by its lowest sample in a
  * quarter of the run: the last quarter's may be {@code growth} times the second's.
+ *
+ * <p>A heap is measured by collecting it, which would hide garbage that piles up. So every third
+ * node is never collected, and all nodes must keep to their allowance in every sample.
  */
 record Soak(int sampleSeconds, double growth) implements Drill {
-  private static final Pattern HEAP_USED =
-      Pattern.compile("(?:total|committed) \\d+K, used (\\d+)K");
+  /** What the manual says that a node needs beside its budget. */
+  private static final long ALLOWANCE_BYTES = 300L << 20;
+
+  /** A collection pauses its process, so heaps are measured less often than the rest. */
+  private static final int SAMPLES_PER_COLLECTION = 3;
+
+  private static final double MIB = 0x1p20;
 
   @Override
   public void perform(Run run) {
-    var series = new LinkedHashMap<String, List<Double>>();
+    LocalCluster cluster = run.testbed().local();
+    var series = new Series();
+    long mostBeside = 0;
     long step = TimeUnit.SECONDS.toNanos(sampleSeconds);
-    for (long at = run.schedule().origin(); run.schedule().reach(at); at += step) {
-      sample(run)
-          .forEach(
-              (name, value) -> series.computeIfAbsent(name, _ -> new ArrayList<>()).add(value));
+    for (int turn = 0; run.schedule().reach(run.schedule().origin() + turn * step); turn++) {
+      List<ProcessSample> nodes = cluster.nodes().stream().map(Soak::sample).toList();
+      mostBeside = nodes.stream().mapToLong(Soak::besideBudget).reduce(mostBeside, Math::max);
+      series.add("mappings", (double) sum(nodes, ProcessSample::mappings));
+      sampleData(run, series);
+      sampleProcesses(cluster, series);
+      if (turn % SAMPLES_PER_COLLECTION == 0) {
+        sampleHeaps(cluster, series);
+      }
     }
-    series.forEach((name, samples) -> conclude(run.tally(), name, samples));
+    Tally tally = run.tally();
+    series.byName.forEach((name, samples) -> conclude(tally, name, samples));
+    tally.figure("most that a node used beside its budget, MiB", mostBeside / MIB);
+    tally.require(
+        "nodes keep to their allowance", mostBeside <= ALLOWANCE_BYTES, Summary.bytes(mostBeside));
   }
 
-  private static Map<String, Double> sample(Run run) {
+  private static void sampleData(Run run, Series series) {
     LocalCluster cluster = run.testbed().local();
-    var sample = new LinkedHashMap<String, Double>();
-    for (Role role : Role.values()) {
-      double heap = cluster.processes(role).stream().mapToLong(Soak::heapBytes).sum();
-      sample.put(role.command() + " heaps, MiB", heap / 0x1p20);
-    }
-    List<Long> nodes = cluster.nodes().stream().map(LocalProcess::pid).toList();
-    ProcessSample mapped = new ProcessWatch().sample(nodes).get(Role.NODE.command());
-    sample.put("mappings", mapped == null ? 0 : (double) mapped.mappings());
-    sample.put(
-        "catalog, MiB", bytesIn(cluster.processes(Role.COORDINATOR).getFirst().dir()) / 0x1p20);
-    sample.put("store, MiB", bytesIn(cluster.dir().resolve("store")) / 0x1p20);
     List<CollectionSummary> collections = run.testbed().admin().collections();
-    sample.put("segments", (double) ClusterSample.of(List.of(), collections).segments());
-    return sample;
+    series.add("segments", (double) ClusterSample.of(List.of(), collections).segments());
+    series.add("catalog, MiB", bytesIn(cluster.processes(Role.COORDINATOR).getFirst().dir()) / MIB);
+    series.add("store, MiB", bytesIn(cluster.dir().resolve("store")) / MIB);
+    series.add(
+        "disk caches, MiB",
+        sum(cluster.nodes(), node -> bytesIn(node.dir().resolve("cache"))) / MIB);
+  }
+
+  private static void sampleProcesses(LocalCluster cluster, Series series) {
+    series.add(
+        "threads", (double) sum(cluster.processes(), each -> ProcessWatch.threads(each.pid())));
+    series.add(
+        "open files",
+        (double) sum(cluster.processes(), each -> ProcessWatch.openFiles(each.pid())));
+  }
+
+  /** Anonymous memory right after a collection shows what leaks outside the heap as well. */
+  private static void sampleHeaps(LocalCluster cluster, Series series) {
+    for (Role role : Role.values()) {
+      List<LocalProcess> all = cluster.processes(role);
+      List<LocalProcess> collected =
+          IntStream.range(0, all.size())
+              .filter(i -> role != Role.NODE || i % 3 != 2)
+              .mapToObj(all::get)
+              .toList();
+      series.add(
+          role.command() + " live heaps, MiB",
+          sum(collected, each -> LiveHeap.bytesOf(each.pid())) / MIB);
+      series.add(
+          role.command() + " anonymous memory, MiB",
+          sum(collected, each -> sample(each).anonymousBytes()) / MIB);
+    }
+  }
+
+  private static ProcessSample sample(LocalProcess process) {
+    return new ProcessWatch().sample(ProcessHandle.of(process.pid()).orElseThrow());
+  }
+
+  /** The budget pays for the mapped files, and for each one's share of the heap. */
+  private static long besideBudget(ProcessSample node) {
+    return node.anonymousBytes() - node.mappings() * StoredObject.HEAP_BYTES;
   }
 
   private void conclude(Tally tally, String name, List<Double> samples) {
@@ -76,27 +122,23 @@ record Soak(int sampleSeconds, double growth) implements Drill {
     tally.require(name + " stay flat", lows[3] <= growth * lows[1], Arrays.toString(lows));
   }
 
-  private static long heapBytes(LocalProcess process) {
-    Path jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd");
-    try {
-      Process asked =
-          new ProcessBuilder(jcmd.toString(), "" + process.pid(), "GC.heap_info").start();
-      String reply = new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-      return HEAP_USED
-          .matcher(reply)
-          .results()
-          .mapToLong(m -> Long.parseLong(m.group(1)) << 10)
-          .sum();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static <T> long sum(List<T> items, ToLongFunction<T> figure) {
+    return items.stream().mapToLong(figure).sum();
   }
 
-  /** Unlike a walk with {@link Files}, this passes over what is deleted meanwhile. */
+  /** Unlike a walk with {@link java.nio.file.Files}, this passes over what is deleted meanwhile. */
   private static long bytesIn(Path path) {
     File[] children = path.toFile().listFiles();
     return children == null
         ? path.toFile().length()
         : Stream.of(children).mapToLong(child -> bytesIn(child.toPath())).sum();
+  }
+
+  private static final class Series {
+    final Map<String, List<Double>> byName = new LinkedHashMap<>();
+
+    void add(String name, double sample) {
+      byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(sample);
+    }
   }
 }

@@ -36,6 +36,21 @@ public final class ProcessWatch {
     return byRole;
   }
 
+  /** How many threads a process has, or 0 where there is no {@code /proc}. */
+  public static int threads(long pid) {
+    return entries(pid, "task");
+  }
+
+  /** How many files and sockets it has open, likewise. */
+  public static int openFiles(long pid) {
+    return entries(pid, "fd");
+  }
+
+  private static int entries(long pid, String folder) {
+    String[] names = Path.of("/proc", Long.toString(pid), folder).toFile().list();
+    return names == null ? 0 : names.length;
+  }
+
   private String roleOf(ProcessHandle process) {
     return roles.computeIfAbsent(
         process.pid(),
@@ -47,7 +62,7 @@ public final class ProcessWatch {
                 .orElse(OTHER));
   }
 
-  private ProcessSample sample(ProcessHandle process) {
+  public ProcessSample sample(ProcessHandle process) {
     Duration before = cpuSoFar.getOrDefault(process.pid(), Duration.ZERO);
     Duration now = process.info().totalCpuDuration().orElse(before);
     cpuSoFar.put(process.pid(), now);
