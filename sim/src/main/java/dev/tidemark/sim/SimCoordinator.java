@@ -66,6 +66,10 @@ final class SimCoordinator extends SimProcess {
     }
   }
 
+  @Nullable Leader planner() {
+    return planner;
+  }
+
   void stepDownIfDeposed() {
     if (sim.log.leader != this) {
       restartPlanner();
