@@ -33,6 +33,7 @@ final class DirectoryBackend implements Backend {
   static final Duration STALE = Duration.ofHours(1);
 
   private static final String UPLOADS = "uploads";
+  private static final int MAX_KNOWN_FOLDERS = 1 << 15;
 
   private final Path root;
   private final Path uploads;
@@ -70,6 +71,9 @@ final class DirectoryBackend implements Backend {
       if (!durableFolders.contains(folder) || !Files.isDirectory(folder)) {
         Files.createDirectories(folder);
         sync(root);
+        if (durableFolders.size() >= MAX_KNOWN_FOLDERS) {
+          durableFolders.clear(); // Most are of collections that were dropped.
+        }
         durableFolders.add(folder);
       }
       Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
