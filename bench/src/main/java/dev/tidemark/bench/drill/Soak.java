@@ -37,7 +37,7 @@ record Soak(int sampleSeconds, double growth) implements Drill {
   /** What the manual says that a node needs beside its budget. */
   private static final long ALLOWANCE_BYTES = 300L << 20;
 
-  /** A collection pauses its process, so heaps are measured less often than the rest. */
+  /** Collecting pauses searches, so nodes' heaps are measured less often than the rest. */
   private static final int SAMPLES_PER_COLLECTION = 3;
 
   private static final double MIB = 0x1p20;
@@ -54,8 +54,10 @@ record Soak(int sampleSeconds, double growth) implements Drill {
       series.add("mappings", (double) sum(nodes, ProcessSample::mappings));
       sampleData(run, series);
       sampleProcesses(cluster, series);
+      sampleHeaps(Role.COORDINATOR, cluster, series);
+      sampleHeaps(Role.WORKER, cluster, series);
       if (turn % SAMPLES_PER_COLLECTION == 0) {
-        sampleHeaps(cluster, series);
+        sampleHeaps(Role.NODE, cluster, series);
       }
     }
     Tally tally = run.tally();
@@ -85,21 +87,19 @@ record Soak(int sampleSeconds, double growth) implements Drill {
   }
 
   /** Anonymous memory right after a collection shows what leaks outside the heap as well. */
-  private static void sampleHeaps(LocalCluster cluster, Series series) {
-    for (Role role : Role.values()) {
-      List<LocalProcess> all = cluster.processes(role);
-      List<LocalProcess> collected =
-          IntStream.range(0, all.size())
-              .filter(i -> role != Role.NODE || i % 3 != 2)
-              .mapToObj(all::get)
-              .toList();
-      series.add(
-          role.command() + " live heaps, MiB",
-          sum(collected, each -> LiveHeap.bytesOf(each.pid())) / MIB);
-      series.add(
-          role.command() + " anonymous memory, MiB",
-          sum(collected, each -> sample(each).anonymousBytes()) / MIB);
-    }
+  private static void sampleHeaps(Role role, LocalCluster cluster, Series series) {
+    List<LocalProcess> all = cluster.processes(role);
+    List<LocalProcess> collected =
+        IntStream.range(0, all.size())
+            .filter(i -> role != Role.NODE || i % 3 != 2)
+            .mapToObj(all::get)
+            .toList();
+    series.add(
+        role.command() + " live heaps, MiB",
+        sum(collected, each -> LiveHeap.bytesOf(each.pid())) / MIB);
+    series.add(
+        role.command() + " anonymous memory, MiB",
+        sum(collected, each -> sample(each).anonymousBytes()) / MIB);
   }
 
   private static ProcessSample sample(LocalProcess process) {
