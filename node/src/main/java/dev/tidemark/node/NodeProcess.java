@@ -30,9 +30,6 @@ import org.slf4j.LoggerFactory;
 
 /** A running query node. */
 public final class NodeProcess implements AutoCloseable {
-  /** A new JVM runs searches many times slower for about this long. */
-  private static final long WARM_UP_MS = 20_000;
-
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
   /** The entry sends an unanswered confirmation again well before this. */
@@ -69,7 +66,7 @@ public final class NodeProcess implements AutoCloseable {
     EventLog events = parts.own(new EventLog(config.eventLog()));
     loader =
         parts.own(new Loader(engine, store, config.dir().resolve("cache"), wire.faults(), events));
-    pool = parts.own(new SearchPool(config.cores(), () -> wire.nowMs() >= WARM_UP_MS));
+    pool = parts.own(new SearchPool(config.cores()));
 
     long incarnation = new SecureRandom().nextLong();
     var entry = new Entry(config.id(), incarnation, new EntryIo(), wire.nowMs());
@@ -84,7 +81,7 @@ public final class NodeProcess implements AutoCloseable {
             config.listen(),
             new Handlers()
                 .receive(Delivery.TOPIC, (_, delivery) -> loader.receive(delivery))
-                .serve(ShardServer.SEARCH, (_, request) -> shards.serve(request))
+                .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
     var service = new NodeService(config, shell, entry, searches, new WriteRelay(wire, directory));

@@ -11,11 +11,11 @@ import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.SearchService;
+import dev.tidemark.node.search.Waiter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Directs the HTTP server's calls to the parts of the node that answer them. */
@@ -28,9 +28,14 @@ record NodeService(
   private static final long CREATE_TIMEOUT_MS = 30_000;
 
   @Override
+  public void queue(String collection, Waiter search) {
+    searches.queue(collection, search);
+  }
+
+  @Override
   public CompletableFuture<SearchResponse> search(
-      String collection, Supplier<SearchRequest> request) {
-    return searches.search(collection, request);
+      String collection, SearchRequest request, long waitedMs) {
+    return searches.search(collection, request, waitedMs);
   }
 
   @Override

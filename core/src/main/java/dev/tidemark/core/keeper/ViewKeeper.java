@@ -283,6 +283,12 @@ public final class ViewKeeper<S> {
     return held;
   }
 
+  /** As {@link HeldSlice#usualMicros}, or 0 if it holds nothing of the collection. */
+  public long usualMicros(String collection) {
+    Shelf<S> shelf = published.get(collection);
+    return shelf == null ? 0 : shelf.usualMicros.get();
+  }
+
   public Directory directory() {
     return directory;
   }

@@ -108,7 +108,9 @@ final class Endpoints {
   private CompletableFuture<Reply> search(Request request) {
     String collection = request.collection();
     CompletableFuture<Reply> reply =
-        service.search(collection, () -> request.json(SearchRequest.class)).thenApply(Reply::json);
+        service
+            .search(collection, request.json(SearchRequest.class), request.waitedMs())
+            .thenApply(Reply::json);
     return request.headers().contains(Headers.WANT_ENTRIES)
         ? reply.thenApply(
             answer -> answer.with(Headers.ENTRIES, String.join(" ", service.entries(collection))))

@@ -17,6 +17,10 @@ final class HttpAdmission {
   /** A request that may now send its body. */
   record Admitted(Endpoint endpoint, List<String> variables, Grant grant, Body body) {}
 
+  private static final long WRITES_BYTES = 128 << 20;
+  private static final long OTHERS_BYTES = 64 << 20;
+  private static final long REPLIES_BYTES = 64 << 20;
+
   private final List<Endpoint> endpoints;
   private final BrowserGuard browserGuard;
   private final @Nullable Tokens tokens;
@@ -34,9 +38,9 @@ final class HttpAdmission {
     this.endpoints = endpoints;
     this.browserGuard = browserGuard;
     this.tokens = tokens;
-    this.writes = new Room(heapBytes / 8);
-    this.others = new Room(heapBytes / 8);
-    this.replies = new Room(heapBytes / 8);
+    this.writes = new Room(Math.min(WRITES_BYTES, heapBytes / 8));
+    this.others = new Room(Math.min(OTHERS_BYTES, heapBytes / 8));
+    this.replies = new Room(Math.min(REPLIES_BYTES, heapBytes / 8));
   }
 
   Admitted admit(HttpRequest head) {

@@ -3,15 +3,12 @@ package dev.tidemark.node.http;
 import dev.tidemark.api.Checks;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.Failures;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -66,6 +63,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private final HttpAdmission admission;
+  private final HttpService service;
   private final Metrics metrics;
   private final Deque<HttpObject> waiting = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
@@ -73,7 +71,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long deadline = System.nanoTime() + CLIENT_NANOS;
   private boolean consuming;
 
-  HttpConnection(HttpAdmission admission, Metrics metrics) {
+  HttpConnection(HttpAdmission admission, HttpService service, Metrics metrics) {
+    this.service = service;
     this.admission = admission;
     this.metrics = metrics;
   }
@@ -176,12 +175,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void handle(
       ChannelHandlerContext context, Exchange current, HttpAdmission.Admitted admitted) {
     current.handling = true;
+    if (admitted.endpoint().access() != Access.SEARCH) {
+      run(context, current, admitted, 0);
+      return;
+    }
+    service.queue(
+        admitted.variables().getFirst(),
+        new Waiter() {
+          @Override
+          public void start(long waitedMs) {
+            if (context.channel().isActive()) {
+              run(context, current, admitted, waitedMs);
+            } else {
+              releaseBody(current); // Its client has given up.
+            }
+          }
+
+          @Override
+          public void refuse(TidemarkException why) {
+            answer(context, current, null, why);
+          }
+        });
+  }
+
+  private void run(
+      ChannelHandlerContext context,
+      Exchange current,
+      HttpAdmission.Admitted admitted,
+      long waitedMs) {
     var request =
         new Request(
             admitted.variables(),
             current.head.headers(),
             admitted.grant(),
-            admitted.body().finish());
+            admitted.body().finish(),
+            waitedMs);
     CompletableFuture<Reply> outcome;
     try {
       outcome = admitted.endpoint().handler().apply(request);
@@ -229,7 +257,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.handling = false;
     releaseBody(current);
     context
-        .writeAndFlush(response(reply, current))
+        .writeAndFlush(reply.toHttp(current.head.protocolVersion(), current.keepAlive))
         .addListener(
             written -> {
               admission.replies().release(held);
@@ -237,26 +265,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               current.keepAlive &= written.isSuccess();
               endIfOver(context, current);
             });
-  }
-
-  private static FullHttpResponse response(Reply reply, Exchange current) {
-    var response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(reply.status()),
-            Unpooled.wrappedBuffer(reply.body()));
-    response
-        .headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, reply.body().length)
-        .add("x-content-type-options", "nosniff");
-    reply.headers().forEach(response.headers()::add);
-    if (!current.keepAlive) {
-      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    } else if (!current.head.protocolVersion().isKeepAliveDefault()) {
-      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
-    }
-    return response;
   }
 
   private void endIfOver(ChannelHandlerContext context, Exchange current) {

@@ -58,7 +58,7 @@ public final class HttpServer implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    accept(channel, metrics);
+                    accept(channel, service, metrics);
                   }
                 })
             .bind(address)
@@ -86,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void accept(Channel channel, Metrics metrics) {
+  private void accept(Channel channel, HttpService service, Metrics metrics) {
     if (connections.size() >= MAX_CONNECTIONS) {
       channel.close();
       return;
@@ -100,7 +100,9 @@ public final class HttpServer implements AutoCloseable {
             .setMaxInitialLineLength(MAX_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(64 << 10);
-    channel.pipeline().addLast(new HttpServerCodec(limits), new HttpConnection(admission, metrics));
+    channel
+        .pipeline()
+        .addLast(new HttpServerCodec(limits), new HttpConnection(admission, service, metrics));
   }
 
   public int port() {

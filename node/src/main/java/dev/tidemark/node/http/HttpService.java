@@ -4,10 +4,10 @@ import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.node.search.Waiter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  * TidemarkException}.
  */
 public interface HttpService {
-  /**
-   * Answers a search that has not yet been through {@link SearchRequest#check}. One that is refused
-   * for overload may never be parsed.
-   */
-  CompletableFuture<SearchResponse> search(String collection, Supplier<SearchRequest> request);
+  /** Has a search wait for its collection's turn, before it is parsed. */
+  void queue(String collection, Waiter search);
+
+  /** Answers a search whose turn has come. It has not been through {@link SearchRequest#check}. */
+  CompletableFuture<SearchResponse> search(String collection, SearchRequest request, long waitedMs);
 
   /** Has a worker seal a body of JSON Lines, and gives the change's number. */
   CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows);

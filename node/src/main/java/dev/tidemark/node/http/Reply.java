@@ -4,6 +4,13 @@ import dev.tidemark.api.ErrorBody;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -24,6 +31,24 @@ record Reply(int status, String contentType, byte[] body, Map<String, String> he
       return reply.with("www-authenticate", "Bearer");
     }
     return e.code().retryable() ? reply.with("retry-after", "1") : reply;
+  }
+
+  FullHttpResponse toHttp(HttpVersion clientSpeaks, boolean keepAlive) {
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .add("x-content-type-options", "nosniff");
+    headers.forEach(response.headers()::add);
+    if (!keepAlive) {
+      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!clientSpeaks.isKeepAliveDefault()) {
+      response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    return response;
   }
 
   Reply with(String header, String value) {

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * An admitted request with its whole body.
  *
  * @param variables the decoded values of the path's variables, in order
+ * @param waitedMs how long a search has waited for its turn
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Request(List<String> variables, HttpHeaders headers, Grant grant, byte[] body) {
+record Request(
+    List<String> variables, HttpHeaders headers, Grant grant, byte[] body, long waitedMs) {
   String collection() {
     return variables.getFirst();
   }

@@ -1,38 +1,65 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.api.SearchResponse;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.wire.Failures;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
-/** Runs one event loop's {@link Turns} between its reads. */
+/** Runs one event loop's {@link Turns} between its reads. It is confined to that loop. */
 final class Intake {
+  private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final EventLoop loop;
-  private final SearchPool pool;
   private final Turns turns;
   private boolean turnDue;
   private boolean wakeUpDue;
 
-  Intake(EventLoop loop, SearchPool pool) {
+  Intake(EventLoop loop, Turns.Cores cores) {
     this.loop = loop;
-    this.pool = pool;
-    this.turns = new Turns(System::nanoTime, pool.warm);
+    this.turns = new Turns(System::nanoTime, cores);
   }
 
-  /** Starts {@code search} in its collection's turn, unless it is refused first. */
-  CompletableFuture<SearchResponse> admit(
-      String collection, Supplier<CompletableFuture<SearchResponse>> search) {
-    var waiting = new Waiting(collection, search);
-    onLoop(
-        () -> {
-          turns.add(collection, waiting);
-          scheduleTurn();
+  /**
+   * What is left of a search's timeout when its turn comes.
+   *
+   * @throws TidemarkException if that is so little that starting it would likely be wasted
+   */
+  static int leftMs(long timeoutMs, long waitedMs) {
+    if (waitedMs > timeoutMs * 9 / 10) {
+      throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long for its turn");
+    }
+    return Math.toIntExact(timeoutMs - waitedMs);
+  }
+
+  void add(String collection, Waiter waiter) {
+    turns.add(collection, waiter);
+    scheduleTurn();
+  }
+
+  /** Queues another node's call. {@code search} is given the milliseconds that it waited. */
+  <T> CompletableFuture<T> call(String collection, LongFunction<CompletableFuture<T>> search) {
+    var started = new CompletableFuture<Long>();
+    CompletableFuture<T> result = started.thenCompose(search::apply);
+    add(
+        collection,
+        new Waiter() {
+          @Override
+          public void start(long waitedMs) {
+            started.complete(waitedMs);
+          }
+
+          @Override
+          public void refuse(TidemarkException why) {
+            result.completeExceptionally(why);
+          }
         });
-    return waiting.result;
+    return result;
+  }
+
+  int waiting(String collection) {
+    return turns.waiting(collection);
   }
 
   /** Unlike a plain task, a scheduled one lets the loop read its sockets first. */
@@ -50,66 +77,12 @@ final class Intake {
       scheduleTurn();
     } else if (next == Turns.Next.REST && !wakeUpDue) {
       wakeUpDue = true;
-      var _ = loop.schedule(this::wakeUp, Turns.REST_NANOS, TimeUnit.NANOSECONDS);
+      var _ = loop.schedule(this::wakeUp, REST_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 
   private void wakeUp() {
     wakeUpDue = false;
     scheduleTurn();
-  }
-
-  private void onLoop(Runnable task) {
-    if (loop.inEventLoop()) {
-      task.run();
-    } else {
-      loop.execute(task);
-    }
-  }
-
-  private final class Waiting implements Turns.Waiter {
-    final CompletableFuture<SearchResponse> result = new CompletableFuture<>();
-    private final String collection;
-    private final Supplier<CompletableFuture<SearchResponse>> search;
-
-    Waiting(String collection, Supplier<CompletableFuture<SearchResponse>> search) {
-      this.collection = collection;
-      this.search = search;
-    }
-
-    @Override
-    public void start() {
-      try {
-        var _ =
-            search
-                .get()
-                .whenComplete(
-                    (response, failure) -> {
-                      if (failure == null) {
-                        result.complete(response);
-                      } else {
-                        failed(Failures.unwrap(failure));
-                      }
-                    });
-      } catch (RuntimeException e) {
-        failed(e);
-      }
-    }
-
-    private void failed(Throwable failure) {
-      result.completeExceptionally(failure);
-      if (failure instanceof TidemarkException refusal
-          && refusal.code() == ErrorCode.OVERLOADED
-          && pool.hasWaiting(collection)) {
-        onLoop(() -> turns.rest(collection));
-      }
-    }
-
-    @Override
-    public void refuse() {
-      result.completeExceptionally(
-          new TidemarkException(
-              ErrorCode.OVERLOADED, "too many searches of " + collection + " wait on this node"));
-    }
   }
 }

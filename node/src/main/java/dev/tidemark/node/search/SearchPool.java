@@ -1,39 +1,33 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The threads that search slices, shared fairly between collections.
  *
  * <p>Each collection has its own queue, and the one that has used the least time goes next. None
- * may take the last thread, so a light search never waits for another collection's heavy ones. A
- * queue that has stopped moving refuses at once, which leaves the caller time to ask elsewhere.
+ * may take the last thread, so a light search never waits for another collection's heavy ones.
+ * Nothing is refused here. The queues stay short because {@link Turns} starts a search only while
+ * its collection {@linkplain #hasRoomFor has room}.
  */
 public final class SearchPool implements AutoCloseable {
-  static final int MAX_QUEUED = 4_096;
-  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  /** The most work that a collection may queue for each core, however suddenly it comes. */
-  static final long MAX_QUEUED_MICROS = 500_000;
-
-  private record Task(Runnable work, long queuedAtNanos) {}
+  /** Enough to keep a core busy until an event loop looks again. */
+  static final int QUEUED_PER_CORE = 16;
 
   /** A collection that has searches queued or running. */
   private static final class Tenant {
     final String collection;
-    final ArrayDeque<Task> queue = new ArrayDeque<>();
+    final ArrayDeque<Runnable> queue = new ArrayDeque<>();
     int running;
     long usedNanos;
 
@@ -43,7 +37,6 @@ public final class SearchPool implements AutoCloseable {
     }
   }
 
-  final BooleanSupplier warm;
   private final int cores;
   private final List<Thread> threads = new ArrayList<>();
   private final ReentrantLock lock = new ReentrantLock();
@@ -56,12 +49,7 @@ public final class SearchPool implements AutoCloseable {
 
   private boolean closed;
 
-  /**
-   * Until the JVM is {@code warm}, its slowness is no sign of overload, and only a full queue
-   * refuses.
-   */
-  public SearchPool(int cores, BooleanSupplier warm) {
-    this.warm = warm;
+  public SearchPool(int cores) {
     this.cores = cores;
     for (int i = 0; i <= cores; i++) {
       threads.add(Thread.ofPlatform().daemon().name("search-" + i).start(this::serve));
@@ -87,50 +75,14 @@ public final class SearchPool implements AutoCloseable {
     }
   }
 
-  /**
-   * Queues {@code work}, which must not throw.
-   *
-   * @param usualMicros the CPU time that the collection's searches take
-   * @throws TidemarkException if it would wait too long
-   */
-  void submit(String collection, long usualMicros, Runnable work) {
-    long nowNanos = System.nanoTime();
-    lock.lock();
-    try {
-      if (closed || queued.get() >= MAX_QUEUED) {
-        throw overloaded(collection);
-      }
-      Tenant tenant = tenant(collection);
-      Task oldest = tenant.queue.peek();
-      boolean slow =
-          tenant.queue.size() * usualMicros > cores * MAX_QUEUED_MICROS
-              || (oldest != null && nowNanos - oldest.queuedAtNanos() > MAX_WAIT_NANOS);
-      if (tenant.queue.size() >= MAX_QUEUED / 4 || (slow && warm.getAsBoolean())) {
-        throw overloaded(collection);
-      }
-      tenant.queue.add(new Task(work, nowNanos));
-      added(tenant);
-    } finally {
-      lock.unlock();
-    }
+  /** Queues {@code work}, which must not throw. */
+  void submit(String collection, Runnable work) {
+    enqueue(collection, queue -> queue.addLast(work));
   }
 
-  /**
-   * Queues the last step of a search ahead of its collection's others. It is never refused, which
-   * would waste the work done, and the entry bounds how many searches can get this far.
-   */
+  /** Queues the last step of a search ahead of its collection's others. */
   void finish(String collection, Runnable work) {
-    lock.lock();
-    try {
-      Tenant tenant = tenant(collection);
-      Task oldest = tenant.queue.peek();
-      // It takes the age of the search that it passes, so that the queue looks no shorter.
-      tenant.queue.addFirst(
-          new Task(work, oldest == null ? System.nanoTime() : oldest.queuedAtNanos()));
-      added(tenant);
-    } finally {
-      lock.unlock();
-    }
+    enqueue(collection, queue -> queue.addFirst(work));
   }
 
   boolean ownsCurrentThread() {
@@ -139,23 +91,41 @@ public final class SearchPool implements AutoCloseable {
 
   /** Whether any of a collection's searches wait for a thread. */
   boolean hasWaiting(String collection) {
-    return backlog(collection) > 0;
+    return waiting(collection) > 0;
   }
 
-  private Tenant tenant(String collection) {
-    return tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
+  /**
+   * One core gets the room of two, so that its backlog can grow enough to spill to other copies.
+   */
+  boolean hasRoomFor(String collection) {
+    return waiting(collection) < QUEUED_PER_CORE * Math.max(2, cores);
   }
 
-  private void added(Tenant tenant) {
-    queued.incrementAndGet();
-    if (tenant.running < cores) {
-      runnable.signal();
+  private int waiting(String collection) {
+    if (queued.get() == 0) {
+      return 0;
+    }
+    lock.lock();
+    try {
+      Tenant tenant = tenants.get(collection);
+      return tenant == null ? 0 : tenant.queue.size();
+    } finally {
+      lock.unlock();
     }
   }
 
-  private static TidemarkException overloaded(String collection) {
-    return new TidemarkException(
-        ErrorCode.OVERLOADED, "too many searches of " + collection + " wait for a core");
+  private void enqueue(String collection, Consumer<Deque<Runnable>> add) {
+    lock.lock();
+    try {
+      Tenant tenant = tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
+      add.accept(tenant.queue);
+      queued.incrementAndGet();
+      if (tenant.running < cores) {
+        runnable.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void serve() {
@@ -188,7 +158,7 @@ public final class SearchPool implements AutoCloseable {
 
   @SuppressWarnings("LockNotBeforeTry") // It gives up its caller's lock while the search runs.
   private void runNext(Tenant tenant) {
-    Task task = tenant.queue.remove();
+    Runnable task = tenant.queue.remove();
     queued.decrementAndGet();
     tenant.running++;
     floorNanos = Math.max(floorNanos, tenant.usedNanos);
@@ -198,7 +168,7 @@ public final class SearchPool implements AutoCloseable {
     lock.unlock();
     long startNanos = System.nanoTime();
     try {
-      task.work().run();
+      task.run();
     } finally {
       lock.lock();
       tenant.usedNanos += System.nanoTime() - startNanos;

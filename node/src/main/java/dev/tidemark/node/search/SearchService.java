@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers clients' searches: as the entry where this node is one, and otherwise by forwarding. */
@@ -53,7 +52,7 @@ public final class SearchService {
       SearchPool pool,
       Forwarder forwarder) {
     wire.eventLoops()
-        .forEach(loop -> intakes.put((EventLoop) loop, new Intake((EventLoop) loop, pool)));
+        .forEach(loop -> intakes.put((EventLoop) loop, new Intake((EventLoop) loop, shards)));
     this.pool = pool;
     this.wire = wire;
     this.entry = entry;
@@ -62,13 +61,15 @@ public final class SearchService {
     this.forwarder = forwarder;
   }
 
-  /** Answers a client. The request is parsed only when its turn comes. */
-  public CompletableFuture<SearchResponse> search(
-      String collection, Supplier<SearchRequest> request) {
-    return intake().admit(collection, () -> start(collection, request.get()));
+  /** Queues a client's search on the calling event loop. */
+  public void queue(String collection, Waiter waiter) {
+    intake().add(collection, waiter);
   }
 
-  private CompletableFuture<SearchResponse> start(String collection, SearchRequest request) {
+  /** Answers a client whose turn has come. */
+  public CompletableFuture<SearchResponse> search(
+      String collection, SearchRequest given, long waitedMs) {
+    SearchRequest request = afterWaiting(given, waitedMs);
     PinnedCursor pinned = PinnedCursor.parse(request.cursor());
     if (pinned != null && !pinned.node().equals(wire.id())) {
       return forwarder.toPin(pinned.node(), collection, request);
@@ -78,10 +79,34 @@ public final class SearchService {
 
   /** Answers a search that another node forwarded. It is never forwarded again. */
   public CompletableFuture<SearchResponse> serve(Forwarder.Request forwarded) {
-    SearchRequest request = forwarded.search();
     String collection = forwarded.collection();
-    PinnedCursor pinned = PinnedCursor.parse(request.cursor());
-    return intake().admit(collection, new Admitted(collection, request, pinned, false)::start);
+    return intake()
+        .call(
+            collection,
+            waitedMs -> {
+              SearchRequest request = afterWaiting(forwarded.search(), waitedMs);
+              PinnedCursor pinned = PinnedCursor.parse(request.cursor());
+              return new Admitted(collection, request, pinned, false).start();
+            });
+  }
+
+  /** Answers another entry's ask, which waits in the same queue as this node's own clients. */
+  public CompletableFuture<ShardServer.Reply> serve(ShardServer.Request ask) {
+    Intake intake = intake();
+    return intake.call(
+        ask.collection(),
+        waitedMs -> {
+          int behind = intake.waiting(ask.collection());
+          return shards
+              .serve(ask, Intake.leftMs(ask.timeoutMs(), waitedMs))
+              .thenApply(reply -> new ShardServer.Reply(reply.parts(), reply.backlog() + behind));
+        });
+  }
+
+  private static SearchRequest afterWaiting(SearchRequest request, long waitedMs) {
+    return waitedMs == 0
+        ? request
+        : request.toBuilder().timeoutMs(Intake.leftMs(request.timeoutMs(), waitedMs)).build();
   }
 
   private Intake intake() {

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Searches the views that an entry names, exactly those, under a reference to each one's slice. */
-public final class ShardServer {
+public final class ShardServer implements Turns.Cores {
   /** All that one search wants of this node. Its cursor, if any, is the engine's own. */
   public record Request(
       String collection, List<SliceId> views, SearchRequest search, long timeoutMs) {}
@@ -60,14 +60,24 @@ public final class ShardServer {
     this.pool = pool;
   }
 
+  @Override
+  public boolean haveRoomFor(String collection) {
+    return pool.hasRoomFor(collection);
+  }
+
+  @Override
+  public long usualMicros(String collection) {
+    return keeper.usualMicros(collection);
+  }
+
   /** Serves another node. */
-  public CompletableFuture<Reply> serve(Request request) {
+  CompletableFuture<Reply> serve(Request request, long leftMs) {
     return serve(
         request.collection(),
         request.views(),
         spec -> Query.compile(spec, request.search()),
         Found::packed,
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(request.timeoutMs()));
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMs));
   }
 
   CompletableFuture<Reply> serve(
@@ -120,8 +130,7 @@ public final class ShardServer {
       }
     }
     return CompletableFuture.supplyAsync(
-        () -> search(work, deadlineNanos),
-        task -> pool.submit(collection, work.slices().getFirst().usualMicros(), task));
+        () -> search(work, deadlineNanos), task -> pool.submit(collection, task));
   }
 
   private List<Part<Found>> search(Work work, long deadlineNanos) {

@@ -1,10 +1,11 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,150 +14,142 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A loop that started each search as it read it would leave the excess in its sockets, where a
  * flood and its neighbours wait alike and nothing can be refused. So it reads first, and starts
- * searches for a short turn between reads. The collection that has used the least time goes next.
+ * searches for a short turn between reads. The collection that has used the least time goes next,
+ * unless the cores have enough of its searches already. A flood therefore waits here, unparsed.
  *
- * <p>A burst is waited out. Only a collection whose queue has not emptied for a second is refused,
- * and then only its searches that have waited too long. Since those wait before they are refused, a
- * client that retries at once cannot fill the loop with refusals.
+ * <p>A search is refused on arrival if its collection's queue is full, and for no other reason. The
+ * queue is measured in CPU time and not by how long it has waited, so a node that is paused or
+ * starved is slow but refuses no sooner.
  */
 final class Turns {
   static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
-  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The work that fills a collection's queue: half a second of the two cores behind a loop. */
+  static final long FULL_MICROS = 1_000_000;
+
+  /** So many always fit, since a cold JVM's first searches say little about the next. */
+  static final int SHORTEST_FULL = 64;
+
+  static final int LONGEST_FULL = 2_048;
   static final int MAX_WAITING = 16_384;
 
-  /** A longer gap between two looks at the clock is a pause, and no sign of overload. */
-  static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  /** What runs the searches once they are started. */
+  interface Cores {
+    boolean haveRoomFor(String collection);
+
+    /** The CPU time that the collection's searches take here, or 0 if they run elsewhere. */
+    long usualMicros(String collection);
+  }
 
   /** What to do next after a turn. */
   enum Next {
     IDLE,
     ANOTHER_TURN,
-    /** Only resting collections have searches left. */
+    /** What is left cannot go yet. */
     REST
-  }
-
-  /** A search, of which exactly one method is called. Neither may throw. */
-  interface Waiter {
-    void start();
-
-    void refuse();
   }
 
   private record Queued(Waiter waiter, long sinceNanos) {}
 
+  /** A collection that has searches waiting. */
   private static final class Tenant {
     final String collection;
     final ArrayDeque<Queued> queue = new ArrayDeque<>(2);
-    final long sinceNanos;
     long usedNanos;
-    long restsUntilNanos;
 
-    Tenant(String collection, long sinceNanos, long usedNanos) {
+    /** The last turn in which the cores had no room for it. */
+    long heldInTurn;
+
+    Tenant(String collection, long usedNanos) {
       this.collection = collection;
-      this.sinceNanos = sinceNanos;
       this.usedNanos = usedNanos;
     }
   }
 
   private final LongSupplier clock;
-  private final BooleanSupplier warm;
+  private final Cores cores;
+  private final Refusals refusals;
   private final Map<String, Tenant> tenants = new LinkedHashMap<>();
   private int waiting;
-  private long lastLookNanos;
-
-  /** The time that has passed, without pauses. */
-  private long nowNanos;
+  private long turn;
 
   /** The usage of the tenant last served. A newcomer starts there, with no credit saved up. */
   private long floorNanos;
 
-  /** No search is refused for having waited until the JVM is {@code warm}. */
-  Turns(LongSupplier clock, BooleanSupplier warm) {
-    this.warm = warm;
+  Turns(LongSupplier clock, Cores cores) {
     this.clock = clock;
-    this.lastLookNanos = clock.getAsLong();
+    this.cores = cores;
+    this.refusals = new Refusals(clock.getAsLong());
   }
 
   void add(String collection, Waiter waiter) {
-    tick();
-    Tenant tenant = tenants.get(collection);
-    if (waiting >= MAX_WAITING || (tenant != null && tenant.queue.size() >= MAX_WAITING / 4)) {
-      waiter.refuse();
+    if (isFull(collection)) {
+      refusals.add(
+          waiter,
+          new TidemarkException(
+              ErrorCode.OVERLOADED, "too many searches of " + collection + " wait on this node"));
       return;
     }
-    tenant(collection).queue.add(new Queued(waiter, nowNanos));
+    Tenant tenant = tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
+    tenant.queue.add(new Queued(waiter, clock.getAsLong()));
     waiting++;
   }
 
-  /** Starts none of a collection's searches for a moment, since the cores have no room for them. */
-  void rest(String collection) {
-    tick();
-    tenant(collection).restsUntilNanos = nowNanos + REST_NANOS;
+  int waiting(String collection) {
+    Tenant tenant = tenants.get(collection);
+    return tenant == null ? 0 : tenant.queue.size();
   }
 
-  /** Starts or refuses searches for about {@link #TURN_NANOS}. */
+  private boolean isFull(String collection) {
+    int own = waiting(collection);
+    return waiting >= MAX_WAITING
+        || own >= LONGEST_FULL
+        || (own >= SHORTEST_FULL && own * cores.usualMicros(collection) >= FULL_MICROS);
+  }
+
+  /** Starts searches for about {@link #TURN_NANOS}, and sends the refusals that are due. */
   Next take() {
-    tick();
+    turn++;
+    long nowNanos = clock.getAsLong();
     long endNanos = nowNanos + TURN_NANOS;
-    tenants.values().removeIf(this::isDone);
-    for (Tenant tenant = leastServed(); tenant != null; tenant = leastServed()) {
-      if (nowNanos >= endNanos) {
-        return Next.ANOTHER_TURN;
+    Tenant tenant = leastServed();
+    for (; tenant != null && nowNanos < endNanos; tenant = leastServed()) {
+      if (cores.haveRoomFor(tenant.collection)) {
+        nowNanos = startNext(tenant, nowNanos);
+      } else {
+        tenant.heldInTurn = turn;
       }
-      serve(tenant);
     }
-    return waiting == 0 ? Next.IDLE : Next.REST;
+    refusals.sendDue(nowNanos);
+    if (leastServed() != null) {
+      return Next.ANOTHER_TURN;
+    }
+    return waiting == 0 && refusals.isEmpty() ? Next.IDLE : Next.REST;
   }
 
-  private void serve(Tenant tenant) {
-    boolean late = isLate(tenant);
-    Waiter waiter = tenant.queue.remove().waiter();
+  /** Returns the time afterwards. */
+  private long startNext(Tenant tenant, long startNanos) {
+    Queued next = tenant.queue.remove();
     waiting--;
+    // One that was held back has saved up no credit either.
     floorNanos = Math.max(floorNanos, tenant.usedNanos);
-    long startNanos = nowNanos;
-    if (late) {
-      waiter.refuse();
-    } else {
-      waiter.start();
-    }
-    tick();
-    tenant.usedNanos += nowNanos - startNanos;
-    if (isDone(tenant)) {
+    tenant.usedNanos = floorNanos;
+    next.waiter().start(TimeUnit.NANOSECONDS.toMillis(startNanos - next.sinceNanos()));
+    long endNanos = clock.getAsLong();
+    tenant.usedNanos += endNanos - startNanos;
+    if (tenant.queue.isEmpty()) {
       tenants.remove(tenant.collection);
     }
+    return endNanos;
   }
 
   private @Nullable Tenant leastServed() {
     Tenant least = null;
     for (Tenant tenant : tenants.values()) {
-      if (!tenant.queue.isEmpty()
-          && (nowNanos >= tenant.restsUntilNanos || isLate(tenant))
-          && (least == null || tenant.usedNanos < least.usedNanos)) {
+      if (tenant.heldInTurn != turn && (least == null || tenant.usedNanos < least.usedNanos)) {
         least = tenant;
       }
     }
     return least;
-  }
-
-  private boolean isLate(Tenant tenant) {
-    return nowNanos - tenant.sinceNanos > BURST_NANOS
-        && nowNanos - tenant.queue.element().sinceNanos() > MAX_WAIT_NANOS
-        && warm.getAsBoolean();
-  }
-
-  private boolean isDone(Tenant tenant) {
-    return tenant.queue.isEmpty() && nowNanos >= tenant.restsUntilNanos;
-  }
-
-  private Tenant tenant(String collection) {
-    return tenants.computeIfAbsent(collection, name -> new Tenant(name, nowNanos, floorNanos));
-  }
-
-  private void tick() {
-    long lookNanos = clock.getAsLong();
-    nowNanos += Math.min(lookNanos - lastLookNanos, MAX_STEP_NANOS);
-    lastLookNanos = lookNanos;
   }
 }

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -113,7 +112,7 @@ class HttpServerTest {
         new SampleService() {
           @Override
           public CompletableFuture<SearchResponse> search(
-              String collection, Supplier<SearchRequest> request) {
+              String collection, SearchRequest request, long waitedMs) {
             return CompletableFuture.completedFuture(
                 new SearchResponse(1, 1, 1, List.of(hit), Map.of(), null, null));
           }

@@ -30,13 +30,13 @@ import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
+import dev.tidemark.node.search.Waiter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Supplier;
 
 /** A node that answers every call with a sample in which every optional part is present. */
 class SampleService implements HttpService {
@@ -105,8 +105,13 @@ class SampleService implements HttpService {
   final List<Object> asked = new CopyOnWriteArrayList<>();
 
   @Override
-  public CompletableFuture<SearchResponse> search(String collection, Supplier<SearchRequest> body) {
-    SearchRequest request = body.get();
+  public void queue(String collection, Waiter search) {
+    search.start(0);
+  }
+
+  @Override
+  public CompletableFuture<SearchResponse> search(
+      String collection, SearchRequest request, long waitedMs) {
     asked.add(request);
     return CompletableFuture.supplyAsync(() -> ANSWER);
   }

@@ -1,52 +1,47 @@
 package dev.tidemark.node.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SearchPoolTest {
-  private final SearchPool pool = new SearchPool(2, () -> true);
+  private static final int ROOM = 2 * SearchPool.QUEUED_PER_CORE;
+
+  private final SearchPool pool = new SearchPool(2);
   private final Semaphore heavy = new Semaphore(0);
+
+  @BeforeEach
+  void flood() {
+    for (int i = 0; i < ROOM + 2; i++) {
+      pool.submit("hot", heavy::acquireUninterruptibly);
+    }
+  }
 
   @AfterEach
   void close() {
-    heavy.release(SearchPool.MAX_QUEUED);
+    heavy.release(ROOM + 2);
     pool.close();
   }
 
   @Test
-  void aCollectionThatFloodsThePoolIsRefusedWhileItsNeighbourIsServed() {
-    assertThatThrownBy(
-            () -> {
-              for (int i = 0; i < SearchPool.MAX_QUEUED; i++) {
-                pool.submit("hot", 0, heavy::acquireUninterruptibly);
-              }
-            })
-        .hasMessageContaining("too many searches of hot");
-
+  void aCollectionThatFloodsThePoolHasNoRoomWhileItsNeighbourIsServed() {
     var neighbour =
-        CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", 0, task));
+        CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", task));
     assertThat(neighbour.join()).isEqualTo("served");
+    assertThat(pool.hasRoomFor("hot")).isFalse();
+    assertThat(pool.hasRoomFor("quiet")).isTrue();
     assertThat(pool.backlog("hot")).isPositive();
     assertThat(pool.backlog("quiet")).isZero();
   }
 
   @Test
-  void aBurstOfHeavySearchesIsRefusedButOneThatIsNearlyDoneIsNot() {
-    assertThatThrownBy(
-            () -> {
-              for (int i = 0; i < 10; i++) {
-                pool.submit("hot", SearchPool.MAX_QUEUED_MICROS, heavy::acquireUninterruptibly);
-              }
-            })
-        .hasMessageContaining("too many searches of hot");
-
+  void aSearchThatIsNearlyDoneGoesFirst() {
     var merged = CompletableFuture.supplyAsync(() -> "merged", task -> pool.finish("hot", task));
     heavy.release(2);
     assertThat(merged.join()).isEqualTo("merged");

@@ -1,38 +1,53 @@
 package dev.tidemark.node.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The clock is the test's own, and starting a search takes one millisecond of it. */
-class TurnsTest {
+class TurnsTest implements Turns.Cores {
   private static final long SEARCH_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private long nowNanos;
-  private boolean warm = true;
-  private final Turns turns = new Turns(() -> nowNanos, () -> warm);
+  private long usualMicros = 1_000;
+  private final Set<String> held = new HashSet<>();
+  private final Turns turns = new Turns(() -> nowNanos, this);
   private final List<String> started = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
-  private long lastWaitNanos;
+  private long lastWaitMs;
+
+  @Override
+  public boolean haveRoomFor(String collection) {
+    return !held.contains(collection);
+  }
+
+  @Override
+  public long usualMicros(String collection) {
+    return usualMicros;
+  }
 
   private void add(String collection, int searches) {
-    long addedNanos = nowNanos;
     for (int i = 0; i < searches; i++) {
       turns.add(
           collection,
-          new Turns.Waiter() {
+          new Waiter() {
             @Override
-            public void start() {
+            public void start(long waitedMs) {
               started.add(collection);
-              lastWaitNanos = nowNanos - addedNanos;
+              lastWaitMs = waitedMs;
               nowNanos += SEARCH_NANOS;
             }
 
             @Override
-            public void refuse() {
+            public void refuse(TidemarkException why) {
               refused.add(collection);
             }
           });
@@ -48,16 +63,15 @@ class TurnsTest {
   }
 
   @Test
-  void aColdNodeWaitsOutWhatAWarmOneRefuses() {
-    warm = false;
-    add("shop", 4_000);
-    drain();
-    assertThat(refused).isEmpty();
-
-    warm = true;
-    add("shop", 4_000);
-    drain();
-    assertThat(refused).isNotEmpty();
+  void aQueueIsFullAtASecondOfWorkWithinBounds() {
+    add("usual", 3_000);
+    usualMicros = 500_000;
+    add("cold", 3_000);
+    usualMicros = 0;
+    add("forwarded", 3_000);
+    assertThat(turns.waiting("usual")).isEqualTo(1_000);
+    assertThat(turns.waiting("cold")).isEqualTo(Turns.SHORTEST_FULL);
+    assertThat(turns.waiting("forwarded")).isEqualTo(Turns.LONGEST_FULL);
   }
 
   @Test
@@ -74,8 +88,9 @@ class TurnsTest {
     add("shop", 900);
     turns.take();
     nowNanos += TimeUnit.SECONDS.toNanos(30);
+    add("shop", 100);
     assertThat(drain()).isEqualTo(Turns.Next.IDLE);
-    assertThat(started).hasSize(900);
+    assertThat(started).hasSize(1_000);
     assertThat(refused).isEmpty();
   }
 
@@ -88,7 +103,7 @@ class TurnsTest {
     }
     assertThat(started).hasSize(3_000).filteredOn("quiet"::equals).hasSize(300);
     assertThat(refused).containsOnly("hot");
-    assertThat(lastWaitNanos).isLessThanOrEqualTo(Turns.MAX_WAIT_NANOS);
+    assertThat(lastWaitMs).isLessThan(1_200);
 
     drain();
     refused.clear();
@@ -98,21 +113,36 @@ class TurnsTest {
   }
 
   @Test
-  void aFullQueueRefusesAtOnceAndLeavesRoomForOthers() {
-    add("hot", Turns.MAX_WAITING);
-    add("quiet", 1);
-    assertThat(refused).containsOnly("hot").hasSize(Turns.MAX_WAITING * 3 / 4);
-  }
-
-  @Test
-  void aRestingCollectionHoldsUpNoOther() {
-    turns.rest("hot");
-    add("hot", 1);
+  void refusalsGoAtOnceUpToARateAndLeaveRoomForOthers() {
+    held.add("hot");
+    add("hot", 1_000 + Refusals.BURST + 10);
     add("quiet", 1);
     assertThat(drain()).isEqualTo(Turns.Next.REST);
     assertThat(started).containsExactly("quiet");
-    nowNanos += Turns.REST_NANOS;
-    assertThat(drain()).isEqualTo(Turns.Next.IDLE);
-    assertThat(started).containsExactly("quiet", "hot");
+    assertThat(refused).hasSize(Refusals.BURST);
+    nowNanos += 10 * Refusals.SPACING_NANOS;
+    drain();
+    assertThat(refused).containsOnly("hot").hasSize(Refusals.BURST + 10);
+  }
+
+  @Test
+  void aCollectionThatWasHeldBackHasSavedUpNoTurns() {
+    held.add("hot");
+    add("hot", 100);
+    add("quiet", 100);
+    while (started.size() < 50) {
+      turns.take();
+    }
+    held.clear();
+    drain();
+    assertThat(started.subList(0, 50)).containsOnly("quiet");
+    assertThat(started.subList(50, 60)).filteredOn("quiet"::equals).hasSizeBetween(4, 6);
+  }
+
+  @Test
+  void waitingCountsAgainstTheTimeout() {
+    assertThat(Intake.leftMs(5_000, 4_000)).isEqualTo(1_000);
+    assertThatThrownBy(() -> Intake.leftMs(5_000, 4_600))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TIMEOUT);
   }
 }
