@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A retryable refusal or a broken connection sends it to another node, with a growing pause once
  * a few have failed. If a node falls silent it is also sent to another, and the first answer wins.
- * A node that still answers other calls is merely busy and gets ten times as long, so that hedging
- * adds little to an overload. Nor does a search leave its entries because they are busy: any other
- * node would only forward it to them.
+ * A node that still answers other calls is merely busy and gets ten times as long, and is hedged
+ * only onto one that is far less busy, so that hedging adds little to an overload. Nor does a
+ * search leave its entries because they are busy: any other node would only forward it to them.
  */
 final class Attempts {
   private static final int MAX_AT_ONCE = 3;
@@ -39,7 +40,7 @@ final class Attempts {
 
   private final Nodes nodes;
   private final HedgeBudget hedges;
-  private final List<Node> preferred;
+  private final Supplier<List<Node>> preferred;
   private final Request request;
   private final Duration timeout;
   private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>(MAX_AT_ONCE);
@@ -53,7 +54,11 @@ final class Attempts {
   private @Nullable TidemarkException lastFailure;
 
   Attempts(
-      Nodes nodes, HedgeBudget hedges, List<Node> preferred, Request request, Duration timeout) {
+      Nodes nodes,
+      HedgeBudget hedges,
+      Supplier<List<Node>> preferred,
+      Request request,
+      Duration timeout) {
     this.nodes = nodes;
     this.hedges = hedges;
     this.preferred = preferred;
@@ -114,17 +119,23 @@ final class Attempts {
     if (latest.silentSince(now - patience)) {
       latest.avoid();
       // If every node seems silent, the likelier cause is a stall here, and hedges would add to it.
-      Node other = nodes.choose(preferred, running.keySet());
+      Node other = nodes.choose(preferred.get(), running.keySet());
       if (other != null && !other.avoided(now)) {
         return true;
       }
     }
     return now - lastStart >= BUSY_PATIENCE * patience
-        && (latest.avoided(now) || !isDetour(nodes.choose(preferred, running.keySet())));
+        && (latest.avoided(now)
+            || isFarLessBusy(nodes.choose(preferred.get(), running.keySet()), latest));
+  }
+
+  private boolean isFarLessBusy(@Nullable Node other, Node latest) {
+    return other != null && !isDetour(other) && 2 * other.inFlight() < latest.inFlight();
   }
 
   private boolean isDetour(@Nullable Node node) {
-    return node != null && !preferred.isEmpty() && !preferred.contains(node);
+    List<Node> entries = preferred.get();
+    return node != null && !entries.isEmpty() && !entries.contains(node);
   }
 
   private boolean overloaded() {
@@ -133,7 +144,7 @@ final class Attempts {
 
   private boolean canHedge() {
     return running.size() < MAX_AT_ONCE
-        && nodes.choose(preferred, running.keySet()) != null
+        && nodes.choose(preferred.get(), running.keySet()) != null
         && hedges.trySpend();
   }
 
@@ -153,11 +164,11 @@ final class Attempts {
     if (running.size() == MAX_AT_ONCE) {
       return;
     }
-    Node node = nodes.choose(preferred, tried);
+    Node node = nodes.choose(preferred.get(), tried);
     if (node == null || node.avoided(System.nanoTime()) || (overloaded() && isDetour(node))) {
       // Every healthy node has had its turn. Asking one again beats waiting on a dead one.
       tried.retainAll(running.keySet());
-      node = nodes.choose(preferred, tried);
+      node = nodes.choose(preferred.get(), tried);
     }
     if (node != null) {
       Node chosen = node;

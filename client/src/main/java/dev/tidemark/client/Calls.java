@@ -54,11 +54,11 @@ final class Calls implements AutoCloseable {
     return headers;
   }
 
-  Reply send(Request request, List<Node> preferred) {
-    return send(request, preferred, timeout);
+  Reply send(Request request) {
+    return send(request, List::of, timeout);
   }
 
-  Reply send(Request request, List<Node> preferred, Duration limit) {
+  Reply send(Request request, Supplier<List<Node>> preferred, Duration limit) {
     hedges.called();
     return new Attempts(nodes, hedges, preferred, request, limit).run();
   }
@@ -66,7 +66,7 @@ final class Calls implements AutoCloseable {
   <T> T json(String method, String path, @Nullable Object body, Class<T> type) {
     byte[] bytes = body == null ? new byte[0] : Json.write(body);
     Duration patience = method.equals("GET") ? PATIENCE.dividedBy(4) : PATIENCE;
-    return send(new Request(method, path, common, bytes, patience), List.of()).read(type);
+    return send(new Request(method, path, common, bytes, patience)).read(type);
   }
 
   <T> CompletableFuture<T> async(Supplier<T> call) {

@@ -33,7 +33,7 @@ final class Connections implements AutoCloseable {
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** Further requests wait here, where they are cheap and can still be called off. */
-  private static final int MAX_IN_USE = 256;
+  static final int MAX_IN_USE = 256;
 
   private record Idle(DefaultBHttpClientConnection connection, long since) {}
 

@@ -8,10 +8,14 @@ import java.util.concurrent.atomic.AtomicLong;
 final class KnownCollection {
   private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** While searches wait, more copies are likely on their way. */
+  private static final long BUSY_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  final Window window = new Window();
   private final String searchPath;
   private final AtomicLong seen = new AtomicLong();
   private volatile List<Node> entries = List.of();
-  private volatile long refreshAt = System.nanoTime();
+  private volatile long refreshedAt = System.nanoTime() - REFRESH_NANOS;
 
   KnownCollection(String name) {
     searchPath = Calls.collectionPath(name) + "/search";
@@ -34,11 +38,13 @@ final class KnownCollection {
   }
 
   boolean wantsEntries() {
-    return System.nanoTime() - refreshAt >= 0;
+    return System.nanoTime() - refreshedAt
+        >= (window.hasWaiting() ? BUSY_REFRESH_NANOS : REFRESH_NANOS);
   }
 
   void setEntries(List<Node> latest) {
     entries = latest;
-    refreshAt = System.nanoTime() + REFRESH_NANOS;
+    refreshedAt = System.nanoTime();
+    window.fit(latest.size());
   }
 }

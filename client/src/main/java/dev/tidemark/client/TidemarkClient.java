@@ -64,6 +64,21 @@ public final class TidemarkClient implements AutoCloseable {
   /** Searches, for about as long as the request's own timeout in all. */
   public SearchResponse search(String collection, SearchRequest search) {
     KnownCollection known = known(collection);
+    Duration limit = Duration.ofMillis(search.timeoutMs() + SEARCH_GRACE_MS);
+    if (search.minChange() != 0) {
+      // It may wait for its change, which must not hold up searches that current can answer.
+      return send(known, search, limit);
+    }
+    long startNanos = System.nanoTime();
+    known.window.enter(search.timeoutMs() * 9L / 10);
+    try {
+      return send(known, search, limit.minusNanos(System.nanoTime() - startNanos));
+    } finally {
+      known.window.leave();
+    }
+  }
+
+  private SearchResponse send(KnownCollection known, SearchRequest search, Duration limit) {
     boolean laterPinnedPage = search.pin() && search.cursor() != null;
     long seen = known.seen();
     SearchRequest sent =
@@ -78,9 +93,7 @@ public final class TidemarkClient implements AutoCloseable {
             askForEntries ? calls.headersWith(Headers.WANT_ENTRIES, "1") : calls.headers(),
             Json.write(sent),
             hedgeAfter);
-    Reply reply =
-        calls.send(
-            request, known.entries(), Duration.ofMillis(search.timeoutMs() + SEARCH_GRACE_MS));
+    Reply reply = calls.send(request, known::entries, limit);
     if (askForEntries && reply.entries() != null) {
       known.setEntries(calls.nodes().learn(reply.entries()));
     }
@@ -137,7 +150,7 @@ public final class TidemarkClient implements AutoCloseable {
     Map<String, String> headers =
         calls.headersWith(Headers.IDEMPOTENCY_KEY, Checks.idempotencyKey(key));
     return calls
-        .send(new Request("POST", path, headers, body, patience), List.of())
+        .send(new Request("POST", path, headers, body, patience))
         .read(WriteResponse.class)
         .change();
   }

@@ -22,6 +22,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +125,40 @@ class TidemarkClientTest {
     client.search("a", ALL);
     assertThat(client.search("a", ALL).version()).isEqualTo(2);
     assertThat(seed.received).hasSize(1);
+  }
+
+  @Test
+  void searchesThatWaitForABusyEntryGoToANewOneAndHoldUpNoOtherCollection() throws IOException {
+    ScriptedNode added = node(at(2));
+    var arrived = new Semaphore(0);
+    var mayAnswer = new Semaphore(0);
+    var entries = new AtomicReference<String>();
+    ScriptedNode busy =
+        node(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().contains("hot")) {
+                arrived.release();
+                mayAnswer.acquireUninterruptibly();
+              }
+              naming(entries.get()).take(exchange);
+            });
+    entries.set(busy.url());
+    TidemarkClient client = client(settings(busy));
+    SearchRequest patient = ALL.toBuilder().timeoutMs(60_000).build();
+    mayAnswer.release();
+    client.search("hot", patient);
+    var searches = Stream.generate(() -> client.searchAsync("hot", patient)).limit(400).toList();
+    arrived.acquireUninterruptibly(1 + Window.PER_ENTRY);
+
+    assertThat(client.search("quiet", ALL).version()).isEqualTo(1);
+    assertThatThrownBy(() -> client.search("hot", ALL.toBuilder().timeoutMs(100).build()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(arrived.availablePermits()).isZero();
+
+    entries.set(added.url());
+    mayAnswer.release(400);
+    searches.forEach(CompletableFuture::join);
+    assertThat(added.received).isNotEmpty();
   }
 
   @Test

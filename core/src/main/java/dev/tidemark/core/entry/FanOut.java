@@ -20,7 +20,10 @@ final class FanOut<P> {
   /** An ask is hedged after this long if its node has said nothing at all meanwhile. */
   static final long HEDGE_SILENT_MS = 50;
 
-  /** A node that answers others is merely busy, and hedging early would only add to the load. */
+  /**
+   * A node that answers others is merely busy, and hedging early would only add to the load. So
+   * would hedging at all while a backlog explains the wait.
+   */
   static final long HEDGE_BUSY_MS = 500;
 
   /** How much longer than another copy's this node's backlog must be to be worth a message. */
@@ -113,12 +116,16 @@ final class FanOut<P> {
       if (silent) {
         ask.peer.suspect(nowMs);
       }
-      if (silent || waited >= HEDGE_BUSY_MS) {
+      if (silent || (waited >= HEDGE_BUSY_MS && backlog(ask) < LOCAL_ADVANTAGE)) {
         ask.state = Ask.State.OVERDUE;
         any = true;
       }
     }
     return any;
+  }
+
+  private int backlog(Ask<P> ask) {
+    return ask.node().equals(entry.self) ? entry.io.backlog(search.collection) : ask.peer.backlog();
   }
 
   /** Gives up on whatever is still awaited. */

@@ -63,6 +63,10 @@ public final class Peers {
       return suspect && nowMs < probeAtMs;
     }
 
+    int backlog() {
+      return backlog;
+    }
+
     /** Roughly how many searches a new one would wait behind. */
     int cost(long nowMs) {
       if (avoided(nowMs)) {

@@ -268,6 +268,21 @@ class EntryTest implements Entry.Io {
     assertThat(asksOf20Searches(silent.node())).isNotEmpty();
   }
 
+  @Test
+  void aSlowNodeIsHedgedOnlyIfNoBacklogExplainsIt() {
+    offer(1, List.of(copy("n2", "0-1"), copy("n3", "0-1")));
+    Client client = search(1L);
+    Peers.Peer slow = entry.peers().get(client.asks.remove().node());
+    for (long waited = 0; waited < 2 * FanOut.HEDGE_BUSY_MS; waited += Entry.TICK_MS) {
+      slow.heard(100, nowMs);
+      pass(Entry.TICK_MS);
+    }
+    assertThat(client.asks).isEmpty();
+    slow.heard(0, nowMs);
+    pass(Entry.TICK_MS);
+    assertThat(client.finish()).isEqualTo("v1 [0-1]");
+  }
+
   /** What {@code node} is asked, and leaves unanswered, while all others answer. */
   private List<Ask<String>> asksOf20Searches(String node) {
     var unanswered = new ArrayList<Ask<String>>();
