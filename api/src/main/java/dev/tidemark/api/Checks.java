@@ -112,17 +112,26 @@ public final class Checks {
 
   /** Text that UTF-8 can carry unchanged, in at most {@code maxBytes}. */
   static String text(String key, String text, int maxBytes) {
+    String fault = faultOf(text, maxBytes);
+    if (fault != null) {
+      throw bad(key + " " + fault);
+    }
+    return text;
+  }
+
+  /** What keeps it from being such a {@link #text}, if anything. */
+  static @Nullable String faultOf(String text, int maxBytes) {
     for (int at = 0; at < text.length(); ) {
       int c = text.codePointAt(at);
       if (isSurrogate(c)) {
-        throw bad(key + " holds half of a surrogate pair");
+        return "holds half of a surrogate pair";
       }
       at += Character.charCount(c);
     }
     if (text.length() > maxBytes / 3 && text.getBytes(StandardCharsets.UTF_8).length > maxBytes) {
-      throw bad(key + " is longer than " + maxBytes + " bytes");
+      return "is longer than " + maxBytes + " bytes";
     }
-    return text;
+    return null;
   }
 
   static String id(String key, String id) {

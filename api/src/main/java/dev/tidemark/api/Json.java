@@ -77,12 +77,15 @@ public final class Json {
     return MAPPER.writeValueAsBytes(value);
   }
 
-  /** Decodes first, because Jackson would guess at the encoding and let overlong UTF-8 through. */
-  static JsonParser parser(byte[] bytes, int offset, int length) {
+  private static JsonParser parser(byte[] bytes, int offset, int length) {
+    CharBuffer text = decode(bytes, offset, length);
+    return MAPPER.createParser(text.array(), text.arrayOffset(), text.limit());
+  }
+
+  /** For a user's bytes: Jackson would guess at the encoding and let overlong UTF-8 through. */
+  static CharBuffer decode(byte[] bytes, int offset, int length) {
     try {
-      CharBuffer text =
-          StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
-      return MAPPER.createParser(text.array(), text.arrayOffset(), text.limit());
+      return StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
     } catch (CharacterCodingException e) {
       throw new TidemarkException(ErrorCode.BAD_REQUEST, "the text is not valid UTF-8", e);
     }

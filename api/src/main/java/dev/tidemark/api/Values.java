@@ -33,7 +33,11 @@ public final class Values {
 
   private static String string(Field field, Object value, int maxBytes) {
     if (value instanceof String text) {
-      return Checks.text("field \"" + field.name() + "\"", text, maxBytes);
+      String fault = Checks.faultOf(text, maxBytes);
+      if (fault != null) {
+        throw Checks.bad("field \"" + field.name() + "\" " + fault);
+      }
+      return text;
     }
     throw wrong(field, "a string", value);
   }
@@ -58,7 +62,6 @@ public final class Values {
   }
 
   private static float[] vector(Field field, Object value) {
-    String expected = "an array of " + field.dimensions() + " finite numbers";
     float[] vector;
     if (value instanceof float[] floats) {
       vector = floats;
@@ -68,14 +71,14 @@ public final class Values {
         vector[i] = list.get(i) instanceof Number n ? n.floatValue() : Float.NaN;
       }
     } else {
-      throw wrong(field, expected, value);
+      throw wrong(field, vectorOf(field), value);
     }
     float squares = 0;
     for (float x : vector) {
       squares += x * x;
     }
     if (vector.length != field.dimensions() || !Float.isFinite(squares)) {
-      throw Checks.bad("field \"%s\" must be %s".formatted(field.name(), expected));
+      throw Checks.bad("field \"%s\" must be %s".formatted(field.name(), vectorOf(field)));
     }
     if (squares < Float.MIN_NORMAL) {
       throw Checks.bad(
@@ -84,11 +87,15 @@ public final class Values {
     return vector;
   }
 
+  private static String vectorOf(Field field) {
+    return "an array of " + field.dimensions() + " finite numbers";
+  }
+
   private static TidemarkException wrong(Field field, String expected, Object value) {
     String got =
         switch (value) {
           case String text -> Checks.quote(text);
-          case List<?> _ -> "an array";
+          case List<?> _, float[] _ -> "an array";
           case Map<?, ?> _ -> "an object";
           default -> String.valueOf(value);
         };

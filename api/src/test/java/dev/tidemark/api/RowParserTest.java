@@ -84,6 +84,11 @@ class RowParserTest {
       {"id":"a","look":[1e30,1]}          | field "look" must be an array of 2
       {"id":"a","look":[0,0]}             | field "look" cannot be all zeros
       {"id":"a","rev":1,"rev":2}          | "rev"
+      {"id":"a","rev":null,"rev":2}       | "rev" occurs twice
+      {"id":"a","id":"b"}                 | "id" occurs twice
+      {"id":"a","brand":{"x":[1]}}        | field "brand" must be a string, not an object
+      {"id":"a","look":[1,[2]]}           | field "look" must be an array of 2
+      {"id":"a","_delete":true,"rev":"x"} | field "rev" must be a whole number
       {"id":"a","_delete":"yes"}          | "_delete" must be true or false
       {"id":"a"} {"id":"b"}               | nothing after it
       [{"id":"a"}]                        | one JSON object on each line

@@ -6,6 +6,7 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Field;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -41,6 +42,16 @@ final class RowMerge {
       rows.add(read(table, row, table.seal(row)));
     }
     return rows;
+  }
+
+  /** One field of every row of one segment, with null where it is missing. */
+  List<@Nullable Object> values(Content content, Field field) throws IOException {
+    RowTable table = table(content.rows());
+    var values = new ArrayList<@Nullable Object>(table.size());
+    for (int row = 0; row < table.size(); row++) {
+      values.add(table.isDelete(row) ? null : RowParser.storedValue(table.json(row), field));
+    }
+    return values;
   }
 
   /**

@@ -17,9 +17,8 @@ import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +41,13 @@ public final class SegmentBuilder {
 
   /** The segments of a {@link Change.Seal}. The last row or delete of an id wins. */
   public List<BuiltSegment> seal(List<Row> batch) {
-    Map<String, Row> latest = HashMap.newHashMap(batch.size());
-    batch.forEach(row -> latest.put(row.id(), row));
-    var rows = new ArrayList<SealedRow>(latest.size());
-    latest.values().forEach(row -> rows.add(SealedRow.of(spec, row, SealedRow.UNNUMBERED)));
+    var ids = HashSet.<String>newHashSet(batch.size());
+    var rows = new ArrayList<SealedRow>(batch.size());
+    for (Row row : batch.reversed()) {
+      if (ids.add(row.id())) {
+        rows.add(SealedRow.of(spec, row, SealedRow.UNNUMBERED));
+      }
+    }
     rows.sort(SealedRow.ORDER);
     return spanningIfSmall(rows);
   }
@@ -75,9 +77,8 @@ public final class SegmentBuilder {
     if (settings == null) {
       throw Checks.bad("field " + Checks.quote(field) + " has no index");
     }
-    List<SealedRow> rows = new RowMerge(engine, spec, source).all(content);
     var label = IndexLabel.of(Checks.field(spec, "index", field), settings, content);
-    return index(label, rows, false);
+    return index(label, new RowMerge(engine, spec, source).values(content, label.field()), false);
   }
 
   /**
@@ -160,14 +161,14 @@ public final class SegmentBuilder {
       if (settings != null) {
         var label =
             new IndexLabel(field, settings, object.length, crc32c, rows.size(), shards.size() > 1);
-        indexes.add(index(label, rows, urgent));
+        indexes.add(index(label, SealedRow.valuesOf(spec, field, rows), urgent));
       }
     }
     return new BuiltSegment(shards, rows.size(), deletesOf(rows), object, List.copyOf(indexes));
   }
 
-  private BuiltIndex index(IndexLabel label, List<SealedRow> rows, boolean urgent) {
-    byte[] bytes = engine.writeIndex(label, SealedRow.valuesOf(spec, label.field(), rows), urgent);
+  private BuiltIndex index(IndexLabel label, List<@Nullable Object> values, boolean urgent) {
+    byte[] bytes = engine.writeIndex(label, values, urgent);
     return new BuiltIndex(label.field().name(), label.settings(), bytes);
   }
 

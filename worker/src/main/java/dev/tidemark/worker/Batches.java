@@ -7,17 +7,16 @@ import dev.tidemark.engine.ShardHash;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Cuts a large batch into parts, so that several cores parse it and build it. */
 final class Batches {
   private static final int MAX_PARTS = 8;
-  private static final int PART_BYTES = 256 << 10;
+  private static final int PART_BYTES = 192 << 10;
   private static final int PART_ROWS = 2_500;
 
   private Batches() {}
@@ -58,17 +57,27 @@ final class Batches {
     return at;
   }
 
-  /** Groups rows by runs of neighbouring shards, keeping their order within each group. */
-  static List<List<Row>> byShards(CollectionSpec spec, List<Row> rows) {
-    int parts = Math.min(MAX_PARTS, rows.size() / PART_ROWS);
-    if (parts <= 1) {
+  /**
+   * Cuts rows into parts of about the same size, each over a run of shards. A shard with more rows
+   * than a part is shared out by id, so all rows of one id are in one part, in their order.
+   */
+  static List<List<Row>> split(CollectionSpec spec, List<Row> rows) {
+    int count = Math.min(MAX_PARTS, rows.size() / PART_ROWS);
+    if (count <= 1) {
       return List.of(rows);
     }
-    Function<Row, Integer> partOf =
-        row -> ShardHash.shard(row.id(), spec.shards()) * parts / spec.shards();
-    return List.copyOf(
-        rows.stream()
-            .collect(Collectors.groupingBy(partOf, TreeMap::new, Collectors.toList()))
-            .values());
+    int[] shards =
+        rows.stream().mapToInt(row -> ShardHash.shard(row.id(), spec.shards())).toArray();
+    var starts = new int[spec.shards() + 1];
+    Arrays.stream(shards).forEach(shard -> starts[shard + 1]++);
+    Arrays.setAll(starts, shard -> shard == 0 ? 0 : starts[shard - 1] + starts[shard]);
+    List<List<Row>> parts = Stream.<List<Row>>generate(ArrayList::new).limit(count).toList();
+    for (int i = 0; i < shards.length; i++) {
+      Row row = rows.get(i);
+      int inShard = starts[shards[i] + 1] - starts[shards[i]];
+      int offset = inShard > rows.size() / count ? ShardHash.shard(row.id(), inShard) : inShard / 2;
+      parts.get((int) ((long) (starts[shards[i]] + offset) * count / rows.size())).add(row);
+    }
+    return parts.stream().filter(part -> !part.isEmpty()).toList();
   }
 }

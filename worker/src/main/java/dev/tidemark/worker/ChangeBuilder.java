@@ -61,7 +61,7 @@ final class ChangeBuilder implements AutoCloseable {
 
   private List<BuiltSegment> build(BuildRules rules, List<Row> rows) throws IOException {
     var builder = new SegmentBuilder(engine, rules);
-    return threads.map(Batches.byShards(rules.spec(), rows), builder::seal).stream()
+    return threads.map(Batches.split(rules.spec(), rows), builder::seal).stream()
         .flatMap(List::stream)
         .toList();
   }

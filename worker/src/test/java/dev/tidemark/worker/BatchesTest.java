@@ -28,11 +28,11 @@ class BatchesTest {
   @Test
   void theLastLineOfAnIdWinsAcrossParts() throws IOException {
     byte[] body = (ROWS + "{\"id\": \"r0\", \"_delete\": true}").getBytes(UTF_8);
-    List<List<Row>> parts = Batches.byShards(SPEC, Batches.parse(SPEC, body, threads));
+    List<List<Row>> parts = Batches.split(SPEC, Batches.parse(SPEC, body, threads));
     var last = new HashMap<String, Row>();
     parts.forEach(part -> part.forEach(row -> last.put(row.id(), row)));
 
-    assertThat(parts).hasSize(SPEC.shards());
+    assertThat(parts).hasSize(8).allSatisfy(part -> assertThat(part).hasSizeBetween(2_000, 3_000));
     assertThat(Set.copyOf(last.values()))
         .isEqualTo(Set.copyOf(new RowParser(SPEC).parseLines(body)));
     assertThat(last.get("r0").delete()).isTrue();

@@ -40,7 +40,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     writeLabel(out, label);
 
     switch (label.settings()) {
-      case IndexSettings.Text text -> TextIndex.write(out, text, values);
+      case IndexSettings.Text text -> TextIndexWriter.write(out, text, values);
       case IndexSettings.Vector vector ->
           VectorIndex.write(out, vector, values, VectorIndex.wantsGraph(label, urgent));
     }
