@@ -1,22 +1,19 @@
 package dev.tidemark.bench.drill;
 
+import dev.tidemark.api.Json;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.Sort;
 import dev.tidemark.bench.report.Distribution;
-import dev.tidemark.bench.report.Stopwatch;
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.Drill;
 import dev.tidemark.bench.run.Loader;
-import dev.tidemark.bench.run.Parallel;
-import dev.tidemark.bench.run.PlainHttp;
 import dev.tidemark.bench.run.Preparation;
 import dev.tidemark.bench.run.Run;
 import dev.tidemark.bench.run.Tally;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Kind;
 import dev.tidemark.bench.workload.Queries;
-import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
 import java.time.Duration;
 import java.util.List;
@@ -54,41 +51,28 @@ record Overload(int rows, int seconds, List<Flood> floods, double neighboursWith
     Preparation.settle(run.testbed().admin(), List.of(hot), Steps.CONVERGE);
     for (Flood flood : floods) {
       Clock.sleep(Duration.ofSeconds(2));
-      try (var http = new PlainHttp()) {
-        flood(run, hot, flood, http);
-      }
+      flood(run, hot, flood);
     }
     Steps.requireAllAnswered(run);
   }
 
-  private void flood(Run run, Dataset hot, Flood flood, PlainHttp http) {
+  private void flood(Run run, Dataset hot, Flood flood) {
     String name = flood.clients() + (flood.heavy() ? " heavy" : " plain") + " clients: ";
     CollectionStatus status = run.testbed().admin().status(hot.name());
+    long version = status.current().version();
+    List<byte[]> bodies =
+        IntStream.range(0, QUERIES)
+            .mapToObj(turn -> Json.write(request(hot, flood, turn).minVersion(version).build()))
+            .toList();
     int from = run.schedule().second() + 1;
     long end = Clock.after(Duration.ofSeconds(seconds));
-    var answers = new Stopwatch(System.nanoTime());
-    var refusals = new Stopwatch(System.nanoTime());
-    Parallel.forEach(
-        IntStream.range(0, flood.clients()).boxed().toList(),
-        flood.clients(),
-        client -> {
-          String entry = status.entries().get(client % status.entries().size());
-          for (int turn = client; !Clock.isPast(end); turn++) {
-            SearchRequest request =
-                request(hot, flood, turn).minVersion(status.current().version()).build();
-            long start = System.nanoTime();
-            try {
-              http.search(entry, hot.name(), request);
-              answers.finished(hot.name(), name, start);
-            } catch (TidemarkException e) {
-              refusals.finished(hot.name(), name, start);
-            }
-          }
-        });
+    var flooder = new Flooder(hot.name(), bodies, end);
+    int lost = flooder.run(status.entries(), flood.clients());
     Clock.sleepUntil(end);
+    run.tally().require(name + "each search gets a reply", lost == 0, lost + " clients got none");
     int to = run.schedule().second();
-    show(run.tally(), name + "answered", answers.timings().all());
-    show(run.tally(), name + "refused", refusals.timings().all());
+    show(run.tally(), name + "answered", flooder.answers.timings().all());
+    show(run.tally(), name + "refused", flooder.refusals.timings().all());
     run.afterwards(
         report -> {
           double p99 = report.searches().between(from, to).p99Ms();
@@ -111,6 +95,6 @@ record Overload(int rows, int seconds, List<Flood> floods, double neighboursWith
             .sort(List.of(Sort.desc(Dataset.RATING), Sort.asc(Dataset.PRICE)))
             .facets(List.of(Dataset.PRICE))
             .limit(Limits.MAX_HITS)
-        : Queries.query(hot, Kind.FACETS, turn % QUERIES).request(hot);
+        : Queries.query(hot, Kind.FACETS, turn).request(hot);
   }
 }

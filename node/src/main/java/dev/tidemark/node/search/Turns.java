@@ -28,7 +28,7 @@ final class Turns {
   static final long FULL_MICROS = 1_000_000;
 
   /** So many always fit, since a cold JVM's first searches say little about the next. */
-  static final int SHORTEST_FULL = 64;
+  static final int SHORTEST_FULL = 32;
 
   static final int LONGEST_FULL = 2_048;
   static final int MAX_WAITING = 16_384;
