@@ -20,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * What waits for the planner's thread. Calls and messages are bounded apart, so that a flood of
  * calls cannot crowd out the nodes' reports.
+ *
+ * <p>Seals wait in a line of their own and get only what room a burst has left. A planner that is
+ * behind thus finishes the seals it has taken before it takes more, and keeps its throughput.
  */
 final class Inbox implements PeerServer.Events {
   static final int MAX_CALLS = 8_192;
@@ -28,11 +31,11 @@ final class Inbox implements PeerServer.Events {
   /** Few enough that a commit or a heartbeat does not wait long behind them. */
   private static final int BURST = 1_024;
 
-  /**
-   * With this many events waiting, seals are refused. Each one taken brings a dozen reports, and if
-   * those are dropped every node starts its session again, which is far more work.
-   */
-  static final int BEHIND = 2 * BURST;
+  /** Further seals are refused. These are about a second's work. */
+  static final int MAX_SEALS = 4_096;
+
+  /** About how many reports one seal brings. */
+  private static final int REPORTS_PER_SEAL = 8;
 
   sealed interface Event {}
 
@@ -46,6 +49,7 @@ final class Inbox implements PeerServer.Events {
   record Wake() implements Event {}
 
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Event> seals = new LinkedBlockingQueue<>(MAX_SEALS);
   private final Semaphore calls = new Semaphore(MAX_CALLS);
   private final Semaphore messages = new Semaphore(MAX_MESSAGES);
 
@@ -78,14 +82,15 @@ final class Inbox implements PeerServer.Events {
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
-    if ((isSeal(call) && events.size() >= BEHIND) || !calls.tryAcquire()) {
+    var called = new Called<>(call, new CompletableFuture<R>());
+    boolean seal = isSeal(call);
+    if (!(seal ? seals.offer(called) : calls.tryAcquire())) {
       return CompletableFuture.failedFuture(
           new TidemarkException(
               ErrorCode.OVERLOADED, "too many calls are waiting for the planner"));
     }
-    var answer = new CompletableFuture<R>();
-    events.add(new Called<>(call, answer));
-    return answer;
+    events.add(seal ? new Wake() : called);
+    return called.answer();
   }
 
   private static boolean isSeal(Call<?> call) {
@@ -97,19 +102,20 @@ final class Inbox implements PeerServer.Events {
   }
 
   int size() {
-    return events.size();
+    return events.size() + seals.size();
   }
 
   /** Waits up to {@code timeoutMs} for an event, and returns it with those behind it. */
   List<Event> takeBurst(long timeoutMs) throws InterruptedException {
-    Event first = events.poll(timeoutMs, TimeUnit.MILLISECONDS);
-    if (first == null) {
-      return List.of();
-    }
     var burst = new ArrayList<Event>();
-    burst.add(first);
-    events.drainTo(burst, BURST - 1);
-    burst.replaceAll(this::release);
+    Event first = events.poll(seals.isEmpty() ? timeoutMs : 0, TimeUnit.MILLISECONDS);
+    if (first != null) {
+      burst.add(first);
+      events.drainTo(burst, BURST - 1);
+      burst.removeIf(Wake.class::isInstance);
+      burst.replaceAll(this::release);
+    }
+    seals.drainTo(burst, (BURST - burst.size()) / REPORTS_PER_SEAL);
     return burst;
   }
 

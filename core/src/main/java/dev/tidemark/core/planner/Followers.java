@@ -1,8 +1,10 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.HashSet;
 import java.util.List;
@@ -113,8 +115,13 @@ final class Followers {
   static long shortToFollow(Holder holder, Copy copy) {
     CollectionState state = holder.plan.state;
     ShardSet shards = holder.shards().union(copy.shards());
-    var objects = new HashSet<>(Footprint.objects(state.current(), shards));
-    objects.addAll(Footprint.objects(state.newest(), shards));
+    var objects = new HashSet<StoredObject>();
+    for (Version version : List.of(state.current(), state.newest())) {
+      // After a failover every node has its slices already.
+      if (!holder.slices().contains(SliceId.of(version, shards))) {
+        objects.addAll(Footprint.objects(version, shards));
+      }
+    }
     holder.plan.staged().forEach(change -> objects.addAll(change.objectsFor(shards)));
     return holder.chargeOfNew(objects) - holder.node.ledger.free();
   }
