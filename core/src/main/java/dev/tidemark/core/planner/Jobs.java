@@ -194,18 +194,17 @@ final class Jobs {
     Worker worker = turns.isEmpty() ? null : idlest(quick);
     while (worker != null && !turns.isEmpty()) {
       Plan plan = turns.removeFirst();
-      Job job =
-          plan.dropped || cell.now < plan.jobRetryAt
-              ? null
-              : chores
-                  .wanted(plan)
-                  .filter(wanted -> wanted.quick() == quick)
-                  .findFirst()
-                  .orElse(null);
+      if (plan.dropped || cell.now < plan.jobRetryAt) {
+        continue;
+      }
+      Chores.Survey survey = chores.survey(plan);
+      Job job = survey.first(quick).orElse(null);
       if (job != null) {
         start(worker, plan, job);
         turns.add(plan);
         worker = idlest(quick);
+      } else if (quick && survey.first(false).isEmpty()) {
+        longTurnsToCome.remove(plan);
       }
     }
   }

@@ -92,7 +92,7 @@ final class Statuses {
 
   private Waits waits(Plan plan) {
     if (plan.hasWork == null) {
-      plan.hasWork = chores.wanted(plan).findAny().isPresent();
+      plan.hasWork = chores.survey(plan).hasAny();
     }
     if (plan.hasWork && plan.jobs.isEmpty()) {
       // Work is wanted for as long as a node is tight, which may be too briefly for a review to
