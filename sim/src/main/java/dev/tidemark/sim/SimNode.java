@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SimNode extends Peer {
   static final long LINK_BYTES_PER_SECOND = 1_000_000_000;
 
-  final NodeInfo info;
+  NodeInfo info;
 
   long linkBytesPerSecond = LINK_BYTES_PER_SECOND;
 
@@ -42,6 +42,13 @@ final class SimNode extends Peer {
   SimNode(Simulation sim, NodeInfo info) {
     super(sim, info.id());
     this.info = info;
+  }
+
+  /** Starts the process again with another {@code --zone}. */
+  void restartIn(String zone) {
+    crash();
+    info = new NodeInfo(name, name, name, info.machine(), zone, info.budgetBytes(), info.cores());
+    start();
   }
 
   @Override

@@ -63,8 +63,12 @@ final class Simulation {
   }
 
   SimNode addNode(long budgetBytes) {
+    return addNode(budgetBytes, "n" + (nodes.size() + 1), "zone" + nodes.size() % 3);
+  }
+
+  SimNode addNode(long budgetBytes, String machine, String zone) {
     String id = "n" + (nodes.size() + 1);
-    var info = new NodeInfo(id, id, id, id, "zone" + nodes.size() % 3, budgetBytes, 8);
+    var info = new NodeInfo(id, id, id, machine, zone, budgetBytes, 8);
     nodes.add(new SimNode(this, info));
     return join(nodes.getLast());
   }

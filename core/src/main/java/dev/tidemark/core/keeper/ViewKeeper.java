@@ -245,7 +245,20 @@ public final class ViewKeeper<S> {
         holdings,
         emptied,
         directory.revision(),
-        nowMs - heatAtMs >= HEAT_MS ? takeHeat() : null);
+        heatIsDue() ? takeHeat() : null);
+  }
+
+  /** Once searches have used enough to make the whole period hot, its end is not waited for. */
+  private boolean heatIsDue() {
+    if (nowMs - heatAtMs >= HEAT_MS) {
+      return true;
+    }
+    long micros = 0;
+    for (Shelf<S> shelf : shelves.values()) {
+      micros += shelf.spentMicros.get();
+    }
+    return nowMs - heatAtMs >= HEAT_MS / 4
+        && micros > FromPeer.Report.HOT_SHARE * self.cores() * HEAT_MS * 1_000;
   }
 
   private Map<String, Long> takeHeat() {

@@ -4,6 +4,7 @@ import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -54,21 +55,37 @@ final class Balancer {
         new ArrayList<>(
             nodes.reversed().stream()
                 .filter(
-                    node ->
-                        isShort(node)
-                            || node.ledger.fill() > high
-                            || (spread && node.ledger.fill() > mean))
+                    node -> isShort(node) || isAbove(node, spread ? Math.min(mean, high) : high))
                 .toList());
     if (sources.size() > MOVES_PER_ROUND) {
       // Nodes that cannot be relieved must not keep the others from their turn.
       Collections.rotate(
           sources, -MOVES_PER_ROUND * (round++ % Math.ceilDiv(sources.size(), MOVES_PER_ROUND)));
     }
-    List<Node> targets = nodes.subList(0, Math.min(TARGETS, nodes.size()));
+    List<Node> targets = sources.isEmpty() ? List.of() : emptiestOfEachZone(nodes);
     sources.stream().limit(MOVES_PER_ROUND).forEach(source -> relieve(source, targets));
     if (!spread) {
       packer.pack((1 + EMPTY_SHARE) / 2 * mean, (mean + 3 * high) / 4);
     }
+  }
+
+  /** {@code nodes} are in order of fill. */
+  private List<Node> emptiestOfEachZone(List<Node> nodes) {
+    int each = Math.ceilDiv(TARGETS, Math.max(1, cell.domains().zones()));
+    var taken = new HashMap<String, Integer>();
+    return nodes.stream()
+        .filter(node -> taken.merge(node.info.zone(), 1, Integer::sum) <= each)
+        .toList();
+  }
+
+  /** Copies for heat go again by themselves, so nothing is moved on their account. */
+  private static boolean isAbove(Node node, double fill) {
+    double excess = node.ledger.planned - fill * node.ledger.budget;
+    return excess > 0
+        && excess
+            > node.holders.values().stream()
+                .mapToLong(each -> each.planned * each.plan.extraCopies / each.plan.wantedCopies())
+                .sum();
   }
 
   /** Whether some step or copy cannot fit on the node. */
@@ -82,23 +99,33 @@ final class Balancer {
                         && plan.shortage.node().equals(node));
   }
 
+  /**
+   * Only a node that is short may put a shard's copies into one zone, and only as a last resort.
+   */
   private void relieve(Node source, List<Node> targets) {
+    bestMove(source, targets, false)
+        .or(() -> isShort(source) ? bestMove(source, targets, true) : Optional.empty())
+        .ifPresent(move -> placer.transfer(move.plan(), source, move.home()));
+  }
+
+  private Optional<Move> bestMove(Node source, List<Node> targets, boolean inAnyZone) {
     boolean maySplit = isShort(source) || source.ledger.fill() > SPLIT_ABOVE;
-    source.holders.values().stream()
-        .flatMap(holder -> bestMove(holder, targets).stream())
+    return source.holders.values().stream()
+        .flatMap(holder -> bestMove(holder, targets, inAnyZone).stream())
         .filter(move -> move.whole() || maySplit)
         .max(
             Comparator.comparing(
                     (Move move) -> move.whole() && move.home().bytes() > source.ledger.segmentCap())
-                .thenComparingLong(move -> move.home().bytes()))
-        .ifPresent(move -> placer.transfer(move.plan(), source, move.home()));
+                .thenComparingLong(move -> move.home().bytes()));
   }
 
-  private Optional<Move> bestMove(Holder holder, List<Node> targets) {
+  private Optional<Move> bestMove(Holder holder, List<Node> targets, boolean inAnyZone) {
     Plan plan = holder.plan;
     Node source = holder.node;
     ShardSet shards = plan.state.placement().servedBy(source.id());
-    if (holder.planned == 0 || plan.state.placement().moving().stream().anyMatch(holder::owns)) {
+    if (holder.planned == 0
+        || (plan.extraCopies > 0 && !isShort(source))
+        || plan.state.placement().moving().stream().anyMatch(holder::owns)) {
       return Optional.empty();
     }
     double share = isShort(source) ? 0.9 : 0.6;
@@ -110,30 +137,14 @@ final class Balancer {
                     (share
                         * (source.ledger.fill() - target.ledger.fill())
                         * Math.min(source.ledger.budget, target.ledger.budget)));
-    List<Node> roomy =
-        targets.stream()
-            .filter(
-                target ->
-                    room.applyAsLong(target) > 0 && keepsZonesApart(plan, shards, source, target))
-            .toList();
-    return new Homes(cell, plan, source, true)
-        .find(shards, roomy, room)
+    List<Node> roomy = targets.stream().filter(target -> room.applyAsLong(target) > 0).toList();
+    var homes = new Homes(cell, plan, source, true);
+    return (inAnyZone ? homes.findInAnyZone(shards, roomy, room) : homes.find(shards, roomy, room))
         // Shards that share their segments with those that stay would free nothing.
         .filter(
             home ->
                 2 * (holder.planned - Footprint.planned(plan, shards.minus(home.shards())))
                     > home.bytes())
         .map(home -> new Move(plan, home, home.shards().equals(shards)));
-  }
-
-  static boolean keepsZonesApart(Plan plan, ShardSet shards, Node source, Node target) {
-    String zone = target.info.zone();
-    return isShort(source)
-        || zone.equals(source.info.zone())
-        || plan.state.placement().serving().stream()
-            .noneMatch(
-                copy ->
-                    copy.shards().intersects(shards)
-                        && plan.holder(copy).node.info.zone().equals(zone));
   }
 }

@@ -24,6 +24,9 @@ final class Cell {
   final Map<String, Plan> plans = new LinkedHashMap<>();
   final Garbage garbage = new Garbage();
 
+  /** The collections that have been seen with {@link Plan#crowding}. */
+  final SequencedSet<Plan> crowded = new LinkedHashSet<>();
+
   /** Milliseconds for which this planner has run, leaving out its own pauses. */
   long now;
 
@@ -32,6 +35,7 @@ final class Cell {
   /** The largest segment that every live worker can build. */
   long buildableBytes = Long.MAX_VALUE;
 
+  private Domain.@Nullable Counts domains;
   private final SequencedSet<Plan> agenda = new LinkedHashSet<>();
   private final SequencedSet<Plan> nextTick = new LinkedHashSet<>();
 
@@ -44,6 +48,16 @@ final class Cell {
   void record(CatalogRecord record) {
     catalog.replay(record);
     gate.record(record);
+    if (record instanceof CatalogRecord.NodeSet || record instanceof CatalogRecord.NodeForgotten) {
+      domains = null;
+    }
+  }
+
+  Domain.Counts domains() {
+    if (domains == null) {
+      domains = Domain.Counts.of(nodes.values());
+    }
+    return domains;
   }
 
   void record(Plan plan, CatalogRecord.OfCollection record) {

@@ -6,6 +6,7 @@ import dev.tidemark.model.status.Wait;
 import dev.tidemark.model.status.Wait.Cause;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HashMap;
 
 /** The part of {@link Waits} that concerns placement: copies that are down, missing or moving. */
 final class CopyWaits {
@@ -22,6 +23,28 @@ final class CopyWaits {
   void add() {
     copies();
     copyCount();
+    crowding();
+  }
+
+  private void crowding() {
+    var told = new HashMap<String, ShardSet>();
+    for (Spread.Crowding each : plan.crowding) {
+      String place = each.domain().noun() + " " + each.domain().of(each.node());
+      ShardSet shards = each.shards().minus(told.getOrDefault(place, ShardSet.EMPTY));
+      if (!shards.isEmpty()) {
+        told.merge(place, shards, ShardSet::union);
+        waits.notes.add(
+            new Wait(
+                Cause.MOVING,
+                "shards %s have more than one copy in %s".formatted(shards, place),
+                "if this lasts, start or add a node with room in another " + each.domain().noun(),
+                shards.first(),
+                each.node().id(),
+                null,
+                0,
+                0));
+      }
+    }
   }
 
   private void copies() {

@@ -5,21 +5,27 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a node for some shards of one collection. */
+/**
+ * Finds a node for some shards of one collection. It takes one pass over the candidates, which asks
+ * the dearer questions only of a node that would be the best so far.
+ */
 final class Homes {
   /** How many copies a node loads at once. This paces recovery and rebalancing. */
   private static final int MAX_INCOMING = 4;
 
-  /** A node that is busier than this gets a copy only if no calmer one can take it. */
-  private static final double BUSY = 0.5;
+  private static final Comparator<Node> BEST_FIRST =
+      Comparator.comparingInt((Node node) -> node.busy ? 1 : 0)
+          .thenComparingDouble(node -> node.ledger.fill())
+          .thenComparingInt(node -> node.holders.size());
 
   /** {@code shards} may be only a part of what was asked for. */
   record Home(Node node, ShardSet shards, long bytes) {}
@@ -28,7 +34,6 @@ final class Homes {
   private final Plan plan;
   private final @Nullable Node from;
   private final boolean paced;
-  private @Nullable Boolean enoughMachines;
 
   /**
    * @param from the node that the shards are leaving, if any
@@ -42,72 +47,86 @@ final class Homes {
 
   /**
    * The best home for all of {@code shards}, or else for as many of them as some node can take.
-   * Fewer nodes to a copy means less fan-out.
+   * Fewer nodes to a copy means less fan-out, but {@link Spread} comes before that.
    *
    * @param room the most that a node may be given
    */
   Optional<Home> find(ShardSet shards, Collection<Node> candidates, ToLongFunction<Node> room) {
-    List<Node> ranked = rank(shards, candidates);
+    return search(shards, candidates, room, true);
+  }
+
+  /**
+   * The same, but if no other zone has the room, in that of another copy. A zone that has the room
+   * and is loading as much as it may is waited for.
+   */
+  Optional<Home> findInAnyZone(
+      ShardSet shards, Collection<Node> candidates, ToLongFunction<Node> room) {
+    Optional<Home> apart = find(shards, candidates, room);
+    boolean settles =
+        apart.isPresent()
+            || cell.domains().zones() < 2
+            || (paced
+                && new Homes(cell, plan, from, false).find(shards, candidates, room).isPresent());
+    return settles ? apart : search(shards, candidates, room, false);
+  }
+
+  private Optional<Home> search(
+      ShardSet shards, Collection<Node> candidates, ToLongFunction<Node> room, boolean zonesApart) {
+    Function<Node, ShardSet> allowed = allowed(shards, zonesApart);
     long bytes = Footprint.planned(plan, shards);
-    for (Node node : ranked) {
-      if (bytes <= room.applyAsLong(node) && barred(node, shards).isEmpty() && hasCapacity(node)) {
-        return Optional.of(new Home(node, shards, bytes));
+    Node whole =
+        best(
+            candidates,
+            node -> bytes <= room.applyAsLong(node) && allowed.apply(node).equals(shards));
+    if (whole != null) {
+      return Optional.of(new Home(whole, shards, bytes));
+    }
+    var least = new HashMap<ShardSet, Long>();
+    Node some =
+        best(
+            candidates,
+            node ->
+                room.applyAsLong(node) >= 0
+                    && least.computeIfAbsent(allowed.apply(node), this::leastPart)
+                        <= room.applyAsLong(node)
+                    && !allowed.apply(node).isEmpty());
+    return some == null
+        ? Optional.empty()
+        : part(some, allowed.apply(some), room.applyAsLong(some));
+  }
+
+  private @Nullable Node best(Collection<Node> candidates, Predicate<Node> fits) {
+    Node best = null;
+    for (Node node : candidates) {
+      if (node.open()
+          && !node.equals(from)
+          && (best == null || BEST_FIRST.compare(node, best) < 0)
+          && fits.test(node)
+          && hasCapacity(node)) {
+        best = node;
       }
     }
-    return ranked.stream()
-        .filter(node -> !barred(node, shards).equals(shards) && hasCapacity(node))
-        .limit(8)
-        .flatMap(
-            node -> part(node, shards.minus(barred(node, shards)), room.applyAsLong(node)).stream())
-        .findFirst();
+    return best;
   }
 
-  private List<Node> rank(ShardSet shards, Collection<Node> candidates) {
-    Set<String> zones =
-        peers(shards).map(copy -> plan.holder(copy).node.info.zone()).collect(Collectors.toSet());
-    return candidates.stream()
-        .filter(node -> node.open() && !node.equals(from))
-        .sorted(
-            Comparator.comparing((Node node) -> zones.contains(node.info.zone()))
-                .thenComparing(node -> node.load > BUSY)
-                .thenComparingDouble(node -> node.ledger.fill())
-                .thenComparingInt(node -> node.holders.size()))
-        .toList();
+  /** For any node, those of {@code shards} that it may take. */
+  private Function<Node, ShardSet> allowed(ShardSet shards, boolean zonesApart) {
+    var machines = new Spread(cell, plan, Domain.MACHINE, from);
+    var zones = new Spread(cell, plan, Domain.ZONE, from);
+    return node ->
+        shards
+            .minus(plan.state.placement().servedBy(node.id()))
+            .minus(machines.barredFrom(node))
+            .minus(zonesApart ? zones.barredFrom(node) : ShardSet.EMPTY);
   }
 
-  /** The other serving copies of {@code shards}. */
-  private Stream<Copy> peers(ShardSet shards) {
-    return plan.state.placement().serving().stream()
-        .filter(
-            copy ->
-                copy.shards().intersects(shards)
-                    && (from == null || !copy.node().equals(from.id())));
-  }
-
-  /** The shards that {@code node} may not take, as it or its machine has a copy of them. */
-  private ShardSet barred(Node node, ShardSet shards) {
-    List<Copy> clashes =
-        peers(shards)
-            .filter(
-                copy ->
-                    copy.node().equals(node.id())
-                        || (plan.holder(copy).node.info.machine().equals(node.info.machine())
-                            && hasEnoughMachines()))
-            .toList();
-    return Copy.shardsOf(clashes).intersection(shards);
-  }
-
-  private boolean hasEnoughMachines() {
-    if (enoughMachines == null) {
-      enoughMachines =
-          cell.nodes.values().stream()
-                  .map(node -> node.info.machine())
-                  .distinct()
-                  .limit(plan.wantedCopies())
-                  .count()
-              == plan.wantedCopies();
-    }
-    return enoughMachines;
+  /** The room that {@link #part} needs to find anything. */
+  private long leastPart(ShardSet shards) {
+    return shards.isEmpty()
+        ? 0
+        : Math.min(
+            Footprint.planned(plan, ShardSet.of(shards.first())),
+            Footprint.planned(plan, ShardSet.of(shards.stream().max().orElseThrow())));
   }
 
   private boolean hasCapacity(Node node) {

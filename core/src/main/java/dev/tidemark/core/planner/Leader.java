@@ -53,6 +53,7 @@ public final class Leader {
   private final Placer placer;
   private final Balancer balancer;
   private final Packer packer;
+  private final Separator separator;
   private final Heat heat;
   private final Jobs jobs;
   private final Lifecycle lifecycle;
@@ -77,7 +78,8 @@ public final class Leader {
     placer = new Placer(cell, directory);
     packer = new Packer(cell, placer);
     balancer = new Balancer(cell, placer, packer);
-    heat = new Heat(cell);
+    separator = new Separator(cell, placer);
+    heat = new Heat(cell, placer);
     var chores = new Chores(cell);
     jobs = new Jobs(cell, chores, directory);
     lifecycle = new Lifecycle(cell, placer, sessions, directory);
@@ -205,6 +207,7 @@ public final class Leader {
     cell.nodes.values().forEach(barrier::makeRoom);
     if (hasPassed(PLACEMENT_MS)) {
       placer.repair();
+      separator.separate();
       balancer.balance();
       peers.stream()
           .filter(peer -> !cell.nodes.containsKey(peer) || !cell.node(peer).live)
@@ -213,8 +216,9 @@ public final class Leader {
     if (hasPassed(ANNOUNCE_MS)) {
       peers.forEach(this::announce);
     }
+    heat.relieve();
     if (hasPassed(REVIEW_MS)) {
-      heat.adjust();
+      heat.review();
       cell.nodes.values().forEach(this::reviewIfTight);
     }
     if (hasPassed(cell.settings.epochMs())) {

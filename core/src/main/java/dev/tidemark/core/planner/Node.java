@@ -46,6 +46,9 @@ final class Node {
   /** The share of its cores that searches use. */
   double load;
 
+  /** Whether searches keep it or its machine so busy that new copies are better put elsewhere. */
+  boolean busy;
+
   long directoryRevision;
   long workersRevision = -1;
 

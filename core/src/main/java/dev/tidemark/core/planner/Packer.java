@@ -54,7 +54,6 @@ final class Packer {
           parts.stream()
               .filter(other -> !other.shards().intersects(part.shards()))
               .map(other -> plan.holder(other).node)
-              .filter(node -> Balancer.keepsZonesApart(plan, part.shards(), holder.node, node))
               .toList();
       Homes.Home home =
           new Homes(cell, plan, holder.node, true)

@@ -9,8 +9,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +36,16 @@ final class Placer {
   private static final long CRAMPED_MS = 5_000;
 
   private static final int REPAIRS_PER_ROUND = 100;
+
+  /**
+   * A hot collection gains this many copies first, and then doubles them. All read the same
+   * objects, and it is the first few that end the overload.
+   */
+  private static final int FIRST_WAVE = 4;
+
+  /** The {@code shards} that a copy could give up. */
+  private record Spare(
+      Copy copy, Node node, ShardSet shards, boolean inSync, boolean keepsSpread) {}
 
   private final Cell cell;
   private final DirectoryNews directory;
@@ -63,6 +76,7 @@ final class Placer {
     cell.record(plan, new CatalogRecord.Placed(plan.name(), placement));
     directory.changed(plan.name(), plan.state.placedAt());
     Reservations.weigh(plan);
+    Spread.review(cell, plan);
     cell.wake(plan);
   }
 
@@ -127,9 +141,10 @@ final class Placer {
         plan.state.placement().serving().forEach(copy -> undoIfCramped(plan, copy));
         plan.state.placement().serving().forEach(copy -> evacuateIfNeeded(plan, copy));
         boolean homeless = !plan.missingFrom(plan.state.placement().serving()).isEmpty();
-        double margin = homeless ? 0 : plan.extraCopies > 0 ? SPARE_MARGIN / 2 : SPARE_MARGIN;
+        double margin = homeless ? 0 : SPARE_MARGIN;
         fill(plan, !homeless, node -> Homes.room(node, margin));
-        plan.unrepairable = plan.state.placement().equals(before);
+        boolean widening = widen(plan);
+        plan.unrepairable = !widening && plan.state.placement().equals(before);
         if (isMisplaced(plan)) {
           misplaced.add(plan);
         }
@@ -196,7 +211,7 @@ final class Placer {
     while (!left.isEmpty()) {
       Homes.Home home =
           homes
-              .find(left, cell.nodes.values(), candidate -> Homes.room(candidate, margin))
+              .findInAnyZone(left, cell.nodes.values(), candidate -> Homes.room(candidate, margin))
               .orElse(null);
       if (home == null) {
         return;
@@ -206,41 +221,96 @@ final class Placer {
     }
   }
 
+  /** Places the copies that the spec asks for. */
   private void fill(Plan plan, boolean paced, ToLongFunction<Node> room) {
     var homes = new Homes(cell, plan, null, paced);
-    for (int copies = 1; copies <= plan.wantedCopies(); ) {
-      int wanted = copies;
-      ShardSet lacking = shardsWhere(plan, count -> count < wanted);
-      Optional<Homes.Home> home =
-          lacking.isEmpty() ? Optional.empty() : homes.find(lacking, cell.nodes.values(), room);
-      if (home.isPresent()) {
-        transfer(plan, null, home.get());
-      } else if (lacking.isEmpty()) {
-        copies++;
-      } else {
-        return;
-      }
+    fillTo(
+        plan,
+        plan.state.spec().copies(),
+        lacking -> homes.findInAnyZone(lacking, cell.nodes.values(), room));
+  }
+
+  /**
+   * Places the next wave of copies for heat, on calm machines that have none yet if it can.
+   *
+   * @return whether it found room for all of that wave
+   */
+  boolean widen(Plan plan) {
+    if (plan.extraCopies == 0) {
+      return false;
     }
+    int inSync = fewest(plan, plan.inSync());
+    int firstWave = plan.state.spec().copies() + FIRST_WAVE;
+    var homes = new Homes(cell, plan, null, true);
+    // Later waves leave room for the first wave of the next collection to turn hot.
+    double margin = inSync < firstWave ? SPARE_MARGIN / 2 : SPARE_MARGIN;
+    ToLongFunction<Node> room = node -> Homes.room(node, margin);
+    return fillTo(
+        plan,
+        Math.min(plan.wantedCopies(), inSync < firstWave ? firstWave : 2 * inSync),
+        lacking -> {
+          Set<String> used =
+              plan.state.placement().serving().stream()
+                  .map(copy -> Domain.MACHINE.of(plan.holder(copy).node))
+                  .collect(Collectors.toSet());
+          ToLongFunction<Node> roomIfCalm =
+              node ->
+                  node.busy || used.contains(Domain.MACHINE.of(node)) ? -1 : room.applyAsLong(node);
+          return homes
+              .find(lacking, cell.nodes.values(), roomIfCalm)
+              .or(() -> homes.find(lacking, cell.nodes.values(), room));
+        });
+  }
+
+  /** Says whether every shard has come to have that many. */
+  private boolean fillTo(Plan plan, int copies, Function<ShardSet, Optional<Homes.Home>> find) {
+    for (int has = placedCopies(plan); has < copies; has = placedCopies(plan)) {
+      int fewest = has;
+      Optional<Homes.Home> home = find.apply(shardsWhere(plan, count -> count == fewest));
+      if (home.isEmpty()) {
+        return false;
+      }
+      transfer(plan, null, home.get());
+    }
+    return true;
   }
 
   /** The surplus only starts to move here. It goes once the copies that stay are in sync. */
-  private void trim(Plan plan) {
-    ShardSet surplus = shardsWhere(plan, count -> count > plan.wantedCopies());
+  void trim(Plan plan) {
     List<Copy> inSync = plan.inSync();
-    Comparator<Copy> keepFirst =
-        Comparator.comparing((Copy copy) -> !inSync.contains(copy))
-            .thenComparing(copy -> plan.holder(copy).node.draining)
-            .thenComparing(copy -> surplus.containsAll(copy.shards()))
-            .thenComparingInt(copy -> -copy.shards().size())
-            .thenComparingDouble(copy -> plan.holder(copy).node.ledger.fill());
-    plan.state.placement().serving().stream()
-        .filter(copy -> copy.shards().intersects(surplus))
-        .max(keepFirst)
-        .ifPresent(
-            copy ->
-                place(
-                    plan,
-                    plan.state.placement().assign(copy.node(), copy.shards().minus(surplus))));
+    while (true) {
+      ShardSet surplus = shardsWhere(plan, count -> count > plan.wantedCopies());
+      Comparator<Spare> keepFirst =
+          Comparator.comparing((Spare spare) -> !spare.inSync())
+              .thenComparing(spare -> spare.node().draining)
+              .thenComparing(Spare::keepsSpread)
+              .thenComparing(spare -> spare.shards().equals(spare.copy().shards()))
+              .thenComparingInt(spare -> -spare.copy().shards().size())
+              .thenComparingDouble(spare -> spare.node().ledger.fill());
+      Spare spare =
+          plan.state.placement().serving().stream()
+              .filter(copy -> copy.shards().intersects(surplus))
+              .map(copy -> spare(plan, copy, surplus, inSync))
+              .max(keepFirst)
+              .orElse(null);
+      if (spare == null) {
+        return;
+      }
+      Copy copy = spare.copy();
+      place(plan, plan.state.placement().assign(copy.node(), copy.shards().minus(spare.shards())));
+    }
+  }
+
+  private Spare spare(Plan plan, Copy copy, ShardSet surplus, List<Copy> inSync) {
+    Node node = plan.holder(copy).node;
+    ShardSet shards = copy.shards().intersection(surplus);
+    ShardSet needless = shards.minus(Spread.restingOn(cell, plan, node));
+    // One that was cut down a moment ago is as much in sync as the copy that it was cut from.
+    boolean serves =
+        inSync.stream()
+            .anyMatch(old -> old.node().equals(node.id()) && old.shards().containsAll(shards));
+    return new Spare(
+        copy, node, needless.isEmpty() ? shards : needless, serves, !needless.isEmpty());
   }
 
   /** Many nodes falling silent at once is overload or the network, which moves would make worse. */
@@ -262,7 +332,16 @@ final class Placer {
         .reduce(ShardSet.EMPTY, ShardSet::union);
   }
 
-  static int count(List<Copy> copies, int shard) {
+  /** How many serving copies every shard has. */
+  static int placedCopies(Plan plan) {
+    return fewest(plan, plan.state.placement().serving());
+  }
+
+  private static int fewest(Plan plan, List<Copy> copies) {
+    return plan.allShards().stream().map(shard -> count(copies, shard)).min().orElse(0);
+  }
+
+  private static int count(List<Copy> copies, int shard) {
     int count = 0;
     for (Copy copy : copies) {
       count += copy.shards().contains(shard) ? 1 : 0;

@@ -126,6 +126,9 @@ final class Plan {
   /** Whether the placer's last attempt at the wanted copies found nothing that it could do. */
   boolean unrepairable;
 
+  /** Where its copies share a machine or a zone. */
+  List<Spread.Crowding> crowding = List.of();
+
   /** Copies beyond the spec's, for heat. */
   int extraCopies;
 

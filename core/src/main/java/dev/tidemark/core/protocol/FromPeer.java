@@ -30,7 +30,7 @@ public sealed interface FromPeer {
    * @param emptied collections of which it now holds nothing at all, not even an unfreed object
    * @param directoryRevision the {@link DirectoryUpdate#revision} that it has, or 0
    * @param heat about once a second, the CPU microseconds per second that each collection's
-   *     searches took here, leaving out idle ones
+   *     searches took here, leaving out idle ones. It comes sooner from a node that is hot.
    */
   record Report(
       Session session,
@@ -41,7 +41,10 @@ public sealed interface FromPeer {
       List<String> emptied,
       long directoryRevision,
       @Nullable Map<String, Long> heat)
-      implements FromPeer {}
+      implements FromPeer {
+    /** A node is hot when searches use this share of its cores. */
+    public static final double HOT_SHARE = 0.25;
+  }
 
   /**
    * A worker's heartbeat.

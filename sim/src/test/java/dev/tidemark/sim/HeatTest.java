@@ -1,0 +1,91 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** A collection that turns hot gains copies at once, on full nodes, and loses them again. */
+class HeatTest extends FullCluster {
+  @Test
+  void copiesFollowAHotSpotThatMoves() {
+    addNodes(NODES, 3);
+    load(0.87, true);
+    sim.store.slow = true;
+    long before = copies();
+    var delays = new ArrayList<Long>();
+    var hot = new ArrayList<>(names.subList(0, Math.max(3, NODES / 30)));
+
+    for (String name : hot) {
+      run(sim.dice.between(0, 1_000));
+      Traffic traffic = heat(name);
+      delays.add(until(30 * SECOND, name + " to double", () -> offered(name) >= 4));
+      run(10 * SECOND);
+      figure("copies of " + name, offered(name));
+      traffic.stop();
+    }
+
+    delays.sort(Comparator.naturalOrder());
+    figure("ms from turning hot until twice the copies serve", delays);
+    assertThat(delays).allMatch(ms -> ms < 2_500);
+    figure(
+        "ms until all have gone",
+        until(
+            120 * SECOND,
+            "the copies to go",
+            () -> hot.stream().allMatch(name -> placed(name) == 2)));
+    settle();
+    figure("copies before and after", List.of(before, copies()));
+    assertThat(shardsInOne(NodeInfo::zone)).isZero();
+    assertNoSearchWasRefused();
+  }
+
+  @Test
+  void newCopiesGoToMachinesThatHaveNone() {
+    addNodes(18, 3);
+    cluster(0, 0);
+    collection(SHOP, 4, 2, MB);
+
+    heat(SHOP);
+    until(3 * SECOND, "more copies", () -> placed(SHOP) > 2);
+
+    assertThat(machines(SHOP)).hasSize(sim.state(SHOP).placement().serving().size());
+  }
+
+  /** Enough searches to use all the cores of two nodes. */
+  private Traffic heat(String name) {
+    Traffic traffic = keepSearching(10, name);
+    traffic.micros = 160_000;
+    return traffic;
+  }
+
+  private Set<String> machines(String name) {
+    return sim.state(name).placement().entries().stream()
+        .map(node -> sim.node(node).info.machine())
+        .collect(Collectors.toSet());
+  }
+
+  private long placed(String name) {
+    return sim.state(name).placement().all().stream().mapToLong(copy -> copy.shards().size()).sum()
+        / sim.state(name).spec().shards();
+  }
+
+  /** The fewest copies of any shard that are in sync. */
+  private long offered(String name) {
+    List<Copy> inSync =
+        status(name).placement().stream()
+            .filter(copy -> copy.readable() > 0)
+            .map(copy -> new Copy(copy.node(), copy.shards()))
+            .toList();
+    return sim.state(name).spec().allShards().stream()
+        .mapToLong(shard -> inSync.stream().filter(copy -> copy.shards().contains(shard)).count())
+        .min()
+        .orElseThrow();
+  }
+}
