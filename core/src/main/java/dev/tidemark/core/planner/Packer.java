@@ -23,7 +23,9 @@ final class Packer {
   }
 
   void note(Plan plan) {
-    if (!plan.dropped && plan.state.placement().serving().size() > plan.wantedCopies()) {
+    if (Trial.SPREAD == 1
+        && !plan.dropped
+        && plan.state.placement().serving().size() > plan.wantedCopies()) {
       scattered.add(plan);
     }
   }
