@@ -37,6 +37,7 @@ import picocli.CommandLine.Parameters;
       BenchCommand.Show.class,
       BenchCommand.Watch.class,
       EngineBenchCommand.class,
+      StoreBenchCommand.class,
       BenchCommand.Merge.class,
       BenchCommand.Peer.class,
       BenchCommand.Points.class,

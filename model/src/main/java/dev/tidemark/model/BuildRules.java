@@ -9,4 +9,8 @@ package dev.tidemark.model;
  * @param maxSpanningBytes a batch with a larger charge than this is split by shard
  */
 public record BuildRules(
-    CollectionSpec spec, long uploadEpoch, long maxSegmentBytes, long maxSpanningBytes) {}
+    CollectionSpec spec, long uploadEpoch, long maxSegmentBytes, long maxSpanningBytes) {
+  public BuildRules inEpoch(long epoch) {
+    return new BuildRules(spec, epoch, maxSegmentBytes, maxSpanningBytes);
+  }
+}

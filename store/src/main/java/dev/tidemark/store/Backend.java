@@ -22,6 +22,10 @@ interface Backend extends Closeable {
   /** Deletes those of the keys that exist. */
   void delete(List<String> keys) throws IOException;
 
-  /** The first {@code limit} keys that sort after {@code after}; fewer only at the end. */
-  List<String> list(String after, int limit) throws IOException;
+  /**
+   * The first {@code limit} keys that sort after {@code after}; fewer only at the end.
+   *
+   * @param folder the only one to list, with its slash, or empty for all
+   */
+  List<String> list(String folder, String after, int limit) throws IOException;
 }

@@ -67,9 +67,9 @@ final class ConditionedBackend implements Backend {
   }
 
   @Override
-  public List<String> list(String after, int limit) throws IOException {
+  public List<String> list(String folder, String after, int limit) throws IOException {
     failIf(happens(awaitFirstByte().error()));
-    return backend.list(after, limit);
+    return backend.list(folder, after, limit);
   }
 
   @Override

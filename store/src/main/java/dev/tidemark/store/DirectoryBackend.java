@@ -111,13 +111,13 @@ final class DirectoryBackend implements Backend {
 
   /** A listing from the start belongs to a sweep, so it also clears what crashes left behind. */
   @Override
-  public List<String> list(String after, int limit) throws IOException {
-    if (after.isEmpty()) {
+  public List<String> list(String only, String after, int limit) throws IOException {
+    if (only.isEmpty() && after.isEmpty()) {
       deleteStaleUploads();
     }
     var keys = new ArrayList<String>();
     String firstFolder = after.substring(0, after.indexOf('/') + 1);
-    for (String folder : sortedNames(root, "/", firstFolder)) {
+    for (String folder : only.isEmpty() ? sortedNames(root, "/", firstFolder) : List.of(only)) {
       Path path = root.resolve(folder);
       if (keys.size() < limit && !path.equals(uploads) && Files.isDirectory(path)) {
         sortedNames(path, "", "").stream()

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * file that it came from.
  */
 public final class ObjectStore implements Closeable {
-  /** Sorts after every collection's folder. */
   private static final String RESTORED = "restored/";
 
   /** Holds one file for each cluster that has used the store. */
@@ -38,7 +37,8 @@ public final class ObjectStore implements Closeable {
 
   private static final int PAGE = 1_000;
 
-  private final ConditionedBackend backend;
+  private final ConditionedBackend conditioned;
+  private final Backend backend;
 
   /** Consumes an object's bytes, to their end. It is called anew if they turn out to be corrupt. */
   public interface Reader<T> {
@@ -52,8 +52,9 @@ public final class ObjectStore implements Closeable {
    */
   public record Page(List<String> files, @Nullable String next) {}
 
-  private ObjectStore(Backend backend) {
-    this.backend = new ConditionedBackend(backend);
+  private ObjectStore(Backend backend, StoreObserver observer) {
+    this.conditioned = new ConditionedBackend(backend);
+    this.backend = new ObservedBackend(conditioned, observer);
   }
 
   /**
@@ -63,15 +64,21 @@ public final class ObjectStore implements Closeable {
    * @throws IllegalArgumentException if the location is malformed
    */
   public static ObjectStore open(String location) throws IOException {
+    return open(location, (_, _, _, _) -> {});
+  }
+
+  /** As {@link #open(String)}, with every request timed. */
+  public static ObjectStore open(String location, StoreObserver observer) throws IOException {
     return new ObjectStore(
         location.contains("://")
             ? new S3Backend(S3Location.parse(location))
-            : new DirectoryBackend(Path.of(location)));
+            : new DirectoryBackend(Path.of(location)),
+        observer);
   }
 
   /** Slows or breaks this process's calls from now on, for benchmarks and fault tests. */
   public void setConditions(StoreConditions conditions) {
-    backend.set(conditions);
+    conditioned.set(conditions);
   }
 
   /** Saves a whole file, and returns once it is durable. */
@@ -157,9 +164,9 @@ public final class ObjectStore implements Closeable {
     var keys = new ArrayList<String>();
     files.forEach(file -> keys.add(checked(file)));
     Set<String> doomed = Set.copyOf(files);
-    for (List<String> page = backend.list(RESTORED, PAGE);
+    for (List<String> page = backend.list(RESTORED, "", PAGE);
         !page.isEmpty();
-        page = backend.list(page.getLast(), PAGE)) {
+        page = backend.list(RESTORED, page.getLast(), PAGE)) {
       page.stream().filter(key -> doomed.contains(fileOf(key))).forEach(keys::add);
     }
     backend.delete(keys);
@@ -175,7 +182,7 @@ public final class ObjectStore implements Closeable {
     if (limit < 1) {
       throw new IllegalArgumentException("a page holds at least one file");
     }
-    List<String> keys = backend.list(from == null ? "" : from, limit);
+    List<String> keys = backend.list("", from == null ? "" : from, limit);
     List<String> files =
         keys.stream()
             .map(ObjectStore::fileOf)
@@ -193,8 +200,8 @@ public final class ObjectStore implements Closeable {
 
   /** The keys of the claims of all other clusters. */
   public List<String> otherClaims(long group) throws IOException {
-    return backend.list(CLUSTERS, PAGE).stream()
-        .filter(key -> key.startsWith(CLUSTERS) && !key.equals(claimKey(group)))
+    return backend.list(CLUSTERS, "", PAGE).stream()
+        .filter(key -> !key.equals(claimKey(group)))
         .toList();
   }
 

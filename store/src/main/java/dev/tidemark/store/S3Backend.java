@@ -123,7 +123,7 @@ final class S3Backend implements Backend {
   }
 
   @Override
-  public List<String> list(String after, int limit) throws IOException {
+  public List<String> list(String folder, String after, int limit) throws IOException {
     try {
       // A page may be short without being the last, so the paginator fills the list.
       return s3
@@ -131,7 +131,7 @@ final class S3Backend implements Backend {
               request ->
                   request
                       .bucket(bucket)
-                      .prefix(prefix)
+                      .prefix(prefix + folder)
                       .startAfter(after.isEmpty() ? null : prefix + after)
                       .maxKeys(Math.min(limit, MAX_KEYS)))
           .contents()

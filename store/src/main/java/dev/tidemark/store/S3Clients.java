@@ -31,7 +31,7 @@ final class S3Clients {
   private S3Clients() {}
 
   static S3Client create(S3Location location) {
-    System.getProperties().putIfAbsent(IDLE_CONNECTIONS, "64");
+    System.getProperties().putIfAbsent(IDLE_CONNECTIONS, "256");
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)

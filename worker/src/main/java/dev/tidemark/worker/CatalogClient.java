@@ -6,54 +6,36 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
-import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
-/** A worker's blocking calls to the catalog, and the build rules that it last gave. */
+/** A worker's blocking calls to the catalog. */
 final class CatalogClient {
   /** Long enough to ride out a failover. */
   private static final long CALL_MS = 10_000;
 
-  private static final long RULES_MS = 10_000;
-
-  private record Known(BuildRules rules, long askedAtMs) {}
-
   private final CoordinatorLink link;
-  private final LongSupplier clock;
-  private final Map<String, Known> known = new ConcurrentHashMap<>();
+  final KnownRules rules;
 
   CatalogClient(CoordinatorLink link, LongSupplier clock) {
     this.link = link;
-    this.clock = clock;
+    this.rules = new KnownRules(name -> link.call(new Call.Describe(name), CALL_MS), clock);
   }
 
   <R> R call(Call<R> call) {
     return Failures.await(link.call(call, CALL_MS));
   }
 
-  /** Rules that are at most ten seconds old. */
-  BuildRules rules(String collection) {
-    Known last = known.get(collection);
-    return last == null || isOld(last) ? freshRules(collection) : last.rules();
-  }
-
-  BuildRules freshRules(String collection) {
-    known.remove(collection);
-    long askedAtMs = clock.getAsLong();
-    BuildRules rules = call(new Call.Describe(collection));
-    known.put(collection, new Known(rules, askedAtMs));
-    return rules;
-  }
-
-  /** Rules under which to name the files that were built with {@code used}. */
+  /**
+   * Rules under which to name the files that were built with {@code used}. A job is also how a
+   * worker first hears of new index settings, which spares the next seal a refusal.
+   */
   BuildRules forUpload(BuildRules used) {
-    BuildRules recent = rules(used.spec().name());
+    BuildRules recent = rules.recent(used.spec().name());
     boolean behind =
-        recent.spec().id() != used.spec().id() || recent.uploadEpoch() < used.uploadEpoch();
-    return sameCollection(used, behind ? freshRules(used.spec().name()) : recent);
+        !recent.spec().equals(used.spec()) || recent.uploadEpoch() < used.uploadEpoch();
+    return sameCollection(used, behind ? rules.fresh(used.spec().name()) : recent);
   }
 
   static BuildRules sameCollection(BuildRules used, BuildRules now) {
@@ -85,13 +67,5 @@ final class CatalogClient {
         unused.run();
       }
     }
-  }
-
-  void forgetOldRules() {
-    known.values().removeIf(this::isOld);
-  }
-
-  private boolean isOld(Known last) {
-    return clock.getAsLong() - last.askedAtMs() > RULES_MS;
   }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.RecentObjects;
+import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,9 +55,14 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   /** Names its files with the upload epoch of {@code rules}, however long the build takes. */
-  Change.Seal sealInEpochOf(BuildRules rules, byte[] jsonLines) throws IOException {
+  Change.Seal sealInEpochOf(BuildRules rules, byte[] jsonLines, Laps laps) throws IOException {
     List<Row> rows = Batches.parse(rules.spec(), jsonLines, threads);
-    return new Change.Seal(uploader.uploadSeal(rules, build(rules, rows)));
+    laps.ended(Stage.PARSE);
+    List<BuiltSegment> built = build(rules, rows);
+    laps.ended(Stage.BUILD);
+    var seal = new Change.Seal(uploader.uploadSeal(rules, built));
+    laps.ended(Stage.UPLOAD);
+    return seal;
   }
 
   private List<BuiltSegment> build(BuildRules rules, List<Row> rows) throws IOException {

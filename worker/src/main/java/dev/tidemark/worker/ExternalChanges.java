@@ -56,7 +56,7 @@ final class ExternalChanges {
   }
 
   Call.Saved submit(WorkerProtocol.External request) throws IOException {
-    BuildRules rules = catalog.freshRules(request.collection());
+    BuildRules rules = catalog.rules.fresh(request.collection());
     CollectionSpec spec = rules.spec();
     Change change = request.change();
     long digest = Sha256.first64Bits(Cbor.write(change));

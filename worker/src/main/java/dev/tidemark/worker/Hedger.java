@@ -25,7 +25,15 @@ final class Hedger {
   /** Hedges add at most this share of requests, so that they cannot sink a struggling store. */
   private static final double HEDGE_SHARE = 0.25;
 
-  private static final double MAX_SAVED_HEDGES = 20;
+  private static final double MAX_SAVED_HEDGES = 40;
+
+  /**
+   * Where more than that share are slow, hedges run out. So some are kept for the attempts that
+   * need them most: those that have taken {@link #LATE} times as long as a slow one.
+   */
+  private static final double KEPT_FOR_LATE = 20;
+
+  private static final int LATE = 3;
 
   /** An attempt is taken to hang after this long, plus its bytes at the slowest rate. */
   private static final long HANG_MS = 2_000;
@@ -58,8 +66,13 @@ final class Hedger {
         attempts.add(finished.submit(attempt));
         Future<T> done = null;
         if (bytes <= SMALL_BYTES && attempts.size() <= 2) {
-          done = finished.poll(hedgeAfterMs(bytes), TimeUnit.MILLISECONDS);
-          if (done == null && takeHedge()) {
+          long slowMs = hedgeAfterMs(bytes);
+          done = finished.poll(slowMs, TimeUnit.MILLISECONDS);
+          if (done == null && takeHedge(KEPT_FOR_LATE)) {
+            continue;
+          }
+          done = done != null ? done : finished.poll((LATE - 1) * slowMs, TimeUnit.MILLISECONDS);
+          if (done == null && takeHedge(0)) {
             continue;
           }
         }
@@ -91,8 +104,8 @@ final class Hedger {
         + bytes / USUAL_BYTES_PER_MS;
   }
 
-  private synchronized boolean takeHedge() {
-    if (savedHedges < 1) {
+  private synchronized boolean takeHedge(double keep) {
+    if (savedHedges < keep + 1) {
       return false;
     }
     savedHedges--;

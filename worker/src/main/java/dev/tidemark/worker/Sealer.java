@@ -10,6 +10,7 @@ import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.WorkerProtocol;
+import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
@@ -34,13 +35,15 @@ final class Sealer {
     this.builder = builder;
   }
 
-  Call.Saved seal(WorkerProtocol.Seal request, Connection caller) throws IOException {
+  Call.Saved seal(WorkerProtocol.Seal request, Connection caller, Laps laps) throws IOException {
+    laps.ended(Stage.WAIT);
     // With a key, a further try below cannot save the batch twice.
     String key = Objects.requireNonNullElseGet(request.key(), () -> UUID.randomUUID().toString());
-    BuildRules rules = catalog.rules(request.collection());
+    BuildRules rules = catalog.rules.recent(request.collection());
     for (int tries = 1; ; tries++) {
+      laps.ended(Stage.RULES);
       try {
-        return seal(rules, key, request.body(), caller);
+        return seal(rules, key, request.body(), caller, laps);
       } catch (TidemarkException refusal) {
         if (refusal.code().retryable()) {
           throw refusal;
@@ -55,7 +58,7 @@ final class Sealer {
 
   /** The rules may have had a dropped collection, or old index settings. */
   private BuildRules rulesForAnotherTry(BuildRules used, TidemarkException refusal) {
-    BuildRules fresh = catalog.freshRules(used.spec().name());
+    BuildRules fresh = catalog.rules.fresh(used.spec().name());
     if (fresh.spec().id() != used.spec().id()) {
       return fresh;
     }
@@ -65,15 +68,14 @@ final class Sealer {
     if (fresh.spec().equals(used.spec())) {
       throw refusal;
     }
-    return new BuildRules(
-        fresh.spec(), used.uploadEpoch(), fresh.maxSegmentBytes(), fresh.maxSpanningBytes());
+    return fresh.inEpoch(used.uploadEpoch());
   }
 
-  private Call.Saved seal(BuildRules rules, String key, byte[] body, Connection caller)
+  private Call.Saved seal(BuildRules rules, String key, byte[] body, Connection caller, Laps laps)
       throws IOException {
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
-    Change change = builder.sealInEpochOf(rules, body);
+    Change change = builder.sealInEpochOf(rules, body, laps);
     if (caller.isClosed()) {
       builder.discard(change);
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");
@@ -81,6 +83,10 @@ final class Sealer {
     courier.deliver(spec.name(), change);
     var submit =
         new Call.Submit(spec.name(), spec.id(), key, Sha256.first64Bits(body), change, false);
-    return catalog.submit(submit, () -> builder.discard(change));
+    try {
+      return catalog.submit(submit, () -> builder.discard(change));
+    } finally {
+      laps.ended(Stage.SUBMIT);
+    }
   }
 }

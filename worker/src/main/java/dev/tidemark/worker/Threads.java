@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 
 /** The threads that wait on the store. Whoever uses them bounds how many it takes. */
@@ -24,24 +23,8 @@ final class Threads implements AutoCloseable {
 
   private final ExecutorService pool = Executors.newCachedThreadPool(named("store"));
 
-  private final Semaphore chores = new Semaphore(WIDTH);
-
   static ThreadFactory named(String name) {
     return Thread.ofPlatform().name(name + "-", 1).daemon().factory();
-  }
-
-  /** Runs a chore in the background, unless many are unfinished or the process is stopping. */
-  void whenFree(Runnable chore) {
-    if (!pool.isShutdown() && chores.tryAcquire()) {
-      pool.execute(
-          () -> {
-            try {
-              chore.run();
-            } finally {
-              chores.release();
-            }
-          });
-    }
   }
 
   Executor executor() {

@@ -21,15 +21,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Puts built objects in the store. Every attempt has a name of its own, so none is written twice.
  */
 final class Uploader {
-  private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
-
   /** A seal's segments share files of up to this size, which go up side by side. */
   private static final long SEAL_FILE_BYTES = 1 << 20;
 
@@ -40,14 +36,21 @@ final class Uploader {
 
   private final ObjectStore store;
   private final Threads threads;
-  private final Hedger hedger;
+  private final Litter litter;
+
+  /** Jobs have hedges of their own, so that a wave of them cannot use up the seals'. */
+  private final Hedger sealHedger;
+
+  private final Hedger jobHedger;
   private final RecentObjects recent;
   private final SecureRandom random = new SecureRandom();
 
   Uploader(ObjectStore store, Threads threads, RecentObjects recent) {
     this.store = store;
     this.threads = threads;
-    this.hedger = new Hedger(threads);
+    this.litter = new Litter(store, threads);
+    this.sealHedger = new Hedger(threads);
+    this.jobHedger = new Hedger(threads);
     this.recent = recent;
   }
 
@@ -63,7 +66,7 @@ final class Uploader {
       files.getLast().add(segment);
       room -= segment.length();
     }
-    return threads.map(files, file -> uploadTogether(rules, file)).stream()
+    return threads.map(files, file -> uploadTogether(rules, file, sealHedger)).stream()
         .flatMap(List::stream)
         .toList();
   }
@@ -74,25 +77,25 @@ final class Uploader {
         segments,
         segment ->
             segment.length() <= SHARED_OUTPUT_BYTES
-                ? uploadTogether(rules, List.of(segment)).getFirst()
+                ? uploadTogether(rules, List.of(segment), jobHedger).getFirst()
                 : uploadApart(rules, segment));
   }
 
   Index uploadIndex(BuildRules rules, BuiltIndex index) throws IOException {
-    Index uploaded = index.at(put(rules, index.bytes()), 0);
+    Index uploaded = index.at(put(rules, index.bytes(), jobHedger), 0);
     remember(uploaded, index);
     return uploaded;
   }
 
-  /** Deletes the files of a change that can never be saved. The sweep gets any that this misses. */
+  /** Deletes the files of a change that can never be saved. */
   void discard(Change change) {
-    delete(change.objects().stream().map(StoredObject::file).distinct().toList());
+    litter.add(change.objects().stream().map(StoredObject::file).distinct().toList());
   }
 
-  private List<Content> uploadTogether(BuildRules rules, List<BuiltSegment> segments)
+  private List<Content> uploadTogether(BuildRules rules, List<BuiltSegment> segments, Hedger hedger)
       throws IOException {
     SegmentFile unnamed = SegmentFile.of("", segments);
-    String file = put(rules, unnamed.bytes());
+    String file = put(rules, unnamed.bytes(), hedger);
     var contents = new ArrayList<Content>();
     for (Content content : unnamed.contents()) {
       BuiltSegment segment = segments.get(contents.size());
@@ -111,7 +114,7 @@ final class Uploader {
         threads.map(
             Stream.concat(Stream.of(rows), segment.indexes().stream().map(BuiltIndex::bytes))
                 .toList(),
-            bytes -> put(rules, bytes));
+            bytes -> put(rules, bytes, jobHedger));
     var indexes = new ArrayList<Index>();
     for (BuiltIndex index : segment.indexes()) {
       indexes.add(index.at(files.get(1 + indexes.size()), 0));
@@ -136,7 +139,7 @@ final class Uploader {
   }
 
   /** Returns the name of the attempt that won. */
-  private String put(BuildRules rules, byte[] bytes) throws IOException {
+  private String put(BuildRules rules, byte[] bytes, Hedger hedger) throws IOException {
     var names = new CopyOnWriteArrayList<String>();
     try {
       String winner =
@@ -151,7 +154,7 @@ final class Uploader {
       names.remove(winner);
       return winner;
     } finally {
-      delete(List.copyOf(names));
+      litter.add(names);
     }
   }
 
@@ -160,19 +163,6 @@ final class Uploader {
     random.nextBytes(unique);
     return new FileName(rules.spec().id(), rules.uploadEpoch(), HexFormat.of().formatHex(unique))
         .toString();
-  }
-
-  private void delete(List<String> files) {
-    if (!files.isEmpty()) {
-      threads.whenFree(
-          () -> {
-            try {
-              store.delete(files);
-            } catch (IOException e) {
-              LOG.debug("Leaving {} to the sweep", files, e);
-            }
-          });
-    }
   }
 
   private static StoredObject in(String file, StoredObject object) {

@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.StoreObserver;
 import dev.tidemark.wire.Failures;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What a worker shows at {@code /metrics}. */
 final class WorkerMetrics {
   private static final double[] SECONDS = {
-    0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 5, 30, 300
+    0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 30, 300
   };
 
   final PrometheusRegistry registry = new PrometheusRegistry();
@@ -26,6 +27,32 @@ final class WorkerMetrics {
   private final Histogram jobs =
       histogram(
           "tidemark_worker_job_seconds", "How long the planner's jobs ran.", "kind", "outcome");
+
+  private final Histogram stages =
+      histogram(
+          "tidemark_worker_seal_stage_seconds",
+          "How long each stage of a seal took.",
+          "stage",
+          "size");
+  private final Histogram requests =
+      histogram(
+          "tidemark_worker_store_seconds",
+          "How long single requests to the store took.",
+          "request",
+          "size",
+          "outcome");
+
+  Laps sealBegan(long bytes) {
+    return new Laps(
+        (stage, nanos) -> stages.labelValues(label(stage), size(bytes)).observe(nanos / 1e9));
+  }
+
+  /** A request whose thread was interrupted had been overtaken by a hedge. */
+  void storeRequestEnded(StoreObserver.Request request, long bytes, boolean succeeded, long nanos) {
+    String outcome =
+        Thread.currentThread().isInterrupted() ? "abandoned" : succeeded ? "done" : "failed";
+    requests.labelValues(label(request), size(bytes), outcome).observe(nanos / 1e9);
+  }
 
   void writeEnded(@Nullable Throwable failure, long startNanos) {
     String outcome =
@@ -62,6 +89,14 @@ final class WorkerMetrics {
         .classicUpperBounds(SECONDS)
         .withoutExemplars()
         .register(registry);
+  }
+
+  private static String label(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String size(long bytes) {
+    return bytes <= WriteService.SMALL_BYTES ? "small" : "large";
   }
 
   private static double secondsSince(long startNanos) {

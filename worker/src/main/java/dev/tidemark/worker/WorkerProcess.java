@@ -50,7 +50,8 @@ public final class WorkerProcess implements AutoCloseable {
     long heap = Runtime.getRuntime().maxMemory();
     parts.own(new DirectoryLock(config.dir()));
     Wire wire = parts.own(new Wire(config.id(), 1, config.wire()));
-    ObjectStore store = parts.own(ObjectStore.open(config.store()));
+    var metrics = new WorkerMetrics();
+    ObjectStore store = parts.own(ObjectStore.open(config.store(), metrics::storeRequestEnded));
     store.setConditions(StoreConditions.parse(config.storeConditions()));
     wire.faults()
         .watch(
@@ -73,7 +74,6 @@ public final class WorkerProcess implements AutoCloseable {
     parts.<AutoCloseable>own(control::shutdownNow);
 
     WarmUp.run();
-    var metrics = new WorkerMetrics();
     var recent = new RecentObjects(heap / 8);
     var courier = new Courier(wire, link, recent);
     var catalog = new CatalogClient(link, wire::nowMs);
@@ -98,7 +98,7 @@ public final class WorkerProcess implements AutoCloseable {
     var _ =
         control.scheduleWithFixedDelay(
             () -> jobs.beat(address), 0, Timing.HEARTBEAT_MS, TimeUnit.MILLISECONDS);
-    var _ = control.scheduleWithFixedDelay(catalog::forgetOldRules, 1, 1, TimeUnit.MINUTES);
+    var _ = control.scheduleWithFixedDelay(catalog.rules::forgetOld, 1, 1, TimeUnit.MINUTES);
     var _ = control.scheduleWithFixedDelay(courier::forgetOldNodes, 1, 1, TimeUnit.MINUTES);
     LOG.info("Worker {} listens on {}", config.id(), bound);
   }

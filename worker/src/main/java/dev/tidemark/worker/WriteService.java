@@ -1,6 +1,7 @@
 package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.WorkerProtocol;
 import java.time.Duration;
@@ -8,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** What query nodes ask of a worker. Large writes have their own lane, so small ones never wait. */
 final class WriteService implements AutoCloseable {
-  private static final long SMALL_BYTES = 128 << 10;
+  static final long SMALL_BYTES = 128 << 10;
   private static final int MAX_SMALL_WRITES = 512;
   private static final int MAX_LARGE_WRITES = 32;
   private static final Duration GRACE = Duration.ofSeconds(2);
@@ -37,12 +38,15 @@ final class WriteService implements AutoCloseable {
 
   Handlers handlers() {
     return new Handlers()
-        .serve(
-            WorkerProtocol.SEAL,
-            (caller, request) -> run(request.body().length, () -> sealer.seal(request, caller)))
+        .serve(WorkerProtocol.SEAL, this::seal)
         .serve(
             WorkerProtocol.SUBMIT,
             (_, request) -> run(external.weigh(request.change()), () -> external.submit(request)));
+  }
+
+  private CompletableFuture<Call.Saved> seal(Connection caller, WorkerProtocol.Seal request) {
+    Laps laps = metrics.sealBegan(request.body().length);
+    return run(request.body().length, () -> sealer.seal(request, caller, laps));
   }
 
   private CompletableFuture<Call.Saved> run(long bytes, BuildMemory.Work<Call.Saved> write) {

@@ -1,0 +1,2 @@
+/** Times an object store alone. */
+package dev.tidemark.bench.store;

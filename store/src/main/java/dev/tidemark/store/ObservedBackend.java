@@ -1,0 +1,63 @@
+package dev.tidemark.store;
+
+import dev.tidemark.store.StoreObserver.Request;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+
+/** Times another backend's requests. */
+record ObservedBackend(Backend backend, StoreObserver observer) implements Backend {
+  private interface Call<T> {
+    T make() throws IOException;
+  }
+
+  @Override
+  public void put(String key, Payload payload) throws IOException {
+    timed(
+        Request.PUT,
+        payload.length(),
+        () -> {
+          backend.put(key, payload);
+          return key;
+        });
+  }
+
+  @Override
+  public Optional<InputStream> open(String key, long offset, long length) throws IOException {
+    return timed(Request.GET, length, () -> backend.open(key, offset, length));
+  }
+
+  @Override
+  public void delete(List<String> keys) throws IOException {
+    timed(
+        Request.DELETE,
+        0,
+        () -> {
+          backend.delete(keys);
+          return keys;
+        });
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) throws IOException {
+    return timed(Request.LIST, 0, () -> backend.list(folder, after, limit));
+  }
+
+  @Override
+  public void close() throws IOException {
+    backend.close();
+  }
+
+  private <T> T timed(Request request, long bytes, Call<T> call) throws IOException {
+    long start = System.nanoTime();
+    boolean succeeded = false;
+    try {
+      T result = call.make();
+      succeeded = true;
+      return result;
+    } finally {
+      observer.ended(request, bytes, succeeded, System.nanoTime() - start);
+    }
+  }
+}
