@@ -17,13 +17,13 @@ class PushBackTest extends Script {
     sim.workers.forEach(worker -> worker.bytesPerSecond = 100);
 
     var writes = new ArrayList<Client.Write>();
-    for (int id = 0; id < 800; id++) {
+    for (int id = 0; id < 1_200; id++) {
       writes.add(write(SHOP, IntStream.of(id), Row.BYTES));
       run(5);
     }
     run(SECOND);
 
-    assertThat(current(SHOP).pieces()).hasSizeLessThan(600);
+    assertThat(current(SHOP).pieces()).hasSizeLessThan(850);
     assertThat(writes.stream().map(write -> write.refusal).filter(Objects::nonNull))
         .isNotEmpty()
         .allMatch(refusal -> refusal.code() == ErrorCode.BACKLOG);

@@ -25,7 +25,7 @@ final class Submissions {
   private static final int MAX_WAITING = 3 * MAX_WAITING_SEALS;
 
   /** With this many seals served but not yet gathered, each further one slows all the others. */
-  private static final int MAX_UNGATHERED = 512;
+  private static final int MAX_UNGATHERED = 768;
 
   private static final int SMALL_ROWS = 512;
 
