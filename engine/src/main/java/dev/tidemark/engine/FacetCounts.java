@@ -5,16 +5,13 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefHash;
 
 /**
  * The count of every value of one field. No part of a search leaves a value out, which is what
@@ -27,11 +24,7 @@ public final class FacetCounts {
   /** Or if those values take more bytes than this. */
   public static final int MAX_BYTES = 8 << 20;
 
-  private final BytesRefHash values = new BytesRefHash();
-
-  /** By each value's number in {@link #values}. */
-  private long[] counts = {};
-
+  private final ValueCounts values = new ValueCounts();
   private final Room room;
 
   /** What the facets of one search hold between them. */
@@ -51,61 +44,67 @@ public final class FacetCounts {
   }
 
   public void add(byte[] value, long count) {
-    add(new BytesRef(value), count);
+    var words = new long[ValueCounts.wordsOf(value.length)];
+    var padded = ByteBuffer.wrap(Arrays.copyOf(value, Long.BYTES * words.length));
+    Arrays.setAll(words, _ -> padded.getLong());
+    add(words, value.length, count);
+  }
+
+  /** Adds a value of {@code length} bytes, given as big-endian words padded with zeros. */
+  public void add(long[] words, int length, long count) {
+    if (values.add(words, 0, length, count)) {
+      takeRoom(length);
+    }
   }
 
   void addAll(FacetCounts other) {
-    var value = new BytesRef();
-    for (int number = 0; number < other.values.size(); number++) {
-      add(other.values.get(number, value), other.counts[number]);
+    for (int entry = 0; entry < other.values.end(); entry = other.values.next(entry)) {
+      if (values.add(other.values, entry)) {
+        takeRoom(other.values.length(entry));
+      }
     }
   }
 
-  private void add(BytesRef value, long count) {
-    int number = values.add(value);
-    if (number < 0) {
-      counts[-1 - number] += count;
-      return;
-    }
-    room.bytes += value.length;
+  private void takeRoom(int length) {
+    room.bytes += length;
     if (++room.values > MAX_VALUES || room.bytes > MAX_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
           "facets: the matches have over %d distinct values, or %d bytes of them"
               .formatted(MAX_VALUES, MAX_BYTES));
     }
-    counts = ArrayUtil.grow(counts, number + 1);
-    counts[number] = count;
   }
 
   /** The most frequent values, by falling count and then by value. */
   List<FacetCount> top(FieldType type, int size) {
-    var left = new BytesRef();
-    var right = new BytesRef();
-    Comparator<Integer> order =
-        (a, b) ->
-            counts[a] != counts[b]
-                ? Long.compare(counts[b], counts[a])
-                : values.get(a, left).compareTo(values.get(b, right));
-    var numbers = new Integer[values.size()];
-    Arrays.setAll(numbers, number -> number);
-    int kept = Math.min(size, numbers.length);
-    if (kept < numbers.length) {
-      ArrayUtil.select(numbers, 0, numbers.length, kept, order);
+    var worstFirst = new PriorityQueue<Integer>((a, b) -> order(b, a));
+    for (int entry = 0; entry < values.end(); entry = values.next(entry)) {
+      if (worstFirst.size() == size && order(entry, worstFirst.element()) < 0) {
+        worstFirst.remove();
+      }
+      if (worstFirst.size() < size) {
+        worstFirst.add(entry);
+      }
     }
-    Arrays.sort(numbers, 0, kept, order);
-    var top = new ArrayList<FacetCount>(kept);
-    for (int i = 0; i < kept; i++) {
-      top.add(new FacetCount(SortableBytes.value(type, value(numbers[i])), counts[numbers[i]]));
+    var top = new FacetCount[worstFirst.size()];
+    for (int place = top.length - 1; place >= 0; place--) {
+      int entry = worstFirst.remove();
+      top[place] =
+          new FacetCount(SortableBytes.value(type, values.value(entry)), values.count(entry));
     }
-    return top;
+    return Arrays.asList(top);
+  }
+
+  private int order(int a, int b) {
+    int order = Long.compare(values.count(b), values.count(a));
+    return order != 0 ? order : values.compare(a, b);
   }
 
   void write(DataOutput out) throws IOException {
     out.writeVInt(values.size());
-    for (int number = 0; number < values.size(); number++) {
-      Partial.writeBytes(out, value(number));
-      out.writeVLong(counts[number]);
+    for (int entry = 0; entry < values.end(); entry = values.next(entry)) {
+      Partial.writeBytes(out, values.value(entry));
+      out.writeVLong(values.count(entry));
     }
   }
 
@@ -116,10 +115,6 @@ public final class FacetCounts {
   }
 
   long heapBytes() {
-    return values.ramBytesUsed() + (long) Long.BYTES * counts.length;
-  }
-
-  private byte[] value(int number) {
-    return BytesRef.deepCopyOf(values.get(number, new BytesRef())).bytes;
+    return values.heapBytes();
   }
 }

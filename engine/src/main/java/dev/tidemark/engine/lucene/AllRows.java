@@ -32,7 +32,8 @@ record AllRows(Query query, RowsObject rows, ShardSet shards, BitSet dead) {
     byte[] after = query.after();
     int row = after == null ? rows.start(shard) : rows.firstAfter(shard, after);
     for (int end = rows.start(shard + 1); row < end && top.wantsId(row); ) {
-      row = block.addLive(row, Math.min(end, row + query.request().limit()), dead);
+      row = block.addRange(row, Math.min(end, row + query.request().limit()));
+      block.drop(dead);
       offer(top, block);
     }
   }

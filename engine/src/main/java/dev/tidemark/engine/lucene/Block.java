@@ -21,25 +21,36 @@ final class Block {
     return size == CAPACITY;
   }
 
+  int room() {
+    return CAPACITY - size;
+  }
+
   void add(int row, float score) {
     rows[size] = row;
     scores[size++] = score;
   }
 
   /** Adds unscored rows from {@code from} until it is full, and returns the first one left out. */
-  int addLive(int from, int to, BitSet dead) {
-    int row = from;
-    while (row < to && !isFull()) {
-      int nextDead = dead.nextSetBit(row);
-      int count = Math.min(CAPACITY - size, (nextDead < 0 ? to : Math.min(to, nextDead)) - row);
-      for (int i = 0; i < count; i++) {
-        rows[size + i] = row + i;
-      }
-      size += count;
-      row += count;
-      row += row == nextDead ? 1 : 0;
+  int addRange(int from, int to) {
+    int count = Math.min(room(), to - from);
+    for (int i = 0; i < count; i++) {
+      rows[size + i] = from + i;
     }
-    return row;
+    size += count;
+    return from + count;
+  }
+
+  void drop(BitSet dead) {
+    if (dead.isEmpty()) {
+      return;
+    }
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (!dead.get(rows[i])) {
+        move(i, kept++);
+      }
+    }
+    size = kept;
   }
 
   /** Moves the row at {@code from} to {@code to}, as a stage drops those before it. */

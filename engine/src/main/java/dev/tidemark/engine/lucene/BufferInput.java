@@ -1,17 +1,18 @@
 package dev.tidemark.engine.lucene;
 
 import java.io.EOFException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.store.MemorySegmentAccessInput;
 
 /**
  * A range of a little-endian buffer, as Lucene reads a file. Every search clones several of these
  * for each segment, so a clone is one small object and no read makes a system call.
  */
-final class BufferInput extends IndexInput implements RandomAccessInput {
+final class BufferInput extends IndexInput implements MemorySegmentAccessInput {
   private final ByteBuffer bytes;
   private final int start;
   private final int end;
@@ -44,6 +45,17 @@ final class BufferInput extends IndexInput implements RandomAccessInput {
   @Override
   public BufferInput slice(String description, long offset, long length) throws EOFException {
     return new BufferInput(bytes, locate(offset, length), (int) length);
+  }
+
+  @Override
+  public BufferInput clone() {
+    return (BufferInput) super.clone();
+  }
+
+  /** Lets Lucene score vectors where they lie, several at a time. */
+  @Override
+  public MemorySegment segmentSliceOrNull(long offset, long length) throws EOFException {
+    return MemorySegment.ofBuffer(bytes.slice(locate(offset, length), (int) length));
   }
 
   @Override

@@ -49,6 +49,16 @@ final class Column {
     return byOrdinal.get(index);
   }
 
+  /** The rows of one ordinal. */
+  RowSource rowsOf(int ordinal) {
+    return new RowList(byOrdinal, start(ordinal), start(ordinal + 1));
+  }
+
+  /** The distinct values. That of ordinal 1 comes first. */
+  Strings values() {
+    return values;
+  }
+
   byte @Nullable [] value(int ordinal) {
     return ordinal == MISSING ? null : values.get(ordinal - 1);
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.engine.lucene;
 
 import java.util.BitSet;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ final class ColumnFilter {
   private boolean resolved;
   private int lowest;
   private int highest;
+  private int count;
 
   /** The ordinals of the condition's list, if it has one. */
   private @Nullable BitSet listed;
@@ -28,20 +30,24 @@ final class ColumnFilter {
   /** How many of the segment's rows pass, live or not. */
   int count() {
     resolve();
-    if (listed == null) {
-      return lowest > highest ? 0 : column.start(highest + 1) - column.start(lowest);
-    }
-    return listed.stream().map(ordinal -> column.start(ordinal + 1) - column.start(ordinal)).sum();
+    return count;
   }
 
-  /** Marks the rows that pass, at a cost set by their number. */
-  void mark(BitSet rows) {
+  /** The rows that pass, at a cost set by their number. It may overwrite {@code marks}. */
+  RowSource rows(FixedBitSet marks) {
     resolve();
-    if (listed != null) {
-      listed.stream().forEach(ordinal -> mark(rows, ordinal, ordinal));
-    } else if (lowest <= highest) {
-      mark(rows, lowest, highest);
+    if (listed == null && lowest == highest) {
+      return column.rowsOf(lowest);
     }
+    marks.clear();
+    if (listed == null) {
+      mark(marks, lowest, highest);
+    } else {
+      for (int each = listed.nextSetBit(0); each >= 0; each = listed.nextSetBit(each + 1)) {
+        mark(marks, each, each);
+      }
+    }
+    return RowSource.of(marks);
   }
 
   /** Drops the rows that fail. */
@@ -65,7 +71,7 @@ final class ColumnFilter {
     block.size = kept;
   }
 
-  private void mark(BitSet rows, int from, int to) {
+  private void mark(FixedBitSet rows, int from, int to) {
     for (int i = column.start(from), end = column.start(to + 1); i < end; i++) {
       rows.set(column.listed(i));
     }
@@ -84,13 +90,17 @@ final class ColumnFilter {
     for (Condition.Bound bound : condition.upper) {
       highest = Math.min(highest, (column.place(bound.value()) - (bound.included() ? 0 : 1)) / 2);
     }
-    if (condition.listed != null) {
-      listed = new BitSet();
-      for (byte[] value : condition.listed) {
-        int place = column.place(value);
-        if (place % 2 == 0 && place / 2 >= lowest && place / 2 <= highest) {
-          listed.set(place / 2);
-        }
+    if (condition.listed == null) {
+      count = lowest > highest ? 0 : column.start(highest + 1) - column.start(lowest);
+      return;
+    }
+    listed = new BitSet();
+    for (byte[] value : condition.listed) {
+      int place = column.place(value);
+      int ordinal = place / 2;
+      if (place % 2 == 0 && ordinal >= lowest && ordinal <= highest && !listed.get(ordinal)) {
+        listed.set(ordinal);
+        count += column.start(ordinal + 1) - column.start(ordinal);
       }
     }
   }

@@ -14,6 +14,7 @@ final class FacetCounter {
 
   private int[] seen = {};
   private int seenCount;
+  private long[] words = new long[4];
 
   FacetCounter(int field, FacetCounts counts) {
     this.counts = counts;
@@ -25,18 +26,23 @@ final class FacetCounter {
     int[] ordinals = column.ordinals(block);
     byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
     seen = ArrayUtil.grow(seen, seenCount + block.size);
+    int next = seenCount;
     for (int i = 0; i < block.size; i++) {
-      if (byOrdinal[ordinals[i]]++ == 0) {
-        seen[seenCount++] = ordinals[i];
-      }
+      // Whether a value is new is hard to predict, so nothing branches on it.
+      seen[next] = ordinals[i];
+      next += (byOrdinal[ordinals[i]]++ - 1) >>> 31;
     }
+    seenCount = next;
   }
 
   /** Adds up what has been counted of one segment. */
   void leave(RowsObject rows) {
-    Column column = rows.column(field);
+    if (seenCount == 0) {
+      return;
+    }
+    Strings values = rows.column(field).values();
     for (int i = 0; i < seenCount; i++) {
-      add(column, seen[i], byOrdinal[seen[i]]);
+      add(values, seen[i], byOrdinal[seen[i]]);
       byOrdinal[seen[i]] = 0;
     }
     seenCount = 0;
@@ -45,17 +51,23 @@ final class FacetCounter {
   /** Counts all live rows of a segment, reading only those that are dead. */
   void countAll(RowsObject rows, BitSet dead) {
     Column column = rows.column(field);
-    var uncounted = new int[column.distinct() + 1];
-    dead.stream().forEach(row -> uncounted[column.ordinal(row)]++);
-    for (int ordinal = 1; ordinal <= column.distinct(); ordinal++) {
-      add(column, ordinal, column.start(ordinal + 1) - column.start(ordinal) - uncounted[ordinal]);
+    byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
+    for (int row = dead.nextSetBit(0); row >= 0; row = dead.nextSetBit(row + 1)) {
+      byOrdinal[column.ordinal(row)]--;
+    }
+    for (int ordinal = 0; ordinal <= column.distinct(); ordinal++) {
+      int stored = column.start(ordinal + 1) - column.start(ordinal);
+      add(column.values(), ordinal, stored + byOrdinal[ordinal]);
+      byOrdinal[ordinal] = 0;
     }
   }
 
-  private void add(Column column, int ordinal, int count) {
-    byte[] value = column.value(ordinal);
-    if (value != null && count > 0) {
-      counts.add(value, count);
+  private void add(Strings values, int ordinal, int count) {
+    if (ordinal != Column.MISSING && count > 0) {
+      int length = values.length(ordinal - 1);
+      words = ArrayUtil.growNoCopy(words, length / Long.BYTES + 1);
+      values.readWords(ordinal - 1, length, words);
+      counts.add(words, length, count);
     }
   }
 }

@@ -69,6 +69,19 @@ final class Numbers {
     };
   }
 
+  /** Reads a run of neighbours, choosing the width once. */
+  void read(int from, int count, int[] into, int at) {
+    if (width == 2) {
+      for (int i = 0; i < count; i++) {
+        into[at + i] = bytes.getChar(start + 2 * (from + i));
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        into[at + i] = get(from + i);
+      }
+    }
+  }
+
   /** Reads many at once, choosing the width once. */
   void gather(int[] indexes, int count, int[] into) {
     switch (width) {

@@ -1,22 +1,28 @@
 package dev.tidemark.engine.lucene;
 
-import java.util.BitSet;
+import org.apache.lucene.util.FixedBitSet;
 
 /** Where the candidates of one segment come from. Ranges are asked for in rising order. */
 interface RowSource {
-  RowSource ALL = Block::addLive;
+  /** Past every row. */
+  int END = Integer.MAX_VALUE;
 
-  /** Adds the live rows of a range until the block is full, and returns where to go on from. */
-  int fill(Block block, int from, int to, BitSet dead);
+  RowSource ALL = Block::addRange;
 
-  static RowSource of(BitSet rows) {
-    return (block, from, to, dead) -> {
-      for (int row = rows.nextSetBit(from); row >= 0 && row < to; row = rows.nextSetBit(row + 1)) {
-        if (block.isFull()) {
-          return row;
-        }
-        if (!dead.get(row)) {
-          block.add(row, 0);
+  /** Adds rows of a range, live or not, to a block that has room. Returns where to go on from. */
+  int fill(Block block, int from, int to);
+
+  static RowSource of(FixedBitSet rows) {
+    long[] words = rows.getBits();
+    return (block, from, to) -> {
+      long wanted = -1L << from;
+      for (int w = from / Long.SIZE; w <= (to - 1) / Long.SIZE; w++, wanted = -1L) {
+        for (long left = words[w] & wanted; left != 0; left &= left - 1) {
+          int row = w * Long.SIZE + Long.numberOfTrailingZeros(left);
+          if (row >= to || block.isFull()) {
+            return Math.min(row, to);
+          }
+          block.rows[block.size++] = row;
         }
       }
       return to;

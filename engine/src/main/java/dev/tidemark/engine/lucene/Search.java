@@ -16,8 +16,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +44,7 @@ final class Search {
   private final TopHits top;
   private final @Nullable NearestRows nearest;
   private final Block block = new Block();
-  private final BitSet marked = new BitSet(0);
+  private FixedBitSet marks = new FixedBitSet(1);
   private long total;
 
   Search(Query query, long deadlineNanos) {
@@ -91,7 +91,7 @@ final class Search {
     if (source == null) {
       return;
     }
-    var pass = new Pass(rows, dead);
+    var pass = new Pass(segment, dead);
     if (found != null) {
       for (int row : found) {
         pass.scan(source, row, row + 1);
@@ -102,12 +102,11 @@ final class Search {
     pass.flush();
     facets.forEach(facet -> facet.leave(rows));
     if (nearest != null) {
-      nearest.rank(segment, block);
+      nearest.leave(block);
     }
   }
 
   Partial finish(ShardSet shards, List<ShardView> explain) {
-
     return new Partial(shards, total, top.fetch(), counts, explain);
   }
 
@@ -143,13 +142,15 @@ final class Search {
 
   /** The way of one segment's candidates. It touches no column until there is a candidate. */
   private final class Pass {
+    private final OpenSegment segment;
     private final RowsObject rows;
     private final BitSet dead;
     private @Nullable List<ColumnFilter> filters;
     private TopHits.@Nullable InSegment ranking;
 
-    Pass(RowsObject rows, BitSet dead) {
-      this.rows = rows;
+    Pass(OpenSegment segment, BitSet dead) {
+      this.segment = segment;
+      this.rows = segment.rows;
       this.dead = dead;
     }
 
@@ -157,26 +158,30 @@ final class Search {
     RowSource narrowest() {
       List<ColumnFilter> all = filters();
       all.removeIf(filter -> filter.count() == rows.size());
-      all.sort(Comparator.comparingInt(ColumnFilter::count));
+      all.sort((a, b) -> a.count() - b.count());
       if (all.isEmpty() || all.getFirst().count() > rows.size() / SELECTIVE) {
         return RowSource.ALL;
       }
-      marked.clear();
-      all.removeFirst().mark(marked);
-      return RowSource.of(marked);
+      if (all.getFirst().count() == 0) {
+        return (_, _, to) -> to;
+      }
+      marks = FixedBitSet.ensureCapacity(marks, rows.size());
+      return all.removeFirst().rows(marks);
     }
 
-    void scan(RowSource source, ShardSet shards, boolean whole) {
+    void scan(RowSource source, ShardSet shards, boolean whole) throws IOException {
       if (whole) {
         scan(source, 0, rows.size());
       } else {
-        shards.stream().forEach(shard -> scan(source, rows.start(shard), rows.start(shard + 1)));
+        for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+          scan(source, rows.start(shard), rows.start(shard + 1));
+        }
       }
     }
 
-    void scan(RowSource source, int from, int to) {
+    void scan(RowSource source, int from, int to) throws IOException {
       for (int row = from; row < to; ) {
-        row = source.fill(block, row, to, dead);
+        row = source.fill(block, row, to);
         if (block.isFull()) {
           flush();
           checkDeadline();
@@ -184,10 +189,11 @@ final class Search {
       }
     }
 
-    void flush() {
+    void flush() throws IOException {
       for (int f = 0; block.size > 0 && f < filters().size(); f++) {
         filters().get(f).apply(block);
       }
+      block.drop(dead);
       if (block.size == 0) {
         return;
       }
@@ -196,7 +202,7 @@ final class Search {
         facet.count(rows, block);
       }
       if (nearest != null) {
-        nearest.admit(block);
+        nearest.admit(segment, block);
       } else {
         ranking = ranking == null ? top.enter(rows) : ranking;
         ranking.offer(block);

@@ -69,6 +69,18 @@ final class Strings {
     return string;
   }
 
+  /**
+   * Reads a string as big-endian words padded with zeros. It reads whole words, so at least seven
+   * more bytes must follow these strings.
+   */
+  void readWords(int index, int length, long[] into) {
+    int from = offset(index);
+    for (int w = 0, left = length; left > 0; w++, left -= Long.BYTES) {
+      long word = Long.reverseBytes(bytes.getLong(from + Long.BYTES * w));
+      into[w] = left < Long.BYTES ? word & ~(-1L >>> (Byte.SIZE * left)) : word;
+    }
+  }
+
   /** Compares a string with {@code other}, as unsigned bytes. */
   int compare(int index, byte[] other) {
     int from = offset(index);

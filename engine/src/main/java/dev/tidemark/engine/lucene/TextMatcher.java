@@ -1,14 +1,10 @@
 package dev.tidemark.engine.lucene;
 
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 
 /** Walks forward through the rows of one segment that match some terms. */
 abstract sealed class TextMatcher implements RowSource {
-  private static final int END = Integer.MAX_VALUE;
-
   /** The match that it is on. */
   private int row = -1;
 
@@ -17,7 +13,7 @@ abstract sealed class TextMatcher implements RowSource {
   }
 
   static TextMatcher allOf(List<TextMatcher> parts) {
-    parts.sort(Comparator.comparingLong(TextMatcher::cost));
+    parts.sort((a, b) -> Long.compare(a.cost(), b.cost()));
     return new All(parts.toArray(new TextMatcher[0]));
   }
 
@@ -26,16 +22,14 @@ abstract sealed class TextMatcher implements RowSource {
   }
 
   @Override
-  public final int fill(Block block, int from, int to, BitSet dead) {
+  public int fill(Block block, int from, int to) {
     int next = from;
     while (!block.isFull()) {
       int match = seek(next);
       if (match >= to) {
         return to;
       }
-      if (!dead.get(match)) {
-        block.add(match, TextIndex.score(weight()));
-      }
+      block.add(match, TextIndex.score(weight()));
       next = match + 1;
     }
     return next;
@@ -59,35 +53,36 @@ abstract sealed class TextMatcher implements RowSource {
 
   private static final class Term extends TextMatcher {
     private final int count;
-    private final Numbers rows;
+    private final RowList rows;
     private final Numbers weights;
-    private int index = -1;
 
     Term(int count, Numbers rows, Numbers weights) {
       this.count = count;
-      this.rows = rows;
+      this.rows = new RowList(rows, 0, count);
       this.weights = weights;
     }
 
-    /** Gallops: doubles its step until it is past the target, and then halves it. */
+    /** A term that is searched for alone needs no seeking, and is copied in runs. */
+    @Override
+    public int fill(Block block, int from, int to) {
+      int first = block.size;
+      int next = rows.fill(block, from, to);
+      int added = block.size - first;
+      weights.read(rows.place() - added, added, block.scratch, first);
+      for (int i = first; i < block.size; i++) {
+        block.scores[i] = TextIndex.score(block.scratch[i]);
+      }
+      return next;
+    }
+
     @Override
     int advance(int target) {
-      int step = 1;
-      while (index + step < count && rows.get(index + step) < target) {
-        index += step;
-        step *= 2;
-      }
-      for (step /= 2; step > 0; step /= 2) {
-        if (index + step < count && rows.get(index + step) < target) {
-          index += step;
-        }
-      }
-      return ++index < count ? rows.get(index) : END;
+      return rows.seek(target);
     }
 
     @Override
     int weight() {
-      return weights.get(index);
+      return weights.get(rows.place());
     }
 
     @Override
