@@ -16,6 +16,8 @@ paths:
       tags: [Collections]
       summary: List the collections that the token covers
       security: [{token: [monitor]}, {token: [search]}, {token: [write]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/allow_partial'
       responses:
         '200':
           description: OK
@@ -71,10 +73,7 @@ paths:
       summary: Search one whole version
       security: [{token: [search]}, {token: [write]}, {token: [admin]}]
       parameters:
-        - name: Tidemark-Want-Entries
-          in: header
-          description: With any value, asks for the Tidemark-Entries header.
-          schema: {type: string}
+        - $ref: '#/components/parameters/want_entries'
       requestBody:
         content:
           application/json:
@@ -104,6 +103,7 @@ paths:
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/want_entries'
       requestBody:
         required: true
         description: JSON Lines, up to 32 MiB and 200,000 rows of up to 1 MiB each.
@@ -129,6 +129,7 @@ paths:
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/want_entries'
       requestBody:
         required: true
         content:
@@ -248,6 +249,8 @@ paths:
       tags: [Cluster]
       summary: Show the control plane
       security: [{token: [monitor]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/allow_partial'
       responses:
         '200':
           description: OK
@@ -262,6 +265,8 @@ paths:
       tags: [Cluster]
       summary: List the query nodes and their memory
       security: [{token: [monitor]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/allow_partial'
       responses:
         '200': {$ref: '#/components/responses/NodeList'}
         default: {$ref: '#/components/responses/Error'}
@@ -298,6 +303,22 @@ paths:
       security: [{token: [admin]}]
       responses:
         '200': {$ref: '#/components/responses/NodeList'}
+        default: {$ref: '#/components/responses/Error'}
+
+  /v1/cells/{cell}:
+    parameters:
+      - $ref: '#/components/parameters/cell'
+    delete:
+      operationId: forget_cell
+      tags: [Cluster]
+      summary: Forget a cell that is stopped for good, and free its names
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The cells that are left
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/CellList'}
         default: {$ref: '#/components/responses/Error'}
 
   /metrics:
@@ -407,6 +428,19 @@ components:
       schema: {oneOf: [{$ref: '#/components/schemas/Count'}, {const: current}]}
     node: {name: node, in: path, required: true, schema: {type: string}}
     file: {name: file, in: path, required: true, schema: {type: string}}
+    cell: {name: cell, in: path, required: true, schema: {$ref: '#/components/schemas/CellName'}}
+    want_entries:
+      name: Tidemark-Want-Entries
+      in: header
+      description: With any value, asks for the Tidemark-Entries header.
+      schema: {type: string}
+    allow_partial:
+      name: Tidemark-Allow-Partial
+      in: header
+      description: >-
+        With any value, a cell that does not answer is listed in `unreachable`. Without it, the
+        call gets 503.
+      schema: {type: string}
     idempotency_key:
       name: Idempotency-Key
       in: header
@@ -422,6 +456,10 @@ components:
       content: {application/json: {schema: {$ref: '#/components/schemas/NodeList'}}}
     Saved:
       description: The change is saved
+      headers:
+        Tidemark-Entries:
+          description: Where there are cells, the URLs of the collection's entries, separated by spaces.
+          schema: {type: string}
       content: {application/json: {schema: {$ref: '#/components/schemas/Saved'}}}
     Error:
       description: A refusal. Retryable ones are 429 or 503.
@@ -615,6 +653,9 @@ components:
         copies: {type: integer, minimum: 1, maximum: 16, default: 2}
         fields: {$ref: '#/components/schemas/Fields'}
         indexes: {type: object, additionalProperties: {$ref: '#/components/schemas/IndexRequest'}}
+        cell:
+          description: The cell to hold it, if not the one with most room.
+          $ref: '#/components/schemas/CellName'
         expected_bytes:
           description: How large one copy is expected to grow, to guide its first placement.
           $ref: '#/components/schemas/Count'
@@ -807,6 +848,7 @@ components:
       required: [collections]
       properties:
         collections: {type: array, items: {$ref: '#/components/schemas/CollectionSummary'}}
+        unreachable: {$ref: '#/components/schemas/Unreachable'}
 
     CollectionSummary:
       type: object
@@ -814,6 +856,9 @@ components:
         [name, shards, copies, current, next, saved, state, blocked, lag_ms, segments, bytes]
       properties:
         name: {$ref: '#/components/schemas/CollectionName'}
+        cell:
+          description: Absent in a cluster of one cell.
+          $ref: '#/components/schemas/CellName'
         shards: {type: integer}
         copies: {type: integer}
         current: {$ref: '#/components/schemas/Target'}
@@ -838,6 +883,9 @@ components:
          fields, indexes, waits, retained, outdated_indexes, placement, entries]
       properties:
         name: {$ref: '#/components/schemas/CollectionName'}
+        cell:
+          description: Absent in a cluster of one cell.
+          $ref: '#/components/schemas/CellName'
         shards: {type: integer}
         copies: {type: integer}
         current: {$ref: '#/components/schemas/Target'}
@@ -925,6 +973,7 @@ components:
       required: [nodes]
       properties:
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeStatus'}}
+        unreachable: {$ref: '#/components/schemas/Unreachable'}
 
     NodeStatus:
       type: object
@@ -934,6 +983,9 @@ components:
          failed_free_bytes, copies, load]
       properties:
         id: {type: string}
+        cell:
+          description: Absent in a cluster of one cell.
+          $ref: '#/components/schemas/CellName'
         url: {type: string}
         machine: {type: string}
         zone: {type: string}
@@ -960,7 +1012,49 @@ components:
         copies: {type: integer}
         load: {description: The share of its cores that searches use., type: number}
 
+    Coordinators:
+      type: array
+      items:
+        type: object
+        required: [id, address, up]
+        properties:
+          id: {type: string}
+          address: {type: string}
+          up: {type: boolean}
+
+    CellStatus:
+      type: object
+      required: [name, leader, term, coordinators, nodes_up, nodes_down, workers, collections]
+      properties:
+        name: {$ref: '#/components/schemas/CellName'}
+        leader: {type: string}
+        term: {$ref: '#/components/schemas/Count'}
+        coordinators: {$ref: '#/components/schemas/Coordinators'}
+        nodes_up: {type: integer}
+        nodes_down: {type: integer}
+        workers: {type: integer}
+        collections: {type: integer}
+
+    CellList:
+      type: object
+      required: [cells]
+      properties:
+        cells: {type: array, items: {$ref: '#/components/schemas/CellName'}}
+
+    Unreachable:
+      description: The cells that this answer lacks. Absent if there are none.
+      type: array
+      items:
+        type: object
+        required: [cell, message]
+        properties:
+          cell: {$ref: '#/components/schemas/CellName'}
+          message: {type: string}
+
     ClusterStatus:
+      description: >-
+        With several cells the counts are sums, and the coordinators are those of the first cell
+        that answered.
       type: object
       required:
         [leader, term, coordinators, nodes_up, nodes_down, workers, collections, rolling, blocked,
@@ -968,21 +1062,18 @@ components:
       properties:
         leader: {type: string}
         term: {$ref: '#/components/schemas/Count'}
-        coordinators:
-          type: array
-          items:
-            type: object
-            required: [id, address, up]
-            properties:
-              id: {type: string}
-              address: {type: string}
-              up: {type: boolean}
+        coordinators: {$ref: '#/components/schemas/Coordinators'}
         nodes_up: {type: integer}
         nodes_down: {type: integer}
         workers: {type: integer}
         collections: {type: integer}
         rolling: {type: integer}
         blocked: {type: integer}
+        cells:
+          description: Those that answered. Absent in a cluster of one cell.
+          type: array
+          items: {$ref: '#/components/schemas/CellStatus'}
+        unreachable: {$ref: '#/components/schemas/Unreachable'}
         freshness:
           description: >-
             A histogram of the time from saving a seal until it was in current, since the term
@@ -1020,6 +1111,7 @@ components:
             retryable: {type: boolean}
 
     CollectionName: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$'}
+    CellName: {$ref: '#/components/schemas/CollectionName'}
     Count: {type: integer, format: int64, minimum: 0}
     Empty: {type: object, maxProperties: 0}
     Shards: {description: Shard numbers and ranges., type: string, examples: ['0-15,20']}

@@ -40,6 +40,10 @@ public final class Checks {
     return name("collection", name, COLLECTION, "a letter or digit");
   }
 
+  public static String cellName(String name) {
+    return name("cell", name, COLLECTION, "a letter or digit");
+  }
+
   public static String idempotencyKey(String key) {
     if (key.isEmpty()
         || key.length() > Limits.MAX_IDEMPOTENCY_KEY_CHARS

@@ -1,5 +1,6 @@
 package dev.tidemark.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -21,6 +22,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param copies 2 if left out
  * @param indexes settings of text and vector fields, where the defaults will not do
  * @param expectedBytes how large one copy is expected to grow, to guide its first placement, or 0
+ * @param cell the cell to hold it, if not the one with most room
  */
 public record CreateRequest(
     @Nullable Integer shards,
@@ -29,11 +31,24 @@ public record CreateRequest(
         @JsonDeserialize(using = FieldsJson.Reader.class)
         List<Field> fields,
     @Nullable Map<String, IndexRequest> indexes,
-    long expectedBytes) {
+    long expectedBytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell) {
 
   public CreateRequest {
     fields = Checks.list("fields", Checks.required("fields", fields), Limits.MAX_FIELDS);
     Checks.between("expected_bytes", expectedBytes, 0, 1L << 50);
+    if (cell != null) {
+      Checks.cellName(cell);
+    }
+  }
+
+  public CreateRequest(
+      @Nullable Integer shards,
+      @Nullable Integer copies,
+      List<Field> fields,
+      @Nullable Map<String, IndexRequest> indexes,
+      long expectedBytes) {
+    this(shards, copies, fields, indexes, expectedBytes, null);
   }
 
   public static CreateRequest of(int shards, int copies, List<Field> fields) {
@@ -41,7 +56,11 @@ public record CreateRequest(
   }
 
   public CreateRequest withExpectedBytes(long bytes) {
-    return new CreateRequest(shards, copies, fields, indexes, bytes);
+    return new CreateRequest(shards, copies, fields, indexes, bytes, cell);
+  }
+
+  public CreateRequest inCell(String name) {
+    return new CreateRequest(shards, copies, fields, indexes, expectedBytes, name);
   }
 
   /** The valid spec, with id 0 and its fields in the order given, or a {@code bad_request}. */

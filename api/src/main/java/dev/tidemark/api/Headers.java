@@ -5,11 +5,14 @@ public final class Headers {
   /** Makes a repeated write the same change. */
   public static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
-  /** On a search, with any value: asks for {@link #ENTRIES}. */
+  /** With any value, asks for {@link #ENTRIES}: on a search, or a write where there are cells. */
   public static final String WANT_ENTRIES = "Tidemark-Want-Entries";
 
   /** The URLs of the collection's entries, separated by spaces. */
   public static final String ENTRIES = "Tidemark-Entries";
+
+  /** With any value: a list may leave out cells that do not answer, and then names them. */
+  public static final String ALLOW_PARTIAL = "Tidemark-Allow-Partial";
 
   private Headers() {}
 }

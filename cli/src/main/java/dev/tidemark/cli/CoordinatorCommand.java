@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.CoordinatorProcess;
 import dev.tidemark.coordinator.group.Member;
@@ -7,6 +8,7 @@ import dev.tidemark.core.planner.PlannerSettings;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -71,6 +73,26 @@ final class CoordinatorCommand extends ServerCommand {
       description = "Log entries between snapshots. Default: ${DEFAULT-VALUE}.")
   int snapshotEvery = CoordinatorConfig.DEFAULT_SNAPSHOT_EVERY;
 
+  @ArgGroup(exclusive = false)
+  @Nullable Joining joining;
+
+  static final class Joining {
+    @Option(
+        names = "--cell",
+        required = true,
+        paramLabel = "NAME",
+        description = "Be this cell of a larger service. The first cell takes neither option.")
+    String cell;
+
+    @Option(
+        names = "--join",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "The first cell's coordinators.")
+    List<String> first = List.of();
+  }
+
   @Override
   Running start() throws IOException {
     List<Member> group = members.stream().map(Member::parse).toList();
@@ -84,7 +106,10 @@ final class CoordinatorCommand extends ServerCommand {
                 httpPort == null ? null : address(host, httpPort),
                 new PlannerSettings(replaceAfterMs, epochMs, gatherAt, spanBytes, maxSegmentBytes),
                 snapshotEvery,
-                wireOptions()));
+                wireOptions(),
+                joining == null
+                    ? null
+                    : new CoordinatorConfig.Joining(Checks.cellName(joining.cell), joining.first)));
     return new Running(coordinator::close, coordinator.stopped());
   }
 

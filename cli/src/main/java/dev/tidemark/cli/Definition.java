@@ -30,8 +30,11 @@ final class Definition {
   @Option(names = "--copies", paramLabel = "N", description = "Of each shard. Default: 2.")
   @Nullable Integer copies;
 
+  @Option(names = "--cell", paramLabel = "NAME", description = "Default: the one with most room.")
+  @Nullable String cell;
+
   CreateRequest with(List<Field> allFields) {
-    return new CreateRequest(shards, copies, allFields, null, 0);
+    return new CreateRequest(shards, copies, allFields, null, 0, cell);
   }
 
   /** Fields as {@code --field} takes them. */

@@ -67,7 +67,7 @@ final class DrainCommand extends ClientCommand {
     long seconds = Objects.requireNonNullElse(waitSeconds, defaultSeconds);
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
     while (true) {
-      NodeStatus status = find(admin.nodes());
+      NodeStatus status = find(admin);
       if (done.test(status)) {
         return status;
       }
@@ -86,6 +86,13 @@ final class DrainCommand extends ClientCommand {
     return status.draining()
         ? safety + ". The drain goes on. If it is stuck, the other nodes are too few or too full"
         : safety;
+  }
+
+  /** Another cell's outage does not hold a drain up. */
+  private NodeStatus find(Admin admin) {
+    List<NodeStatus> reached = admin.reachableNodes().nodes();
+    return find(
+        reached.stream().anyMatch(each -> each.id().equals(node)) ? reached : admin.nodes());
   }
 
   private NodeStatus find(List<NodeStatus> nodes) {

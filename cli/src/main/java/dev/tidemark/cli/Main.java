@@ -47,6 +47,7 @@ public final class Main {
           CopiesCommand.class,
           DropCommand.class,
           DrainCommand.class,
+          ForgetCellCommand.class,
           BenchCommand.class,
           BackupCommands.Take.class,
           BackupCommands.Restore.class,

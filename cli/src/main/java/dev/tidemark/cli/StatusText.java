@@ -14,12 +14,22 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's reports, for people. */
 final class StatusText {
   private StatusText() {}
 
   static String cluster(ClusterStatus cluster) {
+    if (cluster.cells().isEmpty()) {
+      return group(cluster.asCell(""));
+    }
+    return cluster.cells().stream()
+        .map(cell -> "Cell " + cell.name() + ". " + group(cell))
+        .collect(Collectors.joining());
+  }
+
+  private static String group(ClusterStatus.Cell cluster) {
     String members =
         cluster.coordinators().stream()
             .map(member -> member.id() + (member.up() ? "" : " (down)"))
@@ -45,7 +55,7 @@ final class StatusText {
     for (NodeStatus node : nodes) {
       Memory memory = node.memory();
       table.add(
-          node.id(),
+          inCell(node.id(), node.cell()),
           !node.up() ? "down" : node.draining() ? "draining" : "up",
           node.copies(),
           ByteSize.format(node.budgetBytes()),
@@ -83,7 +93,7 @@ final class StatusText {
         .forEach(
             c ->
                 table.add(
-                    c.name(),
+                    inCell(c.name(), c.cell()),
                     word(c.state())
                         + (c.blocked() == null ? "" : ": " + c.blocked().cause().code()),
                     c.current().version(),
@@ -102,7 +112,7 @@ final class StatusText {
     Target next = status.next();
     return "%s is %s. Current is version %d, through seal %d%s. The newest saved seal is %d."
         .formatted(
-            status.name(),
+            inCell(status.name(), status.cell()),
             word(status.state()),
             status.current().version(),
             status.current().through(),
@@ -151,6 +161,10 @@ final class StatusText {
     }
     facts.add("for " + time(wait.waitingMs()));
     return "%s\n  (%s)\n  What would help: %s".formatted(wait.message(), facts, wait.remedy());
+  }
+
+  private static String inCell(String name, @Nullable String cell) {
+    return cell == null ? name : name + " (" + cell + ")";
   }
 
   private static String time(long ms) {

@@ -28,6 +28,12 @@ final class UpCommand implements Callable<Integer> {
       description = "The first query node's HTTP port, or 0 for any. Default: ${DEFAULT-VALUE}.")
   int port;
 
+  @Option(
+      names = "--cells",
+      paramLabel = "N",
+      description = "Each has its own coordinators, --workers and --nodes. Default: 1.")
+  int cells = 1;
+
   @Option(names = "--nodes", paramLabel = "N", description = "Query nodes. Default: 3.")
   int nodes = 3;
 
@@ -58,6 +64,7 @@ final class UpCommand implements Callable<Integer> {
     ClusterOptions options =
         LocalCluster.in(dir)
             .port(port)
+            .cells(cells)
             .nodes(nodes)
             .memory(memory)
             .workers(workers)

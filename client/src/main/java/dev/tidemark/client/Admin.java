@@ -1,8 +1,10 @@
 package dev.tidemark.client;
 
+import dev.tidemark.api.CellList;
 import dev.tidemark.api.CollectionList;
 import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Headers;
 import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.NodeList;
 import dev.tidemark.api.VersionListing;
@@ -74,6 +76,27 @@ public final class Admin {
     return calls.json("GET", "/v1/collections", null, CollectionList.class).collections();
   }
 
+  /**
+   * Like {@link #collections}, but it names a cell that does not answer, and does not wait for it.
+   */
+  public CollectionList reachableCollections() {
+    return partial("/v1/collections", CollectionList.class);
+  }
+
+  /** Like {@link #reachableCollections}, for {@link #nodes}. */
+  public NodeList reachableNodes() {
+    return partial("/v1/nodes", NodeList.class);
+  }
+
+  /** Like {@link #reachableCollections}, for {@link #cluster}. */
+  public ClusterStatus reachableCluster() {
+    return partial("/v1/cluster", ClusterStatus.class);
+  }
+
+  private <T> T partial(String path, Class<T> type) {
+    return calls.json("GET", path, calls.headersWith(Headers.ALLOW_PARTIAL, "1"), null, type);
+  }
+
   /** A retained version's segments and indexes. */
   public VersionListing version(String collection, long version) {
     return calls.json(
@@ -115,6 +138,13 @@ public final class Admin {
   /** Forgets a node that is down and holds no copies. */
   public List<NodeStatus> forget(String node) {
     return onNodes("DELETE", "/" + segment(node));
+  }
+
+  /**
+   * Forgets a cell that is stopped for good, frees its names, and returns the cells that are left.
+   */
+  public List<String> forgetCell(String cell) {
+    return calls.json("DELETE", "/v1/cells/" + segment(cell), null, CellList.class).cells();
   }
 
   private List<NodeStatus> onNodes(String method, String rest) {

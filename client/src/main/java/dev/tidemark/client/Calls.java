@@ -54,8 +54,8 @@ final class Calls implements AutoCloseable {
     return headers;
   }
 
-  Reply send(Request request) {
-    return send(request, List::of, timeout);
+  Reply send(Request request, Supplier<List<Node>> preferred) {
+    return send(request, preferred, timeout);
   }
 
   Reply send(Request request, Supplier<List<Node>> preferred, Duration limit) {
@@ -64,9 +64,18 @@ final class Calls implements AutoCloseable {
   }
 
   <T> T json(String method, String path, @Nullable Object body, Class<T> type) {
+    return json(method, path, common, body, type);
+  }
+
+  <T> T json(
+      String method,
+      String path,
+      Map<String, String> headers,
+      @Nullable Object body,
+      Class<T> type) {
     byte[] bytes = body == null ? new byte[0] : Json.write(body);
     Duration patience = method.equals("GET") ? PATIENCE.dividedBy(4) : PATIENCE;
-    return send(new Request(method, path, common, bytes, patience)).read(type);
+    return send(new Request(method, path, headers, bytes, patience), List::of).read(type);
   }
 
   <T> CompletableFuture<T> async(Supplier<T> call) {

@@ -15,6 +15,7 @@ final class KnownCollection {
   private final String searchPath;
   private final AtomicLong seen = new AtomicLong();
   private volatile List<Node> entries = List.of();
+  private volatile boolean inOneOfSeveralCells;
   private volatile long refreshedAt = System.nanoTime() - REFRESH_NANOS;
 
   KnownCollection(String name) {
@@ -46,5 +47,20 @@ final class KnownCollection {
     entries = latest;
     refreshedAt = System.nanoTime();
     window.fit(latest.size());
+  }
+
+  /** Any node of its cell would do, and with one cell that is any node at all. */
+  List<Node> entriesForWrites() {
+    return inOneOfSeveralCells ? entries : List.of();
+  }
+
+  boolean wantsEntriesForWrites() {
+    return !inOneOfSeveralCells || wantsEntries();
+  }
+
+  /** Only a service of several cells names entries in its reply to a write. */
+  void setEntriesForWrites(List<Node> latest) {
+    inOneOfSeveralCells = true;
+    setEntries(latest);
   }
 }

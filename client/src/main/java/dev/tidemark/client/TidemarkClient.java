@@ -123,7 +123,7 @@ public final class TidemarkClient implements AutoCloseable {
    * the same key settles it.
    */
   public long write(String collection, byte[] jsonLines, String idempotencyKey) {
-    return save(Calls.collectionPath(collection) + "/rows", jsonLines, idempotencyKey);
+    return save(collection, "/rows", jsonLines, idempotencyKey);
   }
 
   public CompletableFuture<Long> writeAsync(String collection, Batch batch) {
@@ -137,10 +137,10 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Saves a change whose objects one's own pipeline has uploaded, and returns its number. */
   public long submit(String collection, ChangeRequest change, String idempotencyKey) {
-    return save(Calls.collectionPath(collection) + "/changes", Json.write(change), idempotencyKey);
+    return save(collection, "/changes", Json.write(change), idempotencyKey);
   }
 
-  private long save(String path, byte[] body, String key) {
+  private long save(String collection, String call, byte[] body, String key) {
     if (body.length > Limits.MAX_WRITE_BYTES) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE, "a write takes at most " + Limits.MAX_WRITE_BYTES + " bytes");
@@ -149,10 +149,17 @@ public final class TidemarkClient implements AutoCloseable {
     Duration patience = Duration.ofMillis(1_000 + body.length / 1_000);
     Map<String, String> headers =
         calls.headersWith(Headers.IDEMPOTENCY_KEY, Checks.idempotencyKey(key));
-    return calls
-        .send(new Request("POST", path, headers, body, patience))
-        .read(WriteResponse.class)
-        .change();
+    KnownCollection known = known(collection);
+    if (routeToEntries && known.wantsEntriesForWrites()) {
+      headers.put(Headers.WANT_ENTRIES, "1");
+    }
+    String path = Calls.collectionPath(collection) + call;
+    Reply reply =
+        calls.send(new Request("POST", path, headers, body, patience), known::entriesForWrites);
+    if (reply.entries() != null) {
+      known.setEntriesForWrites(calls.nodes().learn(reply.entries()));
+    }
+    return reply.read(WriteResponse.class).change();
   }
 
   /** The newest version of a collection that this client has seen, or 0. */

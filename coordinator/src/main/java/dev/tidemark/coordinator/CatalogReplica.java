@@ -6,17 +6,33 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /** This member's copy of the committed catalog. */
 final class CatalogReplica implements Replica {
+  private final Consumer<Cells> announce;
   private Catalog catalog = new Catalog();
+  private Optional<Cells> announced = Optional.empty();
+
+  /** {@code announce} is told of each change of the cells, before the entry counts as applied. */
+  CatalogReplica(Consumer<Cells> announce) {
+    this.announce = announce;
+  }
 
   @Override
   public synchronized boolean apply(byte[] entry) {
-    return switch (Format.decode(entry, LogEntry.class)) {
+    boolean accepted = apply(Format.decode(entry, LogEntry.class));
+    announceCells();
+    return accepted;
+  }
+
+  private boolean apply(LogEntry entry) {
+    return switch (entry) {
       case LogEntry.Planned(Batch batch) -> catalog.apply(batch);
       case LogEntry.Restored(CatalogImage backup, long base) -> {
         CatalogImage live = catalog.image();
@@ -27,6 +43,14 @@ final class CatalogReplica implements Replica {
         yield possible;
       }
     };
+  }
+
+  private void announceCells() {
+    Optional<Cells> cells = catalog.directory().cells();
+    if (!cells.equals(announced)) {
+      announced = cells;
+      cells.ifPresent(announce);
+    }
   }
 
   synchronized CatalogImage image() {
@@ -44,6 +68,7 @@ final class CatalogReplica implements Replica {
     var restored = new Catalog(Format.unpack(snapshot, CatalogImage.class));
     synchronized (this) {
       catalog = restored;
+      announceCells();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.planner.PlannerSettings;
+import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.wire.WireOptions;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param listen the {@code host:port} to bind, or null for its own address in {@code members}
  * @param admin the {@code host:port} for health checks and metrics, or null for none
  * @param snapshotEvery the fewest log entries between two snapshots
+ * @param joining null for a cluster on its own, and for the first cell
  */
 public record CoordinatorConfig(
     String id,
@@ -25,7 +27,23 @@ public record CoordinatorConfig(
     @Nullable String admin,
     PlannerSettings planner,
     int snapshotEvery,
-    WireOptions wire) {
+    WireOptions wire,
+    @Nullable Joining joining) {
+
+  /**
+   * Makes the group one more cell of a service.
+   *
+   * @param first the addresses of the first cell's coordinators
+   */
+  public record Joining(String cell, List<String> first) {
+    public Joining {
+      first = List.copyOf(first);
+      if (cell.equals(CellId.FIRST.name())) {
+        throw new IllegalArgumentException("the first cell joins no other, so choose another name");
+      }
+    }
+  }
+
   public static final int DEFAULT_SNAPSHOT_EVERY = 20_000;
 
   public CoordinatorConfig {
@@ -56,6 +74,7 @@ public record CoordinatorConfig(
         null,
         PlannerSettings.DEFAULTS,
         DEFAULT_SNAPSHOT_EVERY,
-        WireOptions.DEFAULT);
+        WireOptions.DEFAULT,
+        null);
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.ClusterStatus;
@@ -21,10 +22,12 @@ import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +38,9 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Inbox inbox = new Inbox();
-  private final CatalogReplica replica = new CatalogReplica();
+
   private final PeerServer peers = new PeerServer(new Peers());
+  private final CatalogReplica replica = new CatalogReplica(peers::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
   private final Wire wire;
   private final Roster roster;
@@ -75,9 +79,14 @@ public final class CoordinatorProcess implements AutoCloseable {
                     replica,
                     new LogNews()));
         PlannerLoop planner =
-            parts.own(new PlannerLoop(inbox, config.planner(), new Surroundings(), this::fail));
+            parts.own(
+                new PlannerLoop(
+                    inbox, config.planner(), new Surroundings(config.joining()), this::fail));
         metrics.watch(log, inbox, planner);
         listen(config);
+        if (config.joining() != null) {
+          parts.own(new Envoy(config, config.joining(), inbox));
+        }
       } catch (IOException | RuntimeException e) {
         close();
         throw e;
@@ -195,6 +204,18 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private final class Surroundings implements PlannerLoop.Surroundings {
+    private final CoordinatorConfig.@Nullable Joining joining;
+
+    Surroundings(CoordinatorConfig.@Nullable Joining joining) {
+      this.joining = joining;
+    }
+
+    @Override
+    public Optional<Call<?>> opening() {
+      return Optional.ofNullable(joining)
+          .map(to -> new Call.Enrol(new CellId(to.cell(), roster.group(), 0)));
+    }
+
     @Override
     public long leadingTerm() {
       return log.leadingTerm();

@@ -3,9 +3,11 @@ package dev.tidemark.coordinator;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.planner.PlannerSettings;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +29,11 @@ final class PlannerLoop implements AutoCloseable {
     long leadingTerm();
 
     CatalogImage committed();
+
+    /** A call that each planner takes before any other. Its answer is not used. */
+    default Optional<Call<?>> opening() {
+      return Optional.empty();
+    }
 
     /** Says whether the catalog accepted the batch, and then wakes the inbox. */
     CompletableFuture<Boolean> append(Batch batch);

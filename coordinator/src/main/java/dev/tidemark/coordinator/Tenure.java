@@ -45,6 +45,7 @@ final class Tenure {
         };
     leader = new Leader(new Catalog(around.committed()), settings, io, around.nowMs());
     around.peers().forEach(leader::connected);
+    around.opening().ifPresent(call -> call(new Inbox.Called<>(call, new CompletableFuture<>())));
   }
 
   long raftTerm() {

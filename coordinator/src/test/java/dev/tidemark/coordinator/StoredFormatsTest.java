@@ -44,7 +44,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   private static final long TAKEN_AT_MS = 1_800_000_000_000L;
 
   @TempDir Path dir;
-  private final CatalogReplica replica = new CatalogReplica();
+  private final CatalogReplica replica = new CatalogReplica(_ -> {});
   private Shop shop;
   private int batchesInSnapshot;
 

@@ -26,7 +26,7 @@ class CoordinatorTlsTest {
     var wire = new WireOptions(tls, false, null);
     return CoordinatorProcess.start(
         new CoordinatorConfig(
-            id, members, dir.resolve(id), null, null, PlannerSettings.DEFAULTS, 1_000, wire));
+            id, members, dir.resolve(id), null, null, PlannerSettings.DEFAULTS, 1_000, wire, null));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 public final class ClusterOptions {
   final Path dir;
   int port;
+  int cells = 1;
   int coordinators = 3;
   int workers = 1;
   int nodes = 3;
@@ -30,6 +31,13 @@ public final class ClusterOptions {
   public ClusterOptions port(int port) {
     require(port >= 0 && port <= 65_535, "the port must be from 0 to 65535");
     this.port = port;
+    return this;
+  }
+
+  /** Each cell has the given numbers of coordinators, workers and nodes. The default is 1. */
+  public ClusterOptions cells(int count) {
+    require(count >= 1, "a cluster needs at least one cell");
+    this.cells = count;
     return this;
   }
 
@@ -100,6 +108,13 @@ public final class ClusterOptions {
 
   List<String> jvmFlagsOf(Role role) {
     return jvmFlags.getOrDefault(role, List.of());
+  }
+
+  /** Every cell but the first keeps its files in a folder of its own. */
+  String storeOf(String cell) {
+    return cell.equals(Member.FIRST_CELL)
+        ? store
+        : store.replaceFirst(store.contains("://") ? "/?(?=\\?|$)" : "/?$", "/" + cell);
   }
 
   Path faultsFile(String id) {

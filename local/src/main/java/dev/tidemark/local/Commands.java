@@ -21,12 +21,12 @@ final class Commands {
   private static final long NODE_HEAP_ALLOWANCE = 192L << 20;
 
   private final ClusterOptions options;
-  private final List<Member> coordinators;
+  private final Layout layout;
   private final Path classPathFile;
 
-  Commands(ClusterOptions options, List<Member> coordinators) throws IOException {
+  Commands(ClusterOptions options, Layout layout) throws IOException {
     this.options = options;
-    this.coordinators = coordinators;
+    this.layout = layout;
     this.classPathFile = options.dir.resolve("classpath.args");
     String classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
@@ -68,17 +68,24 @@ final class Commands {
   }
 
   private List<String> argumentsOf(Member member, long memoryBytes) {
-    String group = "--coordinators=" + join(Member::address);
-    String store = "--store=" + options.store;
+    String group = "--coordinators=" + join(member.cell(), Member::address);
+    String store = "--store=" + options.storeOf(member.cell());
     return switch (member.role()) {
-      case COORDINATOR -> List.of("--members=" + join(c -> c.id() + "=" + c.address()));
+      case COORDINATOR -> coordinatorOf(member.cell());
       case WORKER -> List.of(group, store);
       case NODE -> List.of(group, store, "--memory=" + memoryBytes, "--machine=" + member.id());
     };
   }
 
-  private String join(Function<Member, String> part) {
-    return coordinators.stream().map(part).collect(Collectors.joining(","));
+  private List<String> coordinatorOf(String cell) {
+    String members = "--members=" + join(cell, c -> c.id() + "=" + c.address());
+    return cell.equals(Member.FIRST_CELL)
+        ? List.of(members)
+        : List.of(members, "--cell=" + cell, "--join=" + join(Member.FIRST_CELL, Member::address));
+  }
+
+  private String join(String cell, Function<Member, String> part) {
+    return layout.coordinators(cell).stream().map(part).collect(Collectors.joining(","));
   }
 
   /** A JVM sizes its heap and thread pools for the whole machine, which here it shares. */
@@ -87,7 +94,10 @@ final class Commands {
     return switch (role) {
       case COORDINATOR -> limits(Math.min(cores, 4), 1L << 30);
       case WORKER -> limits(Math.min(cores, 8), 2L << 30);
-      case NODE -> limits(Math.max(2, cores / options.nodes), NODE_HEAP_ALLOWANCE + memoryBytes);
+      case NODE ->
+          limits(
+              Math.max(2, cores / (options.nodes * options.cells)),
+              NODE_HEAP_ALLOWANCE + memoryBytes);
     };
   }
 

@@ -31,7 +31,15 @@ final class Layout {
       members.put(member.id(), member);
       taken.addAll(List.of(member.port(), member.httpPort()));
     }
-    long group = members.values().stream().filter(m -> m.role() == Role.COORDINATOR).count();
+    long cells = members.values().stream().map(Member::cell).distinct().count();
+    if (cells > options.cells) {
+      throw new LocalClusterException(
+          "%s holds %d cells, not %d".formatted(options.dir, cells, options.cells));
+    }
+    long group =
+        members.values().stream()
+            .filter(m -> m.role() == Role.COORDINATOR && m.cell().equals(Member.FIRST_CELL))
+            .count();
     if (group != 0 && group != options.coordinators) {
       throw new LocalClusterException(
           "%s holds a group of %d coordinators, not %d"
@@ -49,11 +57,11 @@ final class Layout {
     return Files.exists(file) ? JsonFiles.read(file, Stored.class).members() : List.of();
   }
 
-  /** The role's {@code number}th member, on ports that are free now. */
-  Member place(Role role, int number) {
-    String id = role.id(number);
+  /** The role's {@code number}th member in a cell, on ports that are free now. */
+  Member place(String cell, Role role, int number) {
+    String id = Member.id(cell, role, number);
     Member old = members.getOrDefault(id, new Member(role, id, 0, 0));
-    boolean first = role == Role.NODE && number == 1 && firstNodePort != 0;
+    boolean first = id.equals(Role.NODE.id(1)) && firstNodePort != 0;
     var member =
         new Member(
             role, id, keepOrMove(old.port()), first ? firstNodePort : keepOrMove(old.httpPort()));
@@ -63,6 +71,12 @@ final class Layout {
     }
     members.put(id, member);
     return member;
+  }
+
+  List<Member> coordinators(String cell) {
+    return members.values().stream()
+        .filter(m -> m.role() == Role.COORDINATOR && m.cell().equals(cell))
+        .toList();
   }
 
   void save() {

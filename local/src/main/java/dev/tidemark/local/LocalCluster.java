@@ -72,15 +72,21 @@ public final class LocalCluster implements AutoCloseable {
       Files.createDirectories(faults);
     }
     layout = new Layout(options);
+    commands = new Commands(options, layout);
+    for (int number = 1; number <= options.cells; number++) {
+      enlistCell(Member.cellName(number));
+    }
+  }
+
+  private synchronized List<LocalProcess> enlistCell(String cell) {
     var members = new ArrayList<Member>();
     for (Role role : Role.values()) {
       for (int number = 1; number <= options.count(role); number++) {
-        members.add(layout.place(role, number));
+        members.add(layout.place(cell, role, number));
       }
     }
     layout.save();
-    commands = new Commands(options, members.subList(0, options.coordinators));
-    members.forEach(member -> enlist(member, options.memoryBytes));
+    return members.stream().map(member -> enlist(member, options.memoryBytes)).toList();
   }
 
   /** Ends what is left of a cluster here whose owner was killed. */
@@ -116,6 +122,20 @@ public final class LocalCluster implements AutoCloseable {
     return processes.stream().filter(process -> process.role() == role).toList();
   }
 
+  /** Those of one of the {@link #cells}. */
+  public List<LocalProcess> processes(String cell, Role role) {
+    return processes(role).stream().filter(process -> process.cell().equals(cell)).toList();
+  }
+
+  public List<String> cells() {
+    return processes.stream().map(LocalProcess::cell).distinct().toList();
+  }
+
+  /** The location of a cell's store. */
+  public String store(String cell) {
+    return options.storeOf(cell);
+  }
+
   public List<LocalProcess> nodes() {
     return processes(Role.NODE);
   }
@@ -133,12 +153,20 @@ public final class LocalCluster implements AutoCloseable {
     return processes.stream().map(LocalProcess::usage).reduce(Usage.NONE, Usage::plus);
   }
 
-  /** Starts one more query node, and waits until it is ready. */
+  /** Starts one more query node in the first cell, and waits until it is ready. */
   public LocalProcess addNode(long memoryBytes) {
     return add(Role.NODE, memoryBytes);
   }
 
-  /** Starts one more worker, and waits until it is ready. */
+  /** Starts one more cell, and waits until it has joined. */
+  public void addCell() {
+    List<LocalProcess> added = enlistCell(Member.cellName(cells().size() + 1));
+    added.forEach(this::launch);
+    LocalProcess.awaitReady(added);
+    publish();
+  }
+
+  /** Starts one more worker in the first cell, and waits until it is ready. */
   public LocalProcess addWorker() {
     return add(Role.WORKER, 0);
   }
@@ -185,7 +213,10 @@ public final class LocalCluster implements AutoCloseable {
   private LocalProcess add(Role role, long memoryBytes) {
     LocalProcess process;
     synchronized (this) {
-      process = enlist(layout.place(role, processes(role).size() + 1), memoryBytes);
+      process =
+          enlist(
+              layout.place(Member.FIRST_CELL, role, processes(Member.FIRST_CELL, role).size() + 1),
+              memoryBytes);
       layout.save();
     }
     launch(process);

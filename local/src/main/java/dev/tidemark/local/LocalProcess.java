@@ -49,6 +49,10 @@ public final class LocalProcess {
     return member.role();
   }
 
+  public String cell() {
+    return member.cell();
+  }
+
   public String id() {
     return member.id();
   }

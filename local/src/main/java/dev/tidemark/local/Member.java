@@ -9,6 +9,21 @@ package dev.tidemark.local;
 record Member(Role role, String id, int port, int httpPort) {
   static final String HOST = "127.0.0.1";
 
+  static final String FIRST_CELL = "first";
+
+  static String cellName(int number) {
+    return number == 1 ? FIRST_CELL : "cell" + number;
+  }
+
+  /** Such as {@code n1} in the first cell, and {@code cell2-n1} in the second. */
+  static String id(String cell, Role role, int number) {
+    return (cell.equals(FIRST_CELL) ? "" : cell + "-") + role.id(number);
+  }
+
+  String cell() {
+    return id.contains("-") ? id.substring(0, id.indexOf('-')) : FIRST_CELL;
+  }
+
   String address() {
     return HOST + ":" + port;
   }

@@ -5,6 +5,8 @@ import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.node.cells.CellRouter;
+import dev.tidemark.node.cells.Gateway;
 import dev.tidemark.node.http.HttpServer;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
@@ -76,15 +78,17 @@ public final class NodeProcess implements AutoCloseable {
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches = new SearchService(wire, entry, directory, shards, pool, forwarder);
 
+    var local = new NodeService(config, shell, entry, searches, new WriteRelay(wire, directory));
     String bound =
         wire.listen(
             config.listen(),
-            new Handlers()
+            new Gateway(local, shell.link, directory)
+                .addTo(new Handlers())
                 .receive(Delivery.TOPIC, (_, delivery) -> loader.receive(delivery))
                 .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
-    var service = new NodeService(config, shell, entry, searches, new WriteRelay(wire, directory));
+    var service = new CellRouter(local, wire, shell.link, directory);
     HttpServer http = parts.own(HttpServer.start(config.http(), wire, service));
     String scheme = wire.tls().isPresent() ? "https://" : "http://";
     url =

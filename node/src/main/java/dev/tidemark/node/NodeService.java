@@ -22,10 +22,6 @@ import org.jspecify.annotations.Nullable;
 record NodeService(
     NodeConfig config, KeeperShell shell, Entry entry, SearchService searches, WriteRelay writes)
     implements HttpService {
-  private static final long CALL_TIMEOUT_MS = 10_000;
-
-  /** Creating a collection waits for its copies to open. */
-  private static final long CREATE_TIMEOUT_MS = 30_000;
 
   @Override
   public void queue(String collection, Waiter search) {
@@ -51,7 +47,7 @@ record NodeService(
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
-    return shell.link.call(call, call instanceof Call.Create ? CREATE_TIMEOUT_MS : CALL_TIMEOUT_MS);
+    return shell.link.call(call, HttpService.timeoutMs(call));
   }
 
   @Override

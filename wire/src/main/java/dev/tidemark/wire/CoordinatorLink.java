@@ -1,6 +1,7 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
@@ -43,6 +44,7 @@ public final class CoordinatorLink implements AutoCloseable {
   private final AtomicInteger callCount = new AtomicInteger();
   private final Future<?> redialling;
   private volatile @Nullable Lead lead;
+  private volatile @Nullable Cells cells;
 
   // Confined to the event loop.
   private final Set<Retried<?>> calls = new LinkedHashSet<>();
@@ -76,6 +78,17 @@ public final class CoordinatorLink implements AutoCloseable {
   /** The number that tells the leader's coordinator group from any other, once it is known. */
   public Optional<Long> group() {
     return Optional.ofNullable(lead).map(Lead::group);
+  }
+
+  /** The service's cells, or null for a cluster on its own. An answer never overtakes this news. */
+  public @Nullable Cells cells() {
+    return cells;
+  }
+
+  /** Takes in a list of cells, unless it is older than the one that is known. */
+  public synchronized void learn(Cells heard) {
+    Cells known = cells;
+    cells = known == null ? heard : known.updatedFrom(heard);
   }
 
   /** Whether there is an open connection to that term's leader. */
@@ -129,11 +142,12 @@ public final class CoordinatorLink implements AutoCloseable {
     Handlers handlers =
         new Handlers()
             .receive(CoordinatorProtocol.TO_PEER, this::received)
-            .receive(CoordinatorProtocol.MEMBERS, this::learn);
+            .receive(CoordinatorProtocol.CELLS, (_, heard) -> learn(heard))
+            .receive(CoordinatorProtocol.MEMBERS, this::learnMembers);
     dialers.computeIfAbsent(address, _ -> wire.dialer(address, loop, handlers));
   }
 
-  private void learn(Connection from, CoordinatorProtocol.Members members) {
+  private void learnMembers(Connection from, CoordinatorProtocol.Members members) {
     groupOf.compute(from.peer(), (_, _) -> members.group());
     members.addresses().forEach(this::dial);
   }

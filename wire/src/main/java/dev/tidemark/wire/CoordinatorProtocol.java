@@ -1,6 +1,7 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.List;
@@ -13,6 +14,9 @@ final class CoordinatorProtocol {
   static final Method<Call<?>, byte[]> CALL = new Method<>(3, Codec.cbor(Call.class), Codec.BYTES);
 
   static final Topic<Members> MEMBERS = Topic.cbor(4, Members.class);
+
+  /** Every member sends what its catalog has, ahead of any answer that follows from it. */
+  static final Topic<Cells> CELLS = Topic.cbor(5, Cells.class);
 
   /**
    * The coordinator group.

@@ -1,6 +1,7 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.List;
@@ -28,6 +29,8 @@ public final class PeerServer {
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
   private final Events events;
   private CoordinatorProtocol.Members members = new CoordinatorProtocol.Members(List.of(), null);
+
+  private volatile @Nullable Cells cells;
 
   public PeerServer(Events events) {
     this.events = events;
@@ -57,6 +60,9 @@ public final class PeerServer {
   public void send(String peer, ToPeer message) {
     Connection connection = connections.get(peer);
     if (connection != null) {
+      if (message instanceof ToPeer.Leading) {
+        sendCells(connection);
+      }
       connection.onLoop(() -> connection.send(CoordinatorProtocol.TO_PEER, message));
     }
   }
@@ -69,10 +75,25 @@ public final class PeerServer {
         .forEach(connection -> connection.send(CoordinatorProtocol.MEMBERS, members));
   }
 
+  /** Tells present and future peers of the service's cells. */
+  public synchronized void announce(Cells latest) {
+    cells = latest;
+    connections.values().forEach(this::sendCells);
+  }
+
+  /** A message can be lost, so this one is also repeated with each {@link ToPeer.Leading}. */
+  private void sendCells(Connection connection) {
+    Cells known = cells;
+    if (known != null) {
+      connection.send(CoordinatorProtocol.CELLS, known);
+    }
+  }
+
   private synchronized void opened(Connection connection) {
     if (connection.receives(CoordinatorProtocol.TO_PEER)) {
       connections.put(connection.peer(), connection);
       connection.send(CoordinatorProtocol.MEMBERS, members);
+      sendCells(connection);
       events.connected(connection.peer());
     }
   }

@@ -62,8 +62,9 @@ public final class Testbed implements AutoCloseable {
   public static Testbed start(Workload.Cluster shape, long budgetBytes, Path dir) {
     ClusterOptions options =
         LocalCluster.in(dir)
-            .nodes(shape.nodes())
-            .workers(shape.workers())
+            .cells(shape.cells())
+            .nodes(shape.nodes() / shape.cells())
+            .workers(Math.ceilDiv(shape.workers(), shape.cells()))
             .memory(budgetBytes)
             .faultHooks(true);
     shape.arguments().forEach((role, more) -> options.arguments(role, more.toArray(String[]::new)));

@@ -34,12 +34,14 @@ public record Workload(
   /**
    * The cluster to start, when none is given.
    *
+   * @param cells how many cells share the nodes and workers evenly
    * @param fill the share of the nodes' budgets that the loaded rows take
    * @param budgetBytes each node's budget, or 0 to derive it from {@code fill}
    * @param store the faults and delays to put in front of the store, or empty for none
    * @param arguments further arguments for each role's processes
    */
   public record Cluster(
+      int cells,
       int nodes,
       int workers,
       double fill,
@@ -49,6 +51,7 @@ public record Workload(
       Map<Role, List<String>> jvmFlags) {
     public Cluster {
       require(nodes > 0 && workers > 0, "a cluster needs a node and a worker");
+      require(cells > 0 && nodes % cells == 0, "cluster.nodes must be a multiple of cluster.cells");
       require(fill > 0 && fill <= 1, "cluster.fill must be above 0 and at most 1");
     }
   }

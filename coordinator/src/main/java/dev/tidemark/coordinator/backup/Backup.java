@@ -62,7 +62,8 @@ public final class Backup {
                   first.revision(),
                   List.of(),
                   copied,
-                  first.receipts()),
+                  first.receipts(),
+                  first.directory()),
               unixTimeMs);
       directory.commit(manifest);
       return manifest;

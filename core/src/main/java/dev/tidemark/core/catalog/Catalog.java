@@ -30,6 +30,7 @@ public final class Catalog {
   private final Map<String, Registration> nodes = new LinkedHashMap<>();
   private final Map<String, CollectionState> collections = new LinkedHashMap<>();
   private final Receipts receipts;
+  private final CellDirectory directory;
 
   public Catalog() {
     this(CatalogImage.EMPTY);
@@ -45,6 +46,7 @@ public final class Catalog {
     image.nodes().forEach(node -> nodes.put(node.info().id(), node));
     image.collections().forEach(state -> collections.put(state.spec().name(), state));
     receipts = new Receipts(image.receipts());
+    directory = new CellDirectory(image.directory());
   }
 
   public CatalogImage image() {
@@ -57,7 +59,8 @@ public final class Catalog {
         revision,
         List.copyOf(nodes.values()),
         List.copyOf(collections.values()),
-        receipts.image());
+        receipts.image(),
+        directory.image());
   }
 
   /**
@@ -86,6 +89,8 @@ public final class Catalog {
       case CatalogRecord.NodeSet(Registration node) ->
           nodes.put(node.info().id(), new Registration(node.info(), node.draining(), ++revision));
       case CatalogRecord.NodeForgotten(String node) -> nodes.remove(node);
+      case CatalogRecord.FloorRaised raised -> floor = raised.floor();
+      case CatalogRecord.OfCells r -> directory.replay(r);
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec);
       case CatalogRecord.Dropped(String name) -> drop(name);
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
@@ -143,6 +148,14 @@ public final class Catalog {
 
   public long revision() {
     return revision;
+  }
+
+  public long floor() {
+    return floor;
+  }
+
+  public CellDirectory directory() {
+    return directory;
   }
 
   public long lastCollectionId() {

@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The whole catalog as an immutable value.
@@ -9,6 +10,7 @@ import java.util.List;
  * @param floor the highest version or change number of any dropped collection. A new collection's
  *     numbers start above it, so that they rise across a drop and a re-creation.
  * @param revision counts changes to what the nodes' directories show
+ * @param directory null unless the cluster is one of several cells
  */
 public record CatalogImage(
     long position,
@@ -19,7 +21,8 @@ public record CatalogImage(
     long revision,
     List<Registration> nodes,
     List<CollectionState> collections,
-    List<Receipts.Packed> receipts) {
+    List<Receipts.Packed> receipts,
+    CellDirectory.@Nullable Image directory) {
   public static final CatalogImage EMPTY =
-      new CatalogImage(0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of());
+      new CatalogImage(0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), null);
 }

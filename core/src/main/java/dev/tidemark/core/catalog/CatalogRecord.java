@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import java.util.List;
@@ -20,6 +21,20 @@ public sealed interface CatalogRecord {
 
   /** The catalog gives the collection its id. */
   record Created(CollectionSpec spec) implements CatalogRecord {}
+
+  /** Has the numbers of collections that are created from now on start above this one. */
+  record FloorRaised(long floor) implements CatalogRecord {}
+
+  /** A change of the {@link CellDirectory}. */
+  sealed interface OfCells extends CatalogRecord {}
+
+  record CellsSet(Cells cells) implements OfCells {}
+
+  /** Makes a cell the home of these names. */
+  record Bound(String cell, List<String> names) implements OfCells {}
+
+  /** Frees the names of a cell that is gone for good. */
+  record Unbound(String cell) implements OfCells {}
 
   /** A record about a collection that exists. */
   sealed interface OfCollection extends CatalogRecord {

@@ -42,7 +42,7 @@ public final class Restore {
     if (base <= Math.max(highest(live), highest(backup))) {
       return Optional.of("this machine's clock is behind that of an earlier restore");
     }
-    return Optional.empty();
+    return CellDirectory.obstacle(live, backup);
   }
 
   /** Whether {@code live} descends from the restore at {@code base}, or from a later one. */
@@ -61,7 +61,8 @@ public final class Restore {
         base,
         live.nodes(),
         backup.collections().stream().map(state -> renumbered(essence(state), base)).toList(),
-        backup.receipts());
+        backup.receipts(),
+        CellDirectory.restored(live, backup, base));
   }
 
   private static CollectionState renumbered(CollectionState state, long base) {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers calls. Every answer, even a refusal, goes through the log, so none comes from a deposed
@@ -30,6 +31,8 @@ final class Calls {
   private final Chores chores;
   private final Statuses statuses;
   private final Submissions submissions;
+  private final Membership membership;
+  private final Registrar registrar;
 
   Calls(Cell cell, Lifecycle lifecycle, Chores chores, Statuses statuses) {
     this.cell = cell;
@@ -37,6 +40,8 @@ final class Calls {
     this.chores = chores;
     this.statuses = statuses;
     this.submissions = new Submissions(cell);
+    this.membership = new Membership(cell);
+    this.registrar = new Registrar(cell, membership);
   }
 
   <R> void handle(Call<R> call, Responder<R> responder) {
@@ -51,8 +56,9 @@ final class Calls {
         refusal -> cell.gate.answer(() -> responder.refuse(refusal));
     try {
       if (call instanceof Call.Create create) {
-        Plan plan = lifecycle.create(create.spec(), create.expectedBytes());
-        lifecycle.whenSearchable(plan, () -> reply.accept(statuses.status(plan)), refuse);
+        create(create, null, reply, refuse);
+      } else if (call instanceof Call.CreateAt at) {
+        create(at.create(), at.home(), reply, refuse);
       } else {
         reply.accept(answer(call));
       }
@@ -61,12 +67,22 @@ final class Calls {
     }
   }
 
+  private void create(
+      Call.Create create,
+      Call.@Nullable Home home,
+      Consumer<Object> reply,
+      Consumer<TidemarkException> refuse) {
+    membership.admit(home);
+    Plan plan = lifecycle.create(create.spec(), create.expectedBytes());
+    lifecycle.whenSearchable(plan, () -> reply.accept(statuses.status(plan)), refuse);
+  }
+
   private Object answer(Call<?> call) {
     return switch (call) {
       case Call.Submit submit -> submissions.submit(submit);
       case Call.Confirm confirm ->
           new Call.Confirmed(confirm.collections().stream().map(this::currentOrZero).toList());
-      case Call.Create _ -> throw new AssertionError("it is answered later");
+      case Call.Create _, Call.CreateAt _ -> throw new AssertionError("it is answered later");
       case Call.SetCopies c ->
           statuses.status(lifecycle.setCopies(cell.plan(c.collection()), c.copies()));
       case Call.SetIndex c ->
@@ -96,6 +112,12 @@ final class Calls {
       case Call.Forget c -> forget(cell.node(c.node()));
       case Call.Cluster _ -> statuses.cluster();
       case Call.Unused c -> unused(c.files());
+      case Call.Enrol c -> membership.enrol(c.id());
+      case Call.ReportCell c -> membership.report(c);
+      case Call.Join c -> registrar.join(c.report());
+      case Call.ForgetCell c -> registrar.forget(c);
+      case Call.LookUp c -> registrar.lookUp(c.collection());
+      case Call.Bind c -> registrar.bind(c);
     };
   }
 

@@ -23,6 +23,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Call<R> {
   Class<R> replyType();
 
+  /**
+   * A client's call about a collection that exists, which only that collection's cell can answer.
+   */
+  sealed interface About {
+    String collection();
+  }
+
   /** A call about one collection that answers with its status. */
   sealed interface OnCollection extends Call<CollectionStatus> {
     @Override
@@ -47,18 +54,18 @@ public sealed interface Call<R> {
    */
   record Create(CollectionSpec spec, long expectedBytes) implements OnCollection {}
 
-  record SetCopies(String collection, int copies) implements OnCollection {}
+  record SetCopies(String collection, int copies) implements OnCollection, About {}
 
   record SetIndex(String collection, String field, IndexSettings settings)
-      implements OnCollection {}
+      implements OnCollection, About {}
 
   /** Has every segment saved so far rewritten. */
-  record CompactAll(String collection) implements OnCollection {}
+  record CompactAll(String collection) implements OnCollection, About {}
 
   /** Answers with the collection's last status. */
-  record Drop(String collection) implements OnCollection {}
+  record Drop(String collection) implements OnCollection, About {}
 
-  record Status(String collection) implements OnCollection {}
+  record Status(String collection) implements OnCollection, About {}
 
   record ListNodes() implements OnNodes {}
 
@@ -116,7 +123,7 @@ public sealed interface Call<R> {
   record Confirmed(List<Long> versions) {}
 
   /** Asks how to build a collection's segments. The answer may be kept for ten seconds. */
-  record Describe(String collection) implements Call<BuildRules> {
+  record Describe(String collection) implements Call<BuildRules>, About {
     @Override
     public Class<BuildRules> replyType() {
       return BuildRules.class;
@@ -133,7 +140,7 @@ public sealed interface Call<R> {
   record Located(List<NodeInfo> entries) {}
 
   /** Asks for a retained version, or for {@link #CURRENT}. */
-  record GetVersion(String collection, long version) implements Call<Version> {
+  record GetVersion(String collection, long version) implements Call<Version>, About {
     public static final long CURRENT = -1;
 
     @Override
@@ -170,4 +177,62 @@ public sealed interface Call<R> {
   }
 
   record FileList(List<String> files) {}
+
+  /** A call about the cells of a service that answers with them. */
+  sealed interface OnCells extends Call<Cells> {
+    @Override
+    default Class<Cells> replyType() {
+      return Cells.class;
+    }
+  }
+
+  /** Makes a cluster that has never had a collection into a cell that has yet to join. */
+  record Enrol(CellId id) implements OnCells {}
+
+  /** Has a cell take in the list of cells, if that is news, and describe itself. */
+  record ReportCell(String cell, @Nullable Cells heard, boolean withNames)
+      implements Call<CellReport> {
+    @Override
+    public Class<CellReport> replyType() {
+      return CellReport.class;
+    }
+  }
+
+  /** To the first cell. It refuses with NOT_FOUND if it needs a report with names. */
+  record Join(CellReport report) implements OnCells {}
+
+  /**
+   * To the first cell: forgets a cell that is down, and frees its names.
+   *
+   * @param floor above every number that the cell can have given out
+   */
+  record ForgetCell(String cell, long floor) implements OnCells {}
+
+  /** A call to the first cell that answers with a name's home. */
+  sealed interface OnName extends Call<Home> {
+    @Override
+    default Class<Home> replyType() {
+      return Home.class;
+    }
+  }
+
+  record LookUp(String collection) implements OnName {}
+
+  /**
+   * Gives a name a home, unless it has one.
+   *
+   * @param cell the home that is wanted, or null for the cell with most room
+   * @param bytes how large all its copies are expected to grow
+   */
+  record Bind(String collection, @Nullable String cell, long bytes) implements OnName {}
+
+  /**
+   * The cell in which a name's collections are created.
+   *
+   * @param floor above every number that the name can have had in another cell
+   */
+  record Home(String cell, long floor) {}
+
+  /** A {@link Create} where there are several cells. */
+  record CreateAt(Home home, Create create) implements OnCollection {}
 }

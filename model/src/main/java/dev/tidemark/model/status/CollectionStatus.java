@@ -1,5 +1,6 @@
 package dev.tidemark.model.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param outdatedIndexes how many indexes of current and of waiting changes lack the wanted
  *     settings
  * @param entries the URLs of the live nodes that admit its searches
+ * @param cell null for a cluster on its own
  */
 public record CollectionStatus(
     String name,
@@ -37,7 +39,76 @@ public record CollectionStatus(
     List<Long> retained,
     int outdatedIndexes,
     List<CopyStatus> placement,
-    List<String> entries) {
+    List<String> entries,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell) {
+
+  public CollectionStatus(
+      String name,
+      long id,
+      int shards,
+      int copies,
+      List<Field> fields,
+      Map<String, IndexSettings> indexes,
+      Target current,
+      @Nullable Target next,
+      long saved,
+      State state,
+      @Nullable Wait blocked,
+      long lagMs,
+      int segments,
+      long bytes,
+      List<Wait> waits,
+      List<Long> retained,
+      int outdatedIndexes,
+      List<CopyStatus> placement,
+      List<String> entries) {
+    this(
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        current,
+        next,
+        saved,
+        state,
+        blocked,
+        lagMs,
+        segments,
+        bytes,
+        waits,
+        retained,
+        outdatedIndexes,
+        placement,
+        entries,
+        null);
+  }
+
+  public CollectionStatus in(String home) {
+    return new CollectionStatus(
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        current,
+        next,
+        saved,
+        state,
+        blocked,
+        lagMs,
+        segments,
+        bytes,
+        waits,
+        retained,
+        outdatedIndexes,
+        placement,
+        entries,
+        home);
+  }
+
   /**
    * One copy. The first in-sync copy of a shard is its leader.
    *

@@ -3,6 +3,7 @@ package dev.tidemark.model.status;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * How long seals took from being saved to being current, since this planner started.
@@ -22,5 +23,13 @@ public record Freshness(List<Long> counts, long sumMs) {
     var more = new ArrayList<>(counts);
     more.set(bucket, more.get(bucket) + 1);
     return new Freshness(List.copyOf(more), sumMs + ms);
+  }
+
+  Freshness merge(Freshness other) {
+    return new Freshness(
+        IntStream.range(0, counts.size())
+            .mapToObj(i -> counts.get(i) + other.counts.get(i))
+            .toList(),
+        sumMs + other.sumMs);
   }
 }

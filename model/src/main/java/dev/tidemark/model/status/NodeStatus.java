@@ -1,6 +1,8 @@
 package dev.tidemark.model.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query node, as it last reported.
@@ -8,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
  * @param reserveBytes the part of the budget that growth may not use
  * @param load the share of its cores that searches use
  * @param safeToStop whether every shard that it holds has an in-sync copy on another node
+ * @param cell null for a cluster on its own
  */
 public record NodeStatus(
     String id,
@@ -21,4 +24,52 @@ public record NodeStatus(
     long reserveBytes,
     @JsonUnwrapped Memory memory,
     int copies,
-    double load) {}
+    double load,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell) {
+
+  public NodeStatus(
+      String id,
+      String url,
+      String machine,
+      String zone,
+      boolean up,
+      boolean draining,
+      boolean safeToStop,
+      long budgetBytes,
+      long reserveBytes,
+      Memory memory,
+      int copies,
+      double load) {
+    this(
+        id,
+        url,
+        machine,
+        zone,
+        up,
+        draining,
+        safeToStop,
+        budgetBytes,
+        reserveBytes,
+        memory,
+        copies,
+        load,
+        null);
+  }
+
+  public NodeStatus in(String home) {
+    return new NodeStatus(
+        id,
+        url,
+        machine,
+        zone,
+        up,
+        draining,
+        safeToStop,
+        budgetBytes,
+        reserveBytes,
+        memory,
+        copies,
+        load,
+        home);
+  }
+}

@@ -11,7 +11,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.Checks;
-import dev.tidemark.api.CollectionList;
 import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Headers;
@@ -23,8 +22,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
-import dev.tidemark.model.status.CollectionSummary;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,10 +37,12 @@ final class Endpoints {
 
   private final HttpService service;
   private final Metrics metrics;
+  private final Overview overview;
 
   Endpoints(HttpService service, Metrics metrics) {
     this.service = service;
     this.metrics = metrics;
+    this.overview = new Overview(service);
   }
 
   List<Endpoint> all() {
@@ -68,30 +67,31 @@ final class Endpoints {
             "GET " + COLLECTION + "/versions/{version}/pieces",
             WRITE,
             r -> version(r, whole -> whole)),
-        Endpoint.of("collections", "GET /v1/collections", STATUS, this::collections),
+        Endpoint.of("collections", "GET /v1/collections", STATUS, overview::collections),
         Endpoint.of("create", "PUT " + COLLECTION, MANAGE, this::create),
         Endpoint.of(
             "drop", "DELETE " + COLLECTION, MANAGE, r -> ask(new Call.Drop(r.collection()))),
         Endpoint.of("set_copies", "PUT " + COLLECTION + "/copies", MANAGE, this::setCopies),
         Endpoint.of("set_index", "PUT " + COLLECTION + "/indexes/{field}", MANAGE, this::setIndex),
         Endpoint.of("compact", "POST " + COLLECTION + "/compact", MANAGE, this::compact),
-        Endpoint.of("cluster", "GET /v1/cluster", CLUSTER_STATUS, _ -> ask(new Call.Cluster())),
-        Endpoint.of("nodes", "GET /v1/nodes", CLUSTER_STATUS, _ -> ask(new Call.ListNodes())),
+        Endpoint.of("cluster", "GET /v1/cluster", CLUSTER_STATUS, overview::cluster),
+        Endpoint.of("nodes", "GET /v1/nodes", CLUSTER_STATUS, overview::nodes),
         Endpoint.of(
             "drain",
             "PUT /v1/nodes/{node}/drain",
             MANAGE_CLUSTER,
-            r -> ask(new Call.Drain(r.item(), true))),
+            r -> overview.onNode(r.item(), new Call.Drain(r.item(), true))),
         Endpoint.of(
             "undrain",
             "DELETE /v1/nodes/{node}/drain",
             MANAGE_CLUSTER,
-            r -> ask(new Call.Drain(r.item(), false))),
+            r -> overview.onNode(r.item(), new Call.Drain(r.item(), false))),
         Endpoint.of(
             "forget",
             "DELETE /v1/nodes/{node}",
             MANAGE_CLUSTER,
-            r -> ask(new Call.Forget(r.item()))),
+            r -> overview.onNode(r.item(), new Call.Forget(r.item()))),
+        Endpoint.of("forget_cell", "DELETE /v1/cells/{cell}", MANAGE_CLUSTER, overview::forgetCell),
         Endpoint.of("metrics", "GET /metrics", CLUSTER_STATUS, _ -> metrics.scrape()),
         Endpoint.of(
             "health", "GET /healthz", OPEN, _ -> completedFuture(Reply.json(new Probe("alive")))),
@@ -112,23 +112,34 @@ final class Endpoints {
             .search(collection, request.json(SearchRequest.class), request.waitedMs())
             .thenApply(Reply::json);
     return request.headers().contains(Headers.WANT_ENTRIES)
-        ? reply.thenApply(
-            answer -> answer.with(Headers.ENTRIES, String.join(" ", service.entries(collection))))
+        ? reply.thenApply(answer -> withEntries(answer, collection))
         : reply;
   }
 
   private CompletableFuture<Reply> write(Request request) {
-    return saved(service.write(request.collection(), request.idempotencyKey(), request.body()));
+    return saved(
+        request, service.write(request.collection(), request.idempotencyKey(), request.body()));
   }
 
   private CompletableFuture<Reply> submit(Request request) {
     return saved(
+        request,
         service.submit(
             request.collection(), request.idempotencyKey(), request.json(ChangeRequest.class)));
   }
 
-  private static CompletableFuture<Reply> saved(CompletableFuture<Long> change) {
-    return change.thenApply(number -> Reply.json(new WriteResponse(number)));
+  /** Within a cell any node takes a write as well as an entry does, so only cells name entries. */
+  private CompletableFuture<Reply> saved(Request request, CompletableFuture<Long> change) {
+    String collection = request.collection();
+    CompletableFuture<Reply> reply =
+        change.thenApply(number -> Reply.json(new WriteResponse(number)));
+    return request.headers().contains(Headers.WANT_ENTRIES) && !service.cells().isEmpty()
+        ? reply.thenApply(answer -> withEntries(answer, collection))
+        : reply;
+  }
+
+  private Reply withEntries(Reply reply, String collection) {
+    return reply.with(Headers.ENTRIES, String.join(" ", service.entries(collection)));
   }
 
   private CompletableFuture<Reply> version(Request request, Function<Version, ?> shape) {
@@ -142,24 +153,13 @@ final class Endpoints {
         .thenApplyAsync(version -> Reply.json(shape.apply(version)), Thread::startVirtualThread);
   }
 
-  private CompletableFuture<Reply> collections(Request request) {
-    return service
-        .call(new Call.ListCollections())
-        .thenApplyAsync(
-            all -> Reply.json(visible(all, request.grant())), Thread::startVirtualThread);
-  }
-
-  private static CollectionList visible(Call.Summaries all, Grant grant) {
-    return new CollectionList(
-        all.collections().stream()
-            .filter(each -> grant.covers(each.name()))
-            .sorted(Comparator.comparing(CollectionSummary::name))
-            .toList());
-  }
-
   private CompletableFuture<Reply> create(Request request) {
     CreateRequest create = request.json(CreateRequest.class);
-    return ask(new Call.Create(create.toSpec(request.collection()), create.expectedBytes()));
+    return service
+        .create(
+            new Call.Create(create.toSpec(request.collection()), create.expectedBytes()),
+            create.cell())
+        .thenApply(Reply::json);
   }
 
   private CompletableFuture<Reply> setCopies(Request request) {

@@ -4,6 +4,10 @@ import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.search.Waiter;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +32,34 @@ public interface HttpService {
   /** Has a pipeline's objects verified and its change saved, and gives the change's number. */
   CompletableFuture<Long> submit(String collection, @Nullable String key, ChangeRequest change);
 
-  /** Asks the leading coordinator. */
+  /** Asks the leading coordinator: of the collection's cell if there is one, or else of its own. */
   <R> CompletableFuture<R> call(Call<R> call);
+
+  /** How long the coordinators may take. Creating a collection waits for its copies to open. */
+  static long timeoutMs(Call<?> call) {
+    return call instanceof Call.Create || call instanceof Call.CreateAt ? 30_000 : 10_000;
+  }
+
+  /** The names of the service's cells, or none for a cluster on its own. */
+  default List<String> cells() {
+    return List.of();
+  }
+
+  /** Asks the leading coordinator of one cell. */
+  default <R> CompletableFuture<R> callCell(String cell, Call<R> call, long timeoutMs) {
+    return call(call);
+  }
+
+  /** Creates a collection in the cell that is named, or in the one with most room. */
+  default CompletableFuture<CollectionStatus> create(Call.Create create, @Nullable String cell) {
+    return cell == null || cell.equals(CellId.FIRST.name())
+        ? call(create)
+        : call(new Call.Confirm(List.of()))
+            .thenApply(
+                _ -> {
+                  throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no cell " + cell);
+                });
+  }
 
   /** The URLs of a collection's entries as far as this node knows them, without asking anyone. */
   List<String> entries(String collection);

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * One call that any of several processes can answer. The next is asked when the last refuses or is
  * slow, and the first answer wins, so the call must be safe to repeat.
  */
-final class Race<T> {
+public final class Race<T> {
   /**
    * How to run a race.
    *
@@ -27,7 +27,7 @@ final class Race<T> {
    * @param busyHedgeMs the same, for one that answers other calls meanwhile
    * @param elsewhere whether another candidate might do better than this refusal
    */
-  record Rules<T>(
+  public record Rules<T>(
       Function<String, CompletableFuture<T>> call,
       long hedgeMs,
       long busyHedgeMs,
@@ -53,7 +53,7 @@ final class Race<T> {
   }
 
   /** Tries the responsive candidates first, and otherwise keeps their order. There must be one. */
-  static <T> CompletableFuture<T> run(
+  public static <T> CompletableFuture<T> run(
       Wire wire, Peers peers, List<String> candidates, Rules<T> rules) {
     long nowMs = wire.nowMs();
     var ordered = new ArrayList<String>();

@@ -120,6 +120,7 @@ class OpenApiTest {
                 .replace("{field}", "title")
                 .replace("{version}", "7")
                 .replace("{node}", "n1")
+                .replace("{cell}", "east")
                 .replace("{file}", "main.js");
     Response response = server.send(line, body);
     assertDescribed(

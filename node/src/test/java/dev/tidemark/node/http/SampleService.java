@@ -10,6 +10,8 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -150,6 +152,8 @@ class SampleService implements HttpService {
                           MEMORY,
                           1,
                           0.5)));
+          case Call.ForgetCell _ ->
+              new Cells(CellId.FIRST, 2, List.of(new Cells.Member(CellId.FIRST, List.of(), false)));
           case Call.Describe _ -> new BuildRules(SPEC, 2, 1000, 100);
           case Call.GetVersion _ -> new Version(7, 41, List.of(7L, 7L), PIECES);
           case Call.ListCollections _ ->

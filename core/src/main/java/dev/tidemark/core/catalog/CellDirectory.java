@@ -1,0 +1,116 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What cells share: which there are and, in the first cell's catalog, the home of each name. A name
+ * keeps its home after a drop, so one catalog gives out all its versions. A cluster that no cell
+ * has joined keeps nothing here.
+ */
+public final class CellDirectory {
+  /** The directory as an immutable value. */
+  public record Image(Cells cells, Map<String, String> homes) {}
+
+  private @Nullable Cells cells;
+  private final Map<String, String> homes = new LinkedHashMap<>();
+
+  CellDirectory(@Nullable Image image) {
+    if (image != null) {
+      cells = image.cells();
+      image.homes().forEach((name, cell) -> homes.put(name, cell.intern()));
+    }
+  }
+
+  @Nullable Image image() {
+    return cells == null ? null : new Image(cells, new LinkedHashMap<>(homes));
+  }
+
+  void replay(CatalogRecord.OfCells record) {
+    switch (record) {
+      case CatalogRecord.CellsSet set -> cells = set.cells();
+      case CatalogRecord.Bound(String cell, List<String> names) ->
+          names.forEach(name -> homes.put(name, cell.intern()));
+      case CatalogRecord.Unbound(String cell) -> homes.values().removeIf(cell::equals);
+    }
+  }
+
+  public Optional<Cells> cells() {
+    return Optional.ofNullable(cells);
+  }
+
+  public Optional<String> home(String collection) {
+    return Optional.ofNullable(homes.get(collection));
+  }
+
+  public int names() {
+    return homes.size();
+  }
+
+  /** Why {@code backup} does not belong in the cell that {@code live} is, if it does not. */
+  static Optional<String> obstacle(CatalogImage live, CatalogImage backup) {
+    Image here = live.directory();
+    if (here == null) {
+      return Optional.empty();
+    }
+    String self = here.cells().self().name();
+    String source = idOf(backup).name();
+    if (!self.equals(source)) {
+      return Optional.of("this is cell " + self + ", and the backup is of cell " + source);
+    }
+    return namesOf(backup).stream()
+        .filter(name -> !here.homes().getOrDefault(name, self).equals(self))
+        .findFirst()
+        .map(name -> "cell " + here.homes().get(name) + " has taken the name " + name);
+  }
+
+  /** The directory of {@code live} once {@code backup} is restored into it. */
+  static @Nullable Image restored(CatalogImage live, CatalogImage backup, long base) {
+    Image here = live.directory();
+    CellId source = idOf(backup);
+    if (!source.isFirst()) {
+      // Into a cluster that joins nothing, any cell's backup is restored as a cluster of its own.
+      return here == null ? null : new Image(successor(here.cells(), source, base), Map.of());
+    }
+    Image saved = backup.directory();
+    if (here == null && saved == null) {
+      return null;
+    }
+    var members = new LinkedHashMap<String, Cells.Member>();
+    var homes = new LinkedHashMap<String, String>();
+    if (saved != null) {
+      // With no gateways, a copy that is restored for a trial cannot reach the real cells.
+      for (Cells.Member member : saved.cells().all()) {
+        members.put(
+            member.name(), new Cells.Member(member.id(), List.of(), !member.id().isFirst()));
+      }
+      homes.putAll(saved.homes());
+    }
+    if (here != null) {
+      here.cells().all().forEach(member -> members.put(member.name(), member));
+      homes.putAll(here.homes());
+    }
+    namesOf(backup).forEach(name -> homes.put(name, source.name()));
+    return new Image(new Cells(source, base, new ArrayList<>(members.values())), homes);
+  }
+
+  /** A cell that has joined by itself stays who it is. One that was refused becomes its source. */
+  private static Cells successor(Cells live, CellId source, long base) {
+    long origin = live.all().isEmpty() ? source.origin() : live.self().origin();
+    return new Cells(new CellId(source.name(), origin, base), live.revision(), live.all());
+  }
+
+  private static CellId idOf(CatalogImage image) {
+    return image.directory() == null ? CellId.FIRST : image.directory().cells().self();
+  }
+
+  private static List<String> namesOf(CatalogImage image) {
+    return image.collections().stream().map(state -> state.spec().name()).toList();
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.core.protocol;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The cells of a service, as one of them knows them. Only the first cell changes the list. Every
+ * other keeps a copy in its own catalog, so that its nodes find the rest whoever else is down.
+ *
+ * @param revision rises with each change of the list
+ * @param all with the first cell first. It is empty in a cell that has yet to join.
+ */
+public record Cells(CellId self, long revision, List<Member> all) {
+  /**
+   * One cell.
+   *
+   * @param gateways the addresses of a few of its query nodes
+   * @param awaited whether the directory was restored, and has yet to hear this cell's names
+   */
+  public record Member(CellId id, List<String> gateways, boolean awaited) {
+    public String name() {
+      return id.name();
+    }
+  }
+
+  public Optional<Member> find(String name) {
+    return all.stream().filter(member -> member.name().equals(name)).findFirst();
+  }
+
+  public boolean isSelf(String name) {
+    return self.name().equals(name);
+  }
+
+  /** Takes over the list of {@code other}, if that is newer. */
+  public Cells updatedFrom(Cells other) {
+    return other.revision > revision ? new Cells(self, other.revision, other.all) : this;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tidemark.node.cells;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.wire.Codec;
+import dev.tidemark.wire.Method;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a query node asks of one in another cell. Each request names the cell that it is meant for,
+ * in case the address has changed hands, and is never passed on to a third.
+ */
+final class CellProtocol {
+  /** Finds a node that is awake, and brings its list of cells. */
+  static final Method<String, Cells> GREET = Method.cbor(50, String.class, Cells.class);
+
+  /** Answered from the node's memory, with no entries for a name that it does not know. */
+  static final Method<Find, Home> FIND = Method.cbor(51, Find.class, Home.class);
+
+  /** Answers with the CBOR of the call's reply. */
+  static final Method<Ask, byte[]> ASK = new Method<>(52, Codec.cbor(Ask.class), Codec.BYTES);
+
+  static final Method<Search, Searched> SEARCH = Method.cbor(53, Search.class, Searched.class);
+  static final Method<Write, Saved> WRITE = Method.cbor(54, Write.class, Saved.class);
+  static final Method<Submit, Saved> SUBMIT = Method.cbor(55, Submit.class, Saved.class);
+
+  record Find(String cell, String collection) {}
+
+  record Ask(String cell, Call<?> call, long timeoutMs) {}
+
+  record Search(String cell, String collection, SearchRequest search) {}
+
+  record Searched(SearchResponse response, Home home) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
+  record Write(String cell, String collection, String key, byte[] rows) {}
+
+  record Submit(String cell, String collection, @Nullable String key, ChangeRequest change) {}
+
+  record Saved(long change, Home home) {}
+
+  /** A collection's cell, and its entries as they were last seen. */
+  record Home(String cell, List<Entry> entries) {
+    static Home in(String cell) {
+      return new Home(cell, List.of());
+    }
+  }
+
+  record Entry(String address, String url) {}
+
+  private CellProtocol() {}
+}

@@ -1,0 +1,216 @@
+package dev.tidemark.node.cells;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.http.HttpService;
+import dev.tidemark.node.http.Vitals;
+import dev.tidemark.node.search.Waiter;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Wire;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each call about a collection to that collection's cell.
+ *
+ * <p>A node that has heard of no cells answers by itself. If that was a mistake, the call is
+ * refused by coordinators that have by then told the node of the cells, and it is routed again.
+ */
+public final class CellRouter implements HttpService {
+  private static final String FIRST = CellId.FIRST.name();
+
+  private final HttpService local;
+  private final CoordinatorLink link;
+  private final Directory directory;
+  private final OtherCells others;
+  private final HomeFinder homes;
+
+  public CellRouter(HttpService local, Wire wire, CoordinatorLink link, Directory directory) {
+    this.local = local;
+    this.link = link;
+    this.directory = directory;
+    this.others = new OtherCells(wire, link);
+    this.homes = new HomeFinder(directory, others);
+  }
+
+  @Override
+  public void queue(String collection, Waiter search) {
+    local.queue(collection, search);
+  }
+
+  @Override
+  public CompletableFuture<SearchResponse> search(
+      String collection, SearchRequest request, long waitedMs) {
+    return route(
+        collection,
+        () -> local.search(collection, request, waitedMs),
+        home ->
+            others
+                .search(home, collection, request, waitedMs)
+                .thenApply(reply -> noting(collection, reply.home(), reply.response())));
+  }
+
+  @Override
+  public CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows) {
+    return route(
+        collection,
+        () -> local.write(collection, key, rows),
+        home ->
+            others
+                .write(home, collection, key == null ? UUID.randomUUID().toString() : key, rows)
+                .thenApply(reply -> noting(collection, reply.home(), reply.change())));
+  }
+
+  @Override
+  public CompletableFuture<Long> submit(
+      String collection, @Nullable String key, ChangeRequest change) {
+    return route(
+        collection,
+        () -> local.submit(collection, key, change),
+        home ->
+            others
+                .submit(home, collection, key, change)
+                .thenApply(reply -> noting(collection, reply.home(), reply.change())));
+  }
+
+  private <T> T noting(String collection, Home home, T reply) {
+    homes.remember(collection, home);
+    return reply;
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(Call<R> call) {
+    if (!(call instanceof Call.About about)) {
+      return local.call(call);
+    }
+    return route(
+        about.collection(),
+        () -> local.call(call).thenApply(reply -> labelled(call, reply, ownName())),
+        home -> ask(home, call));
+  }
+
+  @Override
+  public CompletableFuture<CollectionStatus> create(Call.Create create, @Nullable String cell) {
+    if (link.cells() == null) {
+      return local
+          .create(create, cell)
+          .exceptionallyCompose(
+              failure -> link.cells() == null ? failedFuture(failure) : create(create, cell));
+    }
+    String name = create.spec().name();
+    var bind = new Call.Bind(name, cell, create.expectedBytes() * create.spec().copies());
+    return ask(Home.in(FIRST), bind)
+        .thenCompose(home -> ask(homes.bound(name, home), new Call.CreateAt(home, create)));
+  }
+
+  private <R> CompletableFuture<R> ask(Home home, Call<R> call) {
+    return others
+        .ask(home, call, HttpService.timeoutMs(call))
+        .thenApply(reply -> labelled(call, reply, home.cell()));
+  }
+
+  private static <R> R labelled(Call<R> call, R reply, @Nullable String cell) {
+    return cell != null && reply instanceof CollectionStatus status
+        ? call.replyType().cast(status.in(cell))
+        : reply;
+  }
+
+  private @Nullable String ownName() {
+    Cells cells = link.cells();
+    return cells == null ? null : cells.self().name();
+  }
+
+  private <T> CompletableFuture<T> route(
+      String collection,
+      Supplier<CompletableFuture<T>> here,
+      Function<Home, CompletableFuture<T>> there) {
+    Cells cells = link.cells();
+    if (cells == null) {
+      return directory.entries(collection).isEmpty()
+          ? here.get()
+              .exceptionallyCompose(
+                  failure ->
+                      isNotFound(failure) && link.cells() != null
+                          ? route(collection, here, there)
+                          : failedFuture(failure))
+          : here.get();
+    }
+    Function<Home, CompletableFuture<T>> send =
+        home -> cells.isSelf(home.cell()) ? here.get() : there.apply(home);
+    return homes.find(cells, collection).thenCompose(hint -> follow(collection, hint, send));
+  }
+
+  /** That a cell lacks the collection is believed only if the directory names that cell. */
+  private <T> CompletableFuture<T> follow(
+      String collection, Home hint, Function<Home, CompletableFuture<T>> send) {
+    Function<Throwable, CompletableFuture<T>> check =
+        missing ->
+            homes
+                .lookUp(collection)
+                .thenCompose(
+                    home ->
+                        home.cell().equals(hint.cell()) ? failedFuture(missing) : send.apply(home));
+    return send.apply(hint)
+        .exceptionallyCompose(
+            failure -> isNotFound(failure) ? check.apply(failure) : failedFuture(failure));
+  }
+
+  private static boolean isNotFound(Throwable failure) {
+    return Failures.unwrap(failure) instanceof TidemarkException refusal
+        && refusal.code() == ErrorCode.NOT_FOUND;
+  }
+
+  @Override
+  public List<String> cells() {
+    Cells cells = link.cells();
+    if (cells == null) {
+      return List.of();
+    }
+    return cells.all().isEmpty()
+        ? List.of(FIRST, cells.self().name())
+        : cells.all().stream().map(Cells.Member::name).toList();
+  }
+
+  @Override
+  public <R> CompletableFuture<R> callCell(String cell, Call<R> call, long timeoutMs) {
+    return others.ask(Home.in(cell), call, timeoutMs);
+  }
+
+  @Override
+  public List<String> entries(String collection) {
+    Home home = homes.remembered(collection);
+    return home == null || home.cell().equals(ownName())
+        ? local.entries(collection)
+        : home.entries().stream().map(CellProtocol.Entry::url).toList();
+  }
+
+  @Override
+  public Optional<String> whyNotReady() {
+    Cells cells = link.cells();
+    return cells != null && cells.all().isEmpty()
+        ? Optional.of("waiting for its cell to join the first cell")
+        : local.whyNotReady();
+  }
+
+  @Override
+  public Vitals vitals() {
+    return local.vitals();
+  }
+}

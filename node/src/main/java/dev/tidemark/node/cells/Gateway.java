@@ -1,0 +1,118 @@
+package dev.tidemark.node.cells;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tidemark.api.Limits;
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.http.HttpService;
+import dev.tidemark.node.search.Waiter;
+import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Handlers;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** Answers the nodes of other cells as this node answers its own clients. */
+public final class Gateway {
+  private final HttpService local;
+  private final CoordinatorLink link;
+  private final Directory directory;
+  private final Semaphore writeBytes = new Semaphore(2 * Limits.MAX_WRITE_BYTES);
+
+  public Gateway(HttpService local, CoordinatorLink link, Directory directory) {
+    this.local = local;
+    this.link = link;
+    this.directory = directory;
+  }
+
+  public Handlers addTo(Handlers handlers) {
+    return handlers
+        .serve(CellProtocol.GREET, (_, cell) -> greet(cell))
+        .serve(
+            CellProtocol.FIND, (_, find) -> completedFuture(home(find.cell(), find.collection())))
+        .serve(CellProtocol.ASK, (_, ask) -> ask(ask))
+        .serve(CellProtocol.SEARCH, (_, search) -> search(search))
+        .serve(CellProtocol.WRITE, (_, write) -> write(write))
+        .serve(CellProtocol.SUBMIT, (_, submit) -> submit(submit));
+  }
+
+  /** A node that has lost its coordinators answers late, so that any other is chosen over it. */
+  private CompletableFuture<Cells> greet(String cell) {
+    Cells cells = requireToBe(cell);
+    return link.isConnected()
+        ? completedFuture(cells)
+        : new CompletableFuture<Cells>()
+            .completeOnTimeout(cells, 4 * OtherCells.HEDGE_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<byte[]> ask(CellProtocol.Ask ask) {
+    requireToBe(ask.cell());
+    return link.call(ask.call(), ask.timeoutMs())
+        .thenApplyAsync(Cbor::write, Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<CellProtocol.Searched> search(CellProtocol.Search search) {
+    Home home = home(search.cell(), search.collection());
+    var turn = new CompletableFuture<Long>();
+    local.queue(
+        search.collection(),
+        new Waiter() {
+          @Override
+          public void start(long waitedMs) {
+            turn.complete(waitedMs);
+          }
+
+          @Override
+          public void refuse(TidemarkException why) {
+            turn.completeExceptionally(why);
+          }
+        });
+    return turn.thenCompose(
+            waitedMs -> local.search(search.collection(), search.search(), waitedMs))
+        .thenApply(response -> new CellProtocol.Searched(response, home));
+  }
+
+  private CompletableFuture<CellProtocol.Saved> write(CellProtocol.Write write) {
+    Home home = home(write.cell(), write.collection());
+    int bytes = write.rows().length;
+    if (!writeBytes.tryAcquire(bytes)) {
+      throw new TidemarkException(ErrorCode.OVERLOADED, "too many writes from other cells wait");
+    }
+    return local
+        .write(write.collection(), write.key(), write.rows())
+        .whenComplete((_, _) -> writeBytes.release(bytes))
+        .thenApply(change -> new CellProtocol.Saved(change, home));
+  }
+
+  private CompletableFuture<CellProtocol.Saved> submit(CellProtocol.Submit submit) {
+    Home home = home(submit.cell(), submit.collection());
+    return local
+        .submit(submit.collection(), submit.key(), submit.change())
+        .thenApply(change -> new CellProtocol.Saved(change, home));
+  }
+
+  private Home home(String cell, String collection) {
+    requireToBe(cell);
+    return new Home(
+        cell,
+        directory.entries(collection).stream()
+            .map(directory::node)
+            .filter(Objects::nonNull)
+            .map(node -> new CellProtocol.Entry(node.address(), node.url()))
+            .toList());
+  }
+
+  private Cells requireToBe(String cell) {
+    Cells cells = link.cells();
+    if (cells == null || !cells.isSelf(cell)) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node does not serve that cell yet");
+    }
+    return cells;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tidemark.node.cells;
+
+import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.wire.Failures;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a collection's cell. Every node already knows its own cell's names, so one node of each
+ * cell is asked, and no coordinator. That is only a hint: the directory has the last word on any
+ * name that a cell does not have.
+ */
+final class HomeFinder {
+  /** A cell that is silent holds a look-up back for this long. */
+  private static final long HINT_MS = 3 * OtherCells.HEDGE_MS;
+
+  private static final long LOOK_UP_MS = 3_000;
+
+  private final Directory own;
+  private final OtherCells others;
+
+  /** Holds only names that have had a home, so the directory's limit bounds it. */
+  private final Map<String, Home> homes = new ConcurrentHashMap<>();
+
+  HomeFinder(Directory own, OtherCells others) {
+    this.own = own;
+    this.others = others;
+  }
+
+  @Nullable Home remembered(String collection) {
+    return homes.get(collection);
+  }
+
+  void remember(String collection, Home home) {
+    homes.put(collection, home);
+  }
+
+  CompletableFuture<Home> find(Cells cells, String collection) {
+    Home known = homes.get(collection);
+    if (known != null && cells.find(known.cell()).isPresent()) {
+      return CompletableFuture.completedFuture(known);
+    }
+    if (known != null) {
+      homes.remove(collection, known); // Its cell has been forgotten.
+    }
+    return own.entries(collection).isEmpty()
+        ? askAround(cells, collection)
+        : CompletableFuture.completedFuture(Home.in(cells.self().name()));
+  }
+
+  private CompletableFuture<Home> askAround(Cells cells, String collection) {
+    var found = new CompletableFuture<Home>();
+    CompletableFuture<?>[] hints =
+        cells.all().stream()
+            .filter(cell -> !cells.isSelf(cell.name()))
+            .map(
+                cell ->
+                    others
+                        .find(cell.name(), collection)
+                        .thenAccept(home -> takeHint(collection, home, found)))
+            .toArray(CompletableFuture<?>[]::new);
+    var _ =
+        CompletableFuture.allOf(hints)
+            .orTimeout(HINT_MS, TimeUnit.MILLISECONDS)
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> found.isDone() ? found : lookUp(collection))
+            .whenComplete(
+                (home, failure) -> {
+                  if (failure == null) {
+                    found.complete(home);
+                  } else {
+                    found.completeExceptionally(failure);
+                  }
+                });
+    return found;
+  }
+
+  private void takeHint(String collection, Home home, CompletableFuture<Home> found) {
+    if (!home.entries().isEmpty()) {
+      homes.putIfAbsent(collection, home);
+      found.complete(home);
+    }
+  }
+
+  /** Asks the directory, which refuses a name that has no home with NOT_FOUND. */
+  CompletableFuture<Home> lookUp(String collection) {
+    return others
+        .ask(Home.in(CellId.FIRST.name()), new Call.LookUp(collection), LOOK_UP_MS)
+        .handle(
+            (home, failure) -> {
+              if (failure != null) {
+                throw explained(collection, Failures.refusal(failure));
+              }
+              return bound(collection, home);
+            });
+  }
+
+  /** Takes in the directory's word. */
+  Home bound(String collection, Call.Home home) {
+    return homes.merge(
+        collection, Home.in(home.cell()), (old, now) -> old.cell().equals(now.cell()) ? old : now);
+  }
+
+  private static TidemarkException explained(String collection, TidemarkException refusal) {
+    return refusal.code().retryable()
+        ? new TidemarkException(
+            refusal.code(),
+            "no cell that answers has %s, and the directory cannot say if it exists: %s"
+                .formatted(collection, refusal.getMessage()))
+        : refusal;
+  }
+}

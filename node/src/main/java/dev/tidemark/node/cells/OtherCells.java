@@ -1,0 +1,181 @@
+package dev.tidemark.node.cells;
+
+import dev.tidemark.api.ChangeRequest;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.core.entry.Peers;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.relay.Race;
+import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Wire;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reaches other cells through their query nodes: a collection's entries where those are known, and
+ * otherwise the cell's gateways. No node talks to another cell's coordinators, so a group's
+ * connections do not grow with the service.
+ */
+final class OtherCells {
+  static final long HEDGE_MS = 100;
+
+  /** For a search that waits for a change. */
+  private static final long WAITING_HEDGE_MS = 1_000;
+
+  /** For what a node answers from memory. */
+  private static final long QUICK_TIMEOUT_MS = 1_000;
+
+  /** Lets the other cell's own refusal, which says more, arrive before the call times out. */
+  private static final long GRACE_MS = 200;
+
+  /** Longer than the other cell takes to try a second worker. */
+  private static final long WRITE_HEDGE_MS = 2_000;
+
+  private static final long WRITE_BYTES_PER_MS = 250;
+  private static final long WRITE_TIMEOUT_MS = 120_000;
+
+  /** Entries may all have moved, so they leave a race's other attempts to the gateways. */
+  private static final int ENTRIES_TRIED = 2;
+
+  private final Wire wire;
+  private final CoordinatorLink link;
+  private final Peers peers = new Peers();
+
+  OtherCells(Wire wire, CoordinatorLink link) {
+    this.wire = wire;
+    this.link = link;
+  }
+
+  CompletableFuture<Home> find(String cell, String collection) {
+    var find = new CellProtocol.Find(cell, collection);
+    return race(Home.in(cell), CellProtocol.FIND, find, HEDGE_MS, QUICK_TIMEOUT_MS);
+  }
+
+  /**
+   * Asks a cell's leading coordinator, even this node's own. The call is sent once, to a node that
+   * has just answered: a spare drop that a paused node carried out later could hit a new
+   * collection.
+   */
+  <R> CompletableFuture<R> ask(Home home, Call<R> call, long timeoutMs) {
+    Cells cells = link.cells();
+    if (cells == null || cells.isSelf(home.cell())) {
+      return link.call(call, timeoutMs);
+    }
+    var ask = new CellProtocol.Ask(home.cell(), call, timeoutMs);
+    return race(home, (address, _) -> greet(address, home.cell()), HEDGE_MS, QUICK_TIMEOUT_MS)
+        .thenCompose(address -> wire.call(address, CellProtocol.ASK, ask, timeoutMs + GRACE_MS))
+        .thenApplyAsync(reply -> Cbor.read(reply, call.replyType()), Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<String> greet(String address, String cell) {
+    return wire.call(address, CellProtocol.GREET, cell, QUICK_TIMEOUT_MS)
+        .thenApply(
+            theirs -> {
+              if (cell.equals(CellId.FIRST.name())) {
+                link.learn(theirs);
+              }
+              return address;
+            });
+  }
+
+  CompletableFuture<CellProtocol.Searched> search(
+      Home home, String collection, SearchRequest given, long waitedMs) {
+    SearchRequest request =
+        given.toBuilder().timeoutMs((int) Math.max(1, given.timeoutMs() - waitedMs)).build();
+    return race(
+        home,
+        CellProtocol.SEARCH,
+        new CellProtocol.Search(home.cell(), collection, request),
+        request.minChange() == 0 ? HEDGE_MS : WAITING_HEDGE_MS,
+        request.timeoutMs());
+  }
+
+  CompletableFuture<CellProtocol.Saved> write(
+      Home home, String collection, String key, byte[] rows) {
+    return race(
+        home,
+        CellProtocol.WRITE,
+        new CellProtocol.Write(home.cell(), collection, key, rows),
+        WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS,
+        WRITE_TIMEOUT_MS);
+  }
+
+  CompletableFuture<CellProtocol.Saved> submit(
+      Home home, String collection, @Nullable String key, ChangeRequest change) {
+    var submit = new CellProtocol.Submit(home.cell(), collection, key, change);
+    return race(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS, WRITE_TIMEOUT_MS);
+  }
+
+  private <Q, R> CompletableFuture<R> race(
+      Home home, Method<Q, R> method, Q request, long hedgeMs, long timeoutMs) {
+    return race(
+        home,
+        (address, leftMs) -> wire.call(address, method, request, leftMs + GRACE_MS),
+        hedgeMs,
+        timeoutMs);
+  }
+
+  private <R> CompletableFuture<R> race(
+      Home home,
+      BiFunction<String, Long, CompletableFuture<R>> call,
+      long hedgeMs,
+      long timeoutMs) {
+    List<String> candidates = candidates(home);
+    if (candidates.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new TidemarkException(
+              ErrorCode.UNAVAILABLE, "no query node of cell " + home.cell() + " is known yet"));
+    }
+    long deadlineMs = wire.nowMs() + timeoutMs;
+    var rules =
+        new Race.Rules<R>(
+            address -> call.apply(address, Math.max(1, deadlineMs - wire.nowMs())),
+            hedgeMs,
+            Math.max(hedgeMs, timeoutMs / 2),
+            code -> isAboutTheNode(code) && wire.nowMs() < deadlineMs);
+    return Race.run(wire, peers, candidates, rules)
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(inCell(home, failure)));
+  }
+
+  private static boolean isAboutTheNode(ErrorCode code) {
+    return code.httpStatus() == 503 && code != ErrorCode.NO_ROOM;
+  }
+
+  private static TidemarkException inCell(Home home, Throwable failure) {
+    TidemarkException refusal = Failures.refusal(failure);
+    return refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.TIMEOUT
+        ? new TidemarkException(refusal.code(), "cell " + home.cell() + ": " + refusal.getMessage())
+        : refusal;
+  }
+
+  private List<String> candidates(Home home) {
+    var addresses = new LinkedHashSet<String>();
+    shuffled(home.entries()).stream()
+        .limit(ENTRIES_TRIED)
+        .forEach(entry -> addresses.add(entry.address()));
+    Optional.ofNullable(link.cells())
+        .flatMap(cells -> cells.find(home.cell()))
+        .ifPresent(member -> addresses.addAll(shuffled(member.gateways())));
+    return List.copyOf(addresses);
+  }
+
+  private static <T> List<T> shuffled(List<T> list) {
+    var copy = new ArrayList<>(list);
+    Collections.shuffle(copy, ThreadLocalRandom.current());
+    return copy;
+  }
+}

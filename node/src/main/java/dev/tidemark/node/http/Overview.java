@@ -1,0 +1,191 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.api.CellList;
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.CollectionList;
+import dev.tidemark.api.Headers;
+import dev.tidemark.api.NodeList;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Unreachable;
+import dev.tidemark.wire.Failures;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The calls about the whole service, which every cell answers in part. One that misses a cell is
+ * refused, unless its caller allows a partial answer, and then it names the cells that it lacks.
+ */
+final class Overview {
+  /** Whoever allows a partial answer is looking into an outage, and wants it soon. */
+  private static final long PARTIAL_TIMEOUT_MS = 3_000;
+
+  /** Stands for the cell of a cluster on its own, whose replies name none. */
+  private static final String ALONE = "";
+
+  private record Parts<R>(Map<String, R> byCell, List<Unreachable> unreachable) {
+    <T> Stream<T> items(Function<R, List<T>> of, BiFunction<T, String, T> label) {
+      return byCell.entrySet().stream()
+          .flatMap(
+              part ->
+                  of.apply(part.getValue()).stream()
+                      .map(
+                          item ->
+                              part.getKey().equals(ALONE)
+                                  ? item
+                                  : label.apply(item, part.getKey())));
+    }
+
+    TidemarkException refusal() {
+      return new TidemarkException(ErrorCode.UNAVAILABLE, Unreachable.describe(unreachable));
+    }
+  }
+
+  private final HttpService service;
+
+  Overview(HttpService service) {
+    this.service = service;
+  }
+
+  CompletableFuture<Reply> collections(Request request) {
+    return reply(
+        request,
+        new Call.ListCollections(),
+        parts ->
+            new CollectionList(
+                parts
+                    .items(Call.Summaries::collections, CollectionSummary::in)
+                    .filter(each -> request.grant().covers(each.name()))
+                    .sorted(Comparator.comparing(CollectionSummary::name))
+                    .toList(),
+                parts.unreachable()));
+  }
+
+  CompletableFuture<Reply> nodes(Request request) {
+    return reply(request, new Call.ListNodes(), Overview::nodeList);
+  }
+
+  private static NodeList nodeList(Parts<Call.Nodes> parts) {
+    return new NodeList(
+        parts.items(Call.Nodes::nodes, (node, cell) -> node.in(cell)).toList(),
+        parts.unreachable());
+  }
+
+  CompletableFuture<Reply> cluster(Request request) {
+    return reply(
+        request,
+        new Call.Cluster(),
+        parts ->
+            parts.byCell().containsKey(ALONE)
+                ? parts.byCell().get(ALONE)
+                : ClusterStatus.of(parts.byCell(), parts.unreachable()));
+  }
+
+  /** Drains or forgets a node in whichever cell has it, whether or not the others answer. */
+  CompletableFuture<Reply> onNode(String node, Call.OnNodes call) {
+    if (service.cells().isEmpty()) {
+      CompletableFuture<Reply> alone = service.call(call).thenApply(Reply::json);
+      return alone
+          .exceptionally(_ -> null)
+          .thenCompose(_ -> service.cells().isEmpty() ? alone : onNode(node, call));
+    }
+    return gather(new Call.ListNodes(), PARTIAL_TIMEOUT_MS)
+        .thenCompose(
+            parts -> {
+              String cell = cellOf(node, parts);
+              return service
+                  .callCell(cell, call, HttpService.timeoutMs(call))
+                  .thenApply(
+                      after -> {
+                        parts.byCell().put(cell, after);
+                        return Reply.json(nodeList(parts));
+                      });
+            });
+  }
+
+  private static String cellOf(String node, Parts<Call.Nodes> parts) {
+    List<String> cells =
+        parts.byCell().entrySet().stream()
+            .filter(part -> part.getValue().nodes().stream().anyMatch(n -> n.id().equals(node)))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (cells.size() > 1) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT, "each of the cells " + cells + " has a node " + node);
+    }
+    if (cells.isEmpty()) {
+      throw parts.unreachable().isEmpty()
+          ? new TidemarkException(ErrorCode.NOT_FOUND, "there is no node " + Checks.quote(node))
+          : parts.refusal();
+    }
+    return cells.getFirst();
+  }
+
+  CompletableFuture<Reply> forgetCell(Request request) {
+    var call =
+        new Call.ForgetCell(
+            Checks.cellName(request.item()), Restore.base(System.currentTimeMillis()));
+    return service
+        .callCell(CellId.FIRST.name(), call, HttpService.timeoutMs(call))
+        .thenApply(
+            left -> Reply.json(new CellList(left.all().stream().map(Cells.Member::name).toList())));
+  }
+
+  private <R> CompletableFuture<Reply> reply(
+      Request request, Call<R> call, Function<Parts<R>, ?> shape) {
+    boolean partial = request.headers().contains(Headers.ALLOW_PARTIAL);
+    return gather(call, partial ? PARTIAL_TIMEOUT_MS : HttpService.timeoutMs(call))
+        .thenApplyAsync(
+            parts -> {
+              if (parts.byCell().isEmpty() || !(partial || parts.unreachable().isEmpty())) {
+                throw parts.refusal();
+              }
+              return Reply.json(shape.apply(parts));
+            },
+            Thread::startVirtualThread);
+  }
+
+  /** Asking can bring news of the cells, and they are then asked again. */
+  private <R> CompletableFuture<Parts<R>> gather(Call<R> call, long timeoutMs) {
+    List<String> cells = service.cells();
+    CompletableFuture<Parts<R>> asked =
+        cells.isEmpty()
+            ? service.call(call).thenApply(whole -> new Parts<>(Map.of(ALONE, whole), List.of()))
+            : askEach(cells, call, timeoutMs);
+    return asked.thenCompose(_ -> cells.equals(service.cells()) ? asked : gather(call, timeoutMs));
+  }
+
+  private <R> CompletableFuture<Parts<R>> askEach(
+      List<String> cells, Call<R> call, long timeoutMs) {
+    var answers = new LinkedHashMap<String, CompletableFuture<R>>();
+    cells.forEach(cell -> answers.put(cell, service.callCell(cell, call, timeoutMs)));
+    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) -> {
+              var parts = new Parts<R>(new LinkedHashMap<>(), new ArrayList<>());
+              answers.forEach(
+                  (cell, answer) -> {
+                    if (answer.isCompletedExceptionally()) {
+                      String why = Failures.refusal(answer.exceptionNow()).getMessage();
+                      parts.unreachable().add(new Unreachable(cell, why));
+                    } else {
+                      parts.byCell().put(cell, answer.resultNow());
+                    }
+                  });
+              return parts;
+            });
+  }
+}
