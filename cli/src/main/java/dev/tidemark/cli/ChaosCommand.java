@@ -67,6 +67,12 @@ final class ChaosCommand implements Callable<Integer> {
   int nodes = 5;
 
   @Option(
+      names = "--cells",
+      paramLabel = "N",
+      description = "Each has its own --coordinators and --nodes. Default: ${DEFAULT-VALUE}.")
+  int cells = 1;
+
+  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       converter = ByteSize.class,
@@ -124,7 +130,7 @@ final class ChaosCommand implements Callable<Integer> {
             line -> output.note(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + line));
     output.note("The history and logs go to " + home);
     if (urls.isEmpty()) {
-      chaos.run(new Chaos.Local(coordinators, nodes, memory, faults), home);
+      chaos.run(new Chaos.Local(cells, coordinators, nodes, memory, faults), home);
     } else {
       chaos.run(urls, home);
     }

@@ -35,8 +35,9 @@ public record Chaos(
     Duration faultTime,
     Consumer<String> log) {
 
-  /** The local cluster to start, and the faults to give it. */
-  public record Local(int coordinators, int nodes, long memoryBytes, Set<FaultKind> faults) {}
+  /** The local cluster to start, with the processes of each cell, and the faults to give it. */
+  public record Local(
+      int cells, int coordinators, int nodes, long memoryBytes, Set<FaultKind> faults) {}
 
   /**
    * Runs on a cluster of its own, and leaves the history and the processes' logs in {@code dir}.
@@ -44,6 +45,7 @@ public record Chaos(
   public void run(Local local, Path dir) throws IOException {
     ClusterOptions options =
         LocalCluster.in(dir)
+            .cells(local.cells())
             .coordinators(local.coordinators())
             .workers(2)
             .nodes(local.nodes())

@@ -117,7 +117,7 @@ final class LostObject {
   }
 
   private Path file(StoredObject object) {
-    return cluster.dir().resolve("store").resolve(object.file());
+    return Path.of(cluster.store(holders.getFirst().cell()), object.file());
   }
 
   @Override

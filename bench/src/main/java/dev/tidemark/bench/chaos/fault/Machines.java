@@ -69,8 +69,9 @@ final class Machines {
       return true;
     }
     forgetful.removeIf(member -> front.isReady(member.url().toString()));
+    List<LocalProcess> group = cluster.processes(process.cell(), Role.COORDINATOR);
     return forgetful.contains(process)
-        || forgetful.size() < cluster.processes(Role.COORDINATOR).size() / 2;
+        || forgetful.stream().filter(group::contains).count() < group.size() / 2;
   }
 
   /** Kills them in the same instant. */
