@@ -40,6 +40,6 @@ Throughput falls past the knee, for two reasons.
 
 ## Not built
 
-The growth target needs 8,000 seals a second with half to spare, and one group gives a quarter of that. The design's answer is cells behind one address. They are not built.
+The growth target needs 8,000 seals a second with half to spare, and one group gives a quarter of that. The design's answer is cells behind one address. They came later: see `cells.md`.
 
 Two things should come first, since cells would not help one hot collection. Concurrent small writes should share a segment, which `receipts-and-epochs.md` wrongly judged not worth it. And a collection's seals should be pushed back while hundreds of its segments wait to be gathered.

@@ -3,12 +3,17 @@ import { count, facts } from "./parts.js";
 
 /** @param {Schemas["ClusterStatus"]} cluster */
 export function clusterView(cluster) {
-  const members = cluster.coordinators.length;
-  const membersUp = cluster.coordinators.filter((member) => member.up).length;
+  const coordinators = (cluster.cells ?? [cluster]).flatMap((cell) => cell.coordinators);
+  const members = coordinators.length;
+  const membersUp = coordinators.filter((member) => member.up).length;
+  const cellsUp = cluster.cells?.length ?? 0;
+  const cells = cellsUp + (cluster.unreachable?.length ?? 0);
   const nodes = cluster.nodes_up + cluster.nodes_down;
   return [
     facts([
-      ["Leader", cluster.leader],
+      cells === 0
+        ? ["Leader", cluster.leader]
+        : ["Cells up", `${cellsUp} of ${cells}`, cellsUp < cells && "trouble"],
       ["Coordinators up", `${membersUp} of ${members}`, membersUp < members && "trouble"],
       [
         "Nodes up",

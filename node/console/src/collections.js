@@ -29,7 +29,10 @@ export function collectionsView(collections, filter, chosen) {
   if (collections.length === 0)
     return [quiet("No collections yet. Create one with tidemark import.")];
   const matching = collections.filter(
-    (each) => each.name.toLowerCase().includes(filter) || each.state === filter,
+    (each) =>
+      each.name.toLowerCase().includes(filter) ||
+      each.state === filter ||
+      each.cell?.toLowerCase() === filter,
   );
   const columns = ["Name", "State", "Current", "Next", "Lag", "Segments", "Size"];
   const head = h(
@@ -56,7 +59,11 @@ export function collectionsView(collections, filter, chosen) {
 function row(collection, chosen) {
   const { name, state, blocked, current, next } = collection;
   const cells = [
-    h("a", { href: `#${name}`, title: name }, name),
+    h(
+      "a",
+      { href: `#${name}`, title: collection.cell ? `${name} (${collection.cell})` : name },
+      name,
+    ),
     badge(state, blocked ? `blocked: ${words(blocked.cause)}` : state),
     `${current.version}`,
     next ? `${next.version}` : "–",

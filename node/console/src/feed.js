@@ -52,7 +52,10 @@ async function get(path) {
   const token = sessionStorage.getItem(TOKEN);
   try {
     const response = await fetch(path, {
-      headers: token === null ? {} : { authorization: `Bearer ${token}` },
+      headers: {
+        "tidemark-allow-partial": "1",
+        ...(token !== null && { authorization: `Bearer ${token}` }),
+      },
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
     const body = await response.json();

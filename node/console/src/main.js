@@ -45,8 +45,11 @@ function drawCollections() {
 
   const { error } = collections;
   const problem = find("#problem", HTMLElement);
-  problem.hidden = !error?.retryable;
-  problem.textContent = `Not up to date: ${error?.message}. Trying again.`;
+  const missing = (collections.value?.unreachable ?? []).map((each) => each.cell);
+  problem.hidden = !error?.retryable && missing.length === 0;
+  problem.textContent = error?.retryable
+    ? `Not up to date: ${error.message}. Trying again.`
+    : `This is not all. These cells do not answer: ${missing.join(", ")}.`;
   signIn.hidden = ![error, nodes.error].some(
     (each) => each?.code === "unauthenticated" || each?.code === "forbidden",
   );

@@ -15,7 +15,9 @@ const troubled = (node) => Number(!node.up || node.draining || node.failed_frees
 export function nodesView(nodes, filter) {
   const cards = nodes
     .filter((node) =>
-      [node.id, node.machine, node.zone].some((name) => name.toLowerCase().includes(filter)),
+      [node.id, node.machine, node.zone, node.cell].some((name) =>
+        name?.toLowerCase().includes(filter),
+      ),
     )
     .toSorted((a, b) => troubled(b) - troubled(a) || byName(a.id, b.id))
     .map(card);
@@ -33,6 +35,7 @@ function card(node) {
       "div",
       { class: "title" },
       h("b", {}, node.id),
+      node.cell !== undefined && quiet(node.cell),
       !node.up && badge("trouble", "down"),
       node.draining && badge("moving", node.safe_to_stop ? "draining, safe to stop" : "draining"),
       node.failed_frees > 0 && badge("trouble", `failed frees: ${node.failed_frees}`),

@@ -8,7 +8,10 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** This cell's own side of being one of several. The first cell's side is the {@link Registrar}. */
@@ -52,6 +55,7 @@ final class Membership {
     return new CellReport(
         new Cells.Member(cells().self(), gateways(), false),
         cells().revision(),
+        cells().all().stream().map(Cells.Member::id).toList(),
         open.stream().mapToLong(node -> node.ledger.budget).sum(),
         cell.nodes.values().stream().mapToLong(node -> node.ledger.planned).sum()
             + cell.plans.size() * COLLECTION_BYTES,
@@ -59,14 +63,22 @@ final class Membership {
         withNames ? List.copyOf(cell.plans.keySet()) : null);
   }
 
-  /** The choice seldom changes, and neighbouring ids, which often share a machine, are spread. */
+  /** Nodes that are up, from as many machines as possible, in an order that seldom changes. */
   private List<String> gateways() {
     boolean anyLive = cell.nodes.values().stream().anyMatch(node -> node.live);
-    return cell.nodes.values().stream()
+    var turns = new LinkedHashMap<String, Integer>();
+    var taken = new HashMap<String, Integer>();
+    cell.nodes.values().stream()
         .filter(node -> node.live || !anyLive)
-        .sorted(Comparator.comparingInt(node -> Integer.reverse(node.id().hashCode())))
+        .map(node -> node.info)
+        // Scrambled, since neighbouring ids often share a zone.
+        .sorted(Comparator.comparingInt(node -> node.id().hashCode() * 0x9E3779B9))
+        .forEachOrdered(
+            node -> turns.put(node.address(), taken.merge(node.machine(), 1, Integer::sum)));
+    return turns.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
         .limit(GATEWAYS)
-        .map(node -> node.info.address())
+        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -54,7 +54,8 @@ final class Registrar {
     if (known.isEmpty() && cells.all().size() >= MAX_CELLS) {
       throw conflict("a service has at most " + MAX_CELLS + " cells");
     }
-    if (known.filter(member -> member.id().equals(id) && !member.awaited()).isEmpty()) {
+    boolean isNew = known.filter(member -> member.id().equals(id) && !member.awaited()).isEmpty();
+    if (isNew) {
       adopt(report);
     }
     var members = new LinkedHashMap<String, Cells.Member>();
@@ -62,6 +63,13 @@ final class Registrar {
     for (CellReport each : List.of(membership.report(false), report)) {
       members.put(each.cell().name(), each.cell());
       note(each);
+    }
+    if (isNew) {
+      // A directory that was restored or started afresh may never have heard of some cells.
+      report
+          .known()
+          .forEach(
+              other -> members.putIfAbsent(other.name(), new Cells.Member(other, List.of(), true)));
     }
     List<Cells.Member> all = List.copyOf(members.values());
     // A cell is ahead of a first cell that was started afresh.

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a cell tells the first cell of itself, each {@link #PERIOD_MS}.
  *
  * @param revision of the list of cells that it has
+ * @param known the cells on that list
  * @param budgetBytes the sum over its nodes that take copies
  * @param usedBytes how much of that its collections take or are expected to
  * @param floor above every number of the collections that it has dropped
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record CellReport(
     Cells.Member cell,
     long revision,
+    List<CellId> known,
     long budgetBytes,
     long usedBytes,
     long floor,

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 final class Overview {
   /** Whoever allows a partial answer is looking into an outage, and wants it soon. */
-  private static final long PARTIAL_TIMEOUT_MS = 3_000;
+  private static final long PARTIAL_TIMEOUT_MS = 2_500;
 
   /** Stands for the cell of a cluster on its own, whose replies name none. */
   private static final String ALONE = "";
