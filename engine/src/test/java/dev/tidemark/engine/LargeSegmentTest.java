@@ -63,7 +63,7 @@ class LargeSegmentTest extends ShelfTest {
     for (int i = 0; i < 20; i++) {
       SearchRequest request =
           SearchRequest.builder()
-              .vector(new VectorQuery("look", vector(), 20))
+              .vector(new VectorQuery("look", vector(), 10))
               .filter(List.of(Filter.lt("rev", 8_000L - 200L * i)))
               .build();
       List<Hit> all = model.search(request).all();

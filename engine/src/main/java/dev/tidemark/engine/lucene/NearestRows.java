@@ -26,7 +26,7 @@ final class NearestRows {
   private static final int LEAST_DEFAULT_CANDIDATES = 32;
 
   /** For each candidate, a search of a whole graph takes as long as a scan of this many vectors. */
-  private static final int SCANS_PER_CANDIDATE = 100;
+  private static final int SCANS_PER_CANDIDATE = 200;
 
   /** More than a SIMD dot product of unit vectors can be off by. */
   private static final float ROUNDING = 1e-4f;

@@ -40,7 +40,7 @@ final class VectorIndex implements IndexObject {
   private static final String FIELD = "vector";
 
   /** With fewer rows, a scan is as fast as a search of a graph. */
-  private static final int GRAPH_ROWS = 3_200;
+  private static final int GRAPH_ROWS = 6_400;
 
   /** Lucene's threshold for building a graph. */
   private static final int ALWAYS = 0;

@@ -18,10 +18,10 @@ class VectorIndexTest {
   /** A scan gives the right answers too, so no search would show that a graph went unused. */
   @ParameterizedTest(name = "{0} rows, spanning {1}, urgent {2}: graph {3}")
   @CsvSource({
-    "3199,  false, false, false",
-    "3200,  false, false, true",
-    "3200,  true,  false, false",
-    "3200,  false, true,  false"
+    "6399,  false, false, false",
+    "6400,  false, false, true",
+    "6400,  true,  false, false",
+    "6400,  false, true,  false"
   })
   void onlyALargeSegmentOfOneShardHasAGraph(int rows, boolean spans, boolean urgent, boolean graph)
       throws IOException {
