@@ -73,6 +73,11 @@ public final class Json {
     }
   }
 
+  /** Reads a reply's body. Its rows are copied as they are, and not parsed and written again. */
+  public static <T> T readReply(byte[] body, Class<T> type) {
+    return REPLIES.readerFor(type).withAttribute(RawJson.SOURCE, body).readValue(body);
+  }
+
   public static byte[] write(Object value) {
     return MAPPER.writeValueAsBytes(value);
   }

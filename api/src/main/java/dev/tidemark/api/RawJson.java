@@ -23,6 +23,9 @@ import tools.jackson.databind.annotation.JsonSerialize;
 @JsonSerialize(using = RawJson.Writer.class)
 @JsonDeserialize(using = RawJson.Reader.class)
 public final class RawJson {
+  /** The attribute that holds all the bytes being read, so that a value can be cut out of them. */
+  static final Object SOURCE = new Object();
+
   private final byte[] bytes;
 
   public RawJson(byte[] bytes) {
@@ -73,6 +76,12 @@ public final class RawJson {
     public RawJson deserialize(JsonParser in, DeserializationContext context) {
       if (in.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
         return new RawJson(in.getBinaryValue());
+      }
+      if (context.getAttribute(SOURCE) instanceof byte[] source
+          && in.currentToken().isStructStart()) {
+        int from = (int) in.currentTokenLocation().getByteOffset();
+        int to = (int) in.skipChildren().currentLocation().getByteOffset();
+        return new RawJson(Arrays.copyOfRange(source, from, to));
       }
       var bytes = new ByteArrayOutputStream(256);
       try (JsonGenerator out = Json.REPLIES.createGenerator(bytes)) {

@@ -21,7 +21,7 @@ record Reply(int status, byte[] body, @Nullable String entries) {
 
   <T> T read(Class<T> type) {
     try {
-      return Json.REPLIES.readValue(body, type);
+      return Json.readReply(body, type);
     } catch (JacksonException e) {
       throw new TidemarkException(ErrorCode.INTERNAL, "the reply is not Tidemark's JSON", e);
     }

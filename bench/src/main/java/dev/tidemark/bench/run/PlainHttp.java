@@ -44,7 +44,7 @@ public final class PlainHttp implements AutoCloseable {
   /** A search of a Tidemark node. */
   public SearchResponse search(String node, String collection, SearchRequest request) {
     String url = node + "/v1/collections/" + collection + "/search";
-    return Json.REPLIES.readValue(send("POST", url, Json.write(request)), SearchResponse.class);
+    return Json.readReply(send("POST", url, Json.write(request)), SearchResponse.class);
   }
 
   @Override
