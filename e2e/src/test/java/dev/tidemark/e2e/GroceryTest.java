@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Filter;
-import dev.tidemark.api.Hit;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
@@ -13,12 +12,12 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
@@ -46,18 +45,14 @@ class GroceryTest {
   @Test
   void equalsItsFilesThroughUpdatesCompactionRebuildAndRestart() throws IOException {
     GroceryFiles files = GroceryFiles.givenOrMadeIn(dir);
-    for (Map<String, String> line : GroceryFiles.read(files.products())) {
-      var row = new HashMap<String, Object>(line);
-      row.computeIfPresent("manufacturer_id", (_, id) -> Long.valueOf((String) id));
-      rows.put((String) row.remove("product_id"), row);
-    }
+    rows.putAll(files.rows());
     try (LocalCluster cluster = Clusters.named(NAME).memory(256 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
       Cli cli = Cli.of(cluster);
       cli.ok("import", NAME, files.products(), "--id=product_id", "--field=" + FIELDS);
       compare("the import", client);
 
-      replay(files.purchases(), client);
+      replay(files.purchasesOf(rows.keySet()), client);
       compare("the purchases", client);
 
       cli.ok("compact", NAME);
@@ -77,21 +72,14 @@ class GroceryTest {
     }
   }
 
-  /** Each purchase of a known product sets that product's price to what one item cost. */
-  private void replay(Path purchases, TidemarkClient client) throws IOException {
-    List<Map<String, String>> priced =
-        GroceryFiles.read(purchases).stream()
-            .filter(p -> rows.containsKey(p.get("product_id")) && !p.get("quantity").equals("0"))
-            .toList();
-    for (var window : priced.stream().gather(Gatherers.windowFixed(PURCHASES_A_SEAL)).toList()) {
+  /** Each purchase sets its product's price. */
+  private void replay(List<GroceryFiles.Purchase> purchases, TidemarkClient client) {
+    for (var window : purchases.stream().gather(Gatherers.windowFixed(PURCHASES_A_SEAL)).toList()) {
       var batch = new Batch();
-      for (Map<String, String> purchase : window) {
-        double each =
-            Double.parseDouble(purchase.get("sales_value"))
-                / Double.parseDouble(purchase.get("quantity"));
-        Map<String, Object> row = rows.get(purchase.get("product_id"));
-        row.put("price", Math.round(100 * each) / 100.0);
-        batch.put(purchase.get("product_id"), row);
+      for (GroceryFiles.Purchase purchase : window) {
+        Map<String, Object> row = rows.get(purchase.id());
+        row.put("price", purchase.price());
+        batch.put(purchase.id(), row);
       }
       client.write(NAME, batch);
     }
@@ -119,7 +107,7 @@ class GroceryTest {
     client
         .pages(NAME, search.get().limit(Limits.MAX_HITS).build())
         .flatMap(page -> page.hits().stream())
-        .forEach(hit -> assertThat(found.put(hit.id(), typed(hit))).isNull());
+        .forEach(hit -> assertThat(found.put(hit.id(), GroceryFiles.typed(hit))).isNull());
     assertThat(found.size()).isEqualTo(rows.size());
     rows.forEach((id, row) -> assertThat(found.get(id)).as(id).isEqualTo(row));
     IO.println(
@@ -148,26 +136,7 @@ class GroceryTest {
     return answer.facets().values().stream().mapToInt(List::size).sum();
   }
 
-  /** Unicode's word rules keep letters together across a colon, a full stop or an apostrophe. */
   private boolean isCheese(Map<String, Object> row) {
-    return row.get("product_type") instanceof String type
-        && Pattern.compile("\\w+(?:(?<=[A-Z])[:.'](?=[A-Z])\\w+)*")
-            .matcher(type)
-            .results()
-            .anyMatch(word -> cheeses.contains(word.group()));
-  }
-
-  private static Map<String, Object> typed(Hit hit) {
-    var row = new HashMap<String, Object>();
-    hit.row()
-        .tree()
-        .forEachEntry(
-            (field, value) ->
-                row.put(
-                    field,
-                    value.isString()
-                        ? value.asString()
-                        : value.isDouble() ? (Object) value.asDouble() : (Object) value.asLong()));
-    return row;
+    return !Collections.disjoint(GroceryFiles.words(row), cheeses);
   }
 }
