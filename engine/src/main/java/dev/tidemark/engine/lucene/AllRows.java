@@ -11,7 +11,7 @@ import java.util.BitSet;
  */
 record AllRows(Query query, RowsObject rows, ShardSet shards, BitSet dead) {
   /** Offers the rows that could be hits, through an empty block, and returns how many match. */
-  int offerTo(TopHits.InSegment top, Block block) {
+  int offerTo(TopHits.InSegment top, IdMerge byId, Block block) {
     int live = 0;
     int stored = 0;
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
@@ -21,21 +21,11 @@ record AllRows(Query query, RowsObject rows, ShardSet shards, BitSet dead) {
       live += to - from - (dead.isEmpty() ? 0 : dead.get(from, to).cardinality());
     }
     if (query.ordering().keys().isEmpty()) {
-      shards.stream().forEach(shard -> byId(shard, top, block));
+      byId.add(rows, shards, dead, top);
     } else {
       byFirstKey(top, block, stored == rows.size());
     }
     return live;
-  }
-
-  private void byId(int shard, TopHits.InSegment top, Block block) {
-    byte[] after = query.after();
-    int row = after == null ? rows.start(shard) : rows.firstAfter(shard, after);
-    for (int end = rows.start(shard + 1); row < end && top.wantsId(row); ) {
-      row = block.addRange(row, Math.min(end, row + query.request().limit()));
-      block.drop(dead);
-      offer(top, block);
-    }
   }
 
   private void byFirstKey(TopHits.InSegment top, Block block, boolean whole) {

@@ -42,6 +42,7 @@ final class Search {
   private final List<FacetCounter> facets = new ArrayList<>();
   private final List<FacetCounts> counts;
   private final TopHits top;
+  private final IdMerge byId;
   private final @Nullable NearestRows nearest;
   private final Block block = new Block();
   private FixedBitSet marks = new FixedBitSet(1);
@@ -61,6 +62,7 @@ final class Search {
       facets.add(new FacetCounter(field, counts.get(f)));
     }
     top = new TopHits(query);
+    byId = new IdMerge(query);
     VectorQuery vector = request.vector();
     nearest =
         vector == null
@@ -79,7 +81,7 @@ final class Search {
         && text == null
         && conditions.isEmpty()
         && (facets.isEmpty() || segment.isAllIn(shards))) {
-      total += new AllRows(query, rows, shards, dead).offerTo(top.enter(rows), block);
+      total += new AllRows(query, rows, shards, dead).offerTo(top.enter(rows), byId, block);
       facets.forEach(facet -> facet.countAll(rows, dead));
       return;
     }
@@ -107,6 +109,7 @@ final class Search {
   }
 
   Partial finish(ShardSet shards, List<ShardView> explain) {
+    byId.offerPage(block);
     return new Partial(shards, total, top.fetch(), counts, explain);
   }
 

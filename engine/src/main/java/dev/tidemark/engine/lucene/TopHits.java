@@ -100,11 +100,6 @@ final class TopHits {
       return limit > 0 && (worst == null || rank <= worst.firstRank());
     }
 
-    /** Whether a row could enter, in a search that is ordered by id alone. */
-    boolean wantsId(int row) {
-      return limit > 0 && (worst == null || !worst.precedes(row, 0, 0));
-    }
-
     void offer(Block block) {
       if (limit == 0 || block.size == 0) {
         return;
