@@ -14,6 +14,7 @@ import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Saves a batch of rows: parse, build, upload, submit.
@@ -75,14 +76,17 @@ final class Sealer {
       throws IOException {
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
+    CompletableFuture<Long> digest =
+        body.length <= WriteService.SMALL_BYTES
+            ? CompletableFuture.completedFuture(Sha256.first64Bits(body))
+            : CompletableFuture.supplyAsync(() -> Sha256.first64Bits(body));
     Change change = builder.sealInEpochOf(rules, body, laps);
     if (caller.isClosed()) {
       builder.discard(change);
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");
     }
     courier.deliver(spec.name(), change);
-    var submit =
-        new Call.Submit(spec.name(), spec.id(), key, Sha256.first64Bits(body), change, false);
+    var submit = new Call.Submit(spec.name(), spec.id(), key, digest.join(), change, false);
     try {
       return catalog.submit(submit, () -> builder.discard(change));
     } finally {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
+import dev.tidemark.engine.ShardHash;
 import dev.tidemark.model.CollectionSpec;
 import java.io.IOException;
 import java.util.HashMap;
@@ -36,6 +37,22 @@ class BatchesTest {
     assertThat(Set.copyOf(last.values()))
         .isEqualTo(Set.copyOf(new RowParser(SPEC).parseLines(body)));
     assertThat(last.get("r0").delete()).isTrue();
+  }
+
+  @Test
+  void theRowsOfOneShardAreSharedOutEvenly() throws IOException {
+    List<Row> rows =
+        Batches.parse(SPEC, (ROWS + ROWS).getBytes(UTF_8), threads).stream()
+            .filter(row -> ShardHash.shard(row.id(), SPEC.shards()) == 2)
+            .toList();
+    List<List<Row>> parts = Batches.split(SPEC, rows);
+
+    assertThat(parts)
+        .hasSizeGreaterThan(2)
+        .allSatisfy(part -> assertThat(part).hasSizeLessThan(rows.size() * 6 / 5 / parts.size()));
+    assertThat(parts.stream().flatMap(part -> part.stream().map(Row::id).distinct()))
+        .hasSize(rows.size() / 2)
+        .doesNotHaveDuplicates();
   }
 
   @Test
