@@ -4,6 +4,7 @@ import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.run.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,10 +93,15 @@ public final class Clients implements AutoCloseable {
     var fields =
         Map.of(
             "title", "text", "price", "long", "lot", "keyword", "batch", "long", "pad", "keyword");
-    if (!front.operate(
-            "PUT",
-            shelf.path(),
-            Map.of("shards", shelf.shards, "copies", shelf.copies, "fields", fields))
+    var definition =
+        new HashMap<String, Object>(
+            Map.of("shards", shelf.shards, "copies", shelf.copies, "fields", fields));
+    // The collections grow alike, so only an even deal lets every cell fill.
+    List<String> cells = watcher.cells();
+    if (!cells.isEmpty()) {
+      definition.put("cell", cells.get(shelves.indexOf(shelf) % cells.size()));
+    }
+    if (!front.operate("PUT", shelf.path(), definition)
         || watcher.wholeStatus(shelf.name).filter(status -> status.saved() == 0).isEmpty()) {
       throw new IllegalStateException("cannot make a new, empty collection " + shelf.name);
     }

@@ -14,6 +14,7 @@ import dev.tidemark.model.status.CollectionStatus.CopyState;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.State;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,14 @@ public final class Watcher {
 
   public Optional<String> leader() {
     return front.get("/v1/cluster").as(ClusterStatus.class).map(ClusterStatus::leader);
+  }
+
+  /** The cells' names, or none for a cluster on its own. */
+  List<String> cells() {
+    return front.get("/v1/cluster").as(ClusterStatus.class).stream()
+        .flatMap(cluster -> cluster.cells().stream())
+        .map(ClusterStatus.Cell::name)
+        .toList();
   }
 
   public Optional<CollectionStatus> wholeStatus(String collection) {
