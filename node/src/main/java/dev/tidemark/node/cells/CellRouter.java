@@ -71,7 +71,7 @@ public final class CellRouter implements HttpService {
   public CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows) {
     return route(
         collection,
-        () -> local.write(collection, key, rows),
+        () -> afterNews(local.write(collection, key, rows)),
         home ->
             others
                 .write(home, collection, key == null ? UUID.randomUUID().toString() : key, rows)
@@ -83,11 +83,20 @@ public final class CellRouter implements HttpService {
       String collection, @Nullable String key, ChangeRequest change) {
     return route(
         collection,
-        () -> local.submit(collection, key, change),
+        () -> afterNews(local.submit(collection, key, change)),
         home ->
             others
                 .submit(home, collection, key, change)
                 .thenApply(reply -> noting(collection, reply.home(), reply.change())));
+  }
+
+  /** A worker's NOT_FOUND says nothing of cells, so a node that knows of none asks for itself. */
+  private CompletableFuture<Long> afterNews(CompletableFuture<Long> saved) {
+    return saved.exceptionallyCompose(
+        failure ->
+            isNotFound(failure) && link.cells() == null
+                ? local.call(new Call.Confirm(List.of())).thenCompose(_ -> saved)
+                : saved);
   }
 
   private <T> T noting(String collection, Home home, T reply) {
@@ -116,8 +125,10 @@ public final class CellRouter implements HttpService {
     }
     String name = create.spec().name();
     var bind = new Call.Bind(name, cell, create.expectedBytes() * create.spec().copies());
-    return ask(Home.in(FIRST), bind)
-        .thenCompose(home -> ask(homes.bound(name, home), new Call.CreateAt(home, create)));
+    return naming(FIRST, ask(Home.in(FIRST), bind))
+        .thenCompose(
+            home ->
+                naming(home.cell(), ask(homes.bound(name, home), new Call.CreateAt(home, create))));
   }
 
   private <R> CompletableFuture<R> ask(Home home, Call<R> call) {
@@ -153,7 +164,7 @@ public final class CellRouter implements HttpService {
           : here.get();
     }
     Function<Home, CompletableFuture<T>> send =
-        home -> cells.isSelf(home.cell()) ? here.get() : there.apply(home);
+        home -> cells.isSelf(home.cell()) ? here.get() : naming(home.cell(), there.apply(home));
     return homes.find(cells, collection).thenCompose(hint -> follow(collection, hint, send));
   }
 
@@ -170,6 +181,21 @@ public final class CellRouter implements HttpService {
     return send.apply(hint)
         .exceptionallyCompose(
             failure -> isNotFound(failure) ? check.apply(failure) : failedFuture(failure));
+  }
+
+  /** Has an outage say which cell it is in. */
+  private static <T> CompletableFuture<T> naming(String cell, CompletableFuture<T> call) {
+    return call.exceptionallyCompose(
+        failure -> {
+          TidemarkException refusal = Failures.refusal(failure);
+          boolean outage =
+              refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.TIMEOUT;
+          return failedFuture(
+              outage
+                  ? new TidemarkException(
+                      refusal.code(), "cell " + cell + ": " + refusal.getMessage())
+                  : refusal);
+        });
   }
 
   private static boolean isNotFound(Throwable failure) {

@@ -12,7 +12,6 @@ import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.relay.Race;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.CoordinatorLink;
-import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
@@ -147,19 +146,11 @@ final class OtherCells {
             hedgeMs,
             Math.max(hedgeMs, timeoutMs / 2),
             code -> isAboutTheNode(code) && wire.nowMs() < deadlineMs);
-    return Race.run(wire, peers, candidates, rules)
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(inCell(home, failure)));
+    return Race.run(wire, peers, candidates, rules);
   }
 
   private static boolean isAboutTheNode(ErrorCode code) {
     return code.httpStatus() == 503 && code != ErrorCode.NO_ROOM;
-  }
-
-  private static TidemarkException inCell(Home home, Throwable failure) {
-    TidemarkException refusal = Failures.refusal(failure);
-    return refusal.code() == ErrorCode.UNAVAILABLE || refusal.code() == ErrorCode.TIMEOUT
-        ? new TidemarkException(refusal.code(), "cell " + home.cell() + ": " + refusal.getMessage())
-        : refusal;
   }
 
   private List<String> candidates(Home home) {
