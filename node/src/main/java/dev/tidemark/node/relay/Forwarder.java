@@ -27,7 +27,7 @@ public final class Forwarder {
 
   private static final long HEDGE_MS = 100;
 
-  /** For a search that waits for a change, or whose entry is answering others. */
+  /** For a search that waits for a change, and the least for an entry that answers others. */
   private static final long WAITING_HEDGE_MS = 1_000;
 
   /** Lets the entry's own refusal, which says more, arrive before the call times out. */
@@ -96,14 +96,17 @@ public final class Forwarder {
       List<String> entries, Request request, long deadlineMs) {
     var order = new ArrayList<>(entries);
     Collections.shuffle(order, ThreadLocalRandom.current());
+    boolean waits = request.search().minChange() != 0;
+    // A full queue takes about a second, and a second copy of each search would only lengthen it.
+    long queuedHedgeMs = Math.max(WAITING_HEDGE_MS, request.search().timeoutMs() / 2);
     return Race.run(
         wire,
         peers,
         order,
         new Race.Rules<>(
             node -> call(node, request, deadlineMs),
-            request.search().minChange() == 0 ? HEDGE_MS : WAITING_HEDGE_MS,
-            WAITING_HEDGE_MS,
+            waits ? WAITING_HEDGE_MS : HEDGE_MS,
+            waits ? WAITING_HEDGE_MS : queuedHedgeMs,
             // An entry that is overloaded has already tried the other copies.
             code -> code.httpStatus() == 503 && wire.nowMs() < deadlineMs));
   }
