@@ -4,16 +4,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Has another JVM collect its garbage, and count what is left in the same pause. */
+/**
+ * Has another JVM collect its whole heap, and reads what is left at once. A class histogram would
+ * be exact, but pauses a process several times as long.
+ */
 final class LiveHeap {
-  private static final Pattern TOTAL = Pattern.compile("(?m)^Total +\\d+ +(\\d+)");
-
-  /** What a collector puts in the gaps that are not worth closing. */
-  private static final Pattern FILLER =
-      Pattern.compile("(\\d+) +(?:\\[L)?jdk\\.internal\\.vm\\.Filler");
+  /** The serial collector has one such line for each generation. */
+  private static final Pattern USED = Pattern.compile("(?:total|committed) \\d+K, used (\\d+)K");
 
   private LiveHeap() {}
 
@@ -21,7 +20,7 @@ final class LiveHeap {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     try {
       Process asked =
-          new ProcessBuilder(jcmd, Long.toString(pid), "GC.class_histogram")
+          new ProcessBuilder(jcmd, Long.toString(pid), "GC.run\nGC.heap_info")
               .redirectErrorStream(true)
               .start();
       return bytesIn(new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
@@ -30,12 +29,11 @@ final class LiveHeap {
     }
   }
 
-  static long bytesIn(String histogram) {
-    Matcher total = TOTAL.matcher(histogram);
-    if (!total.find()) {
-      throw new IllegalStateException("jcmd gave no histogram: " + histogram);
-    }
-    return Long.parseLong(total.group(1))
-        - FILLER.matcher(histogram).results().mapToLong(gap -> Long.parseLong(gap.group(1))).sum();
+  static long bytesIn(String reply) {
+    return USED.matcher(reply)
+        .results()
+        .map(used -> Long.parseLong(used.group(1)) << 10)
+        .reduce(Long::sum)
+        .orElseThrow(() -> new IllegalStateException("jcmd did not describe a heap: " + reply));
   }
 }

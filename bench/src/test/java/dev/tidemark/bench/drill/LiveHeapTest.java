@@ -7,17 +7,16 @@ import org.junit.jupiter.api.Test;
 
 class LiveHeapTest {
   @Test
-  void gapsAreNotLive() {
-    String histogram =
+  void everyGenerationCounts() {
+    String serial =
         """
-         num     #instances         #bytes  class name (module)
-        -------------------------------------------------------
-           1:            85           7000  [B (java.base@25.0.3)
-           2:             3            300  [Ljdk.internal.vm.FillerElement; (java.base@25.0.3)
-           3:             5             40  jdk.internal.vm.FillerObject (java.base@25.0.3)
-        Total            93           7340
+        DefNew     total 29504K, used 525K [0x00, 0x01, 0x02)
+         eden space 26240K,   2% used [0x00, 0x01, 0x02)
+        Tenured    total 32768K, used 14000K [0x02, 0x03, 0x04)
         """;
-    assertThat(LiveHeap.bytesIn(histogram)).isEqualTo(7000);
+    String g1 = "garbage-first heap   total reserved 1048576K, committed 65536K, used 20000K";
+    assertThat(LiveHeap.bytesIn(serial)).isEqualTo(14_525 << 10);
+    assertThat(LiveHeap.bytesIn(g1)).isEqualTo(20_000 << 10);
   }
 
   @Test
