@@ -101,6 +101,9 @@ public final class Writer {
 
   private OptionalLong save(Subject subject, WriteRecord.Batch batch, String kind, long due) {
     byte[] body = batch.body();
+    if (Clock.isPast(due)) {
+      run.tally().count("batches made late");
+    }
     Clock.sleepUntil(due);
     try {
       long change =

@@ -88,7 +88,7 @@ public record Dataset(
   }
 
   public int shardOf(int row) {
-    return ShardHash.shard(Product.id(row), shards);
+    return ShardHash.shard(Product.idBytes(row), shards);
   }
 
   /** The rows of each shard, in order. This takes a pass over all ids, and isn't kept. */

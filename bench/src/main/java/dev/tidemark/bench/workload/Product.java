@@ -1,5 +1,6 @@
 package dev.tidemark.bench.workload;
 
+import java.nio.charset.StandardCharsets;
 import java.util.StringJoiner;
 
 /**
@@ -21,8 +22,21 @@ public record Product(int row, int rev, long key) {
 
   /** The id of a row. Ids sort as their rows' numbers do. */
   public static String id(int row) {
-    String digits = Integer.toString(row);
-    return "p" + "0".repeat(ID_DIGITS - digits.length()) + digits;
+    return new String(idBytes(row), StandardCharsets.US_ASCII);
+  }
+
+  /** A bulk batch is drawn by hashing every id of a collection, while its time runs out. */
+  static byte[] idBytes(int row) {
+    var id = new byte[1 + ID_DIGITS];
+    id[0] = 'p';
+    int rest = row;
+    for (int at = ID_DIGITS; at > 0; at--, rest /= 10) {
+      id[at] = (byte) ('0' + rest % 10);
+    }
+    if (rest != 0) {
+      throw new IllegalArgumentException("row " + row + " is past the last id");
+    }
+    return id;
   }
 
   /** The row that {@code id} names, or -1 if no row has such an id. */
