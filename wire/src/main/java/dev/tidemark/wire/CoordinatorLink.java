@@ -260,7 +260,9 @@ public final class CoordinatorLink implements AutoCloseable {
 
     private void retry(int failedAttempt) {
       if (failedAttempt == attempts) {
+        String refusal = obstacle;
         attempt();
+        obstacle = refusal; // It says more than that the new attempt has no answer yet.
       }
     }
 
