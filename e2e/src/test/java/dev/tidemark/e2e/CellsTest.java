@@ -1,5 +1,6 @@
 package dev.tidemark.e2e;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.worker.SegmentPipeline;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +159,21 @@ class CellsTest {
         .isEqualTo(inSecond.post(path("new") + "/rows", "{\"id\": \"a\"}", key).ok());
     for (String call : List.of("/versions/current", "/versions/current/pieces", "/build-rules")) {
       inFirst.get(path("new") + call).ok();
+    }
+  }
+
+  @Test
+  void aPipelineSubmitsThroughAForeignCellWhatItUploadedToTheCollectionsOwn() throws IOException {
+    create(inFirst, "piped", SECOND).ok();
+    try (var client =
+            TidemarkClient.builder(List.of(cluster.url().toString()))
+                .routeToEntries(false)
+                .build();
+        var pipeline =
+            new SegmentPipeline(cluster.store(SECOND), () -> client.admin().buildRules("piped"))) {
+      long change = client.submit("piped", pipeline.seal("{\"id\": \"a\"}".getBytes(UTF_8)), "one");
+      var search = SearchRequest.builder().minChange(change).timeoutMs(120_000).build();
+      assertThat(client.search("piped", search).total()).isEqualTo(1);
     }
   }
 
