@@ -8,7 +8,6 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.TidemarkClient;
 import java.net.URI;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -29,7 +28,8 @@ public final class KindTimer implements AutoCloseable {
   public static final int IMPORT_BATCH_ROWS = 20_000;
 
   private static final int IMPORT_BATCHES_AT_ONCE = 4;
-  private static final int REPEATS = 5;
+  private static final int REPEATS = 3;
+  private static final long WARM_GOES_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long WARM_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_KIND_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -111,11 +111,14 @@ public final class KindTimer implements AutoCloseable {
     }
   }
 
-  /** The median of several goes, after one to warm up. */
+  /** The median of several goes, after others have warmed the JVMs. */
   private void report(String name, DoubleSupplier go) {
-    double[] sorted = DoubleStream.generate(go).limit(1 + REPEATS).toArray();
-    Arrays.sort(sorted, 1, sorted.length);
-    figures.accept(name, Math.rint(sorted[1 + REPEATS / 2]));
+    long warm = System.nanoTime() + WARM_GOES_NANOS;
+    while (!Clock.isPast(warm)) {
+      go.getAsDouble();
+    }
+    double[] sorted = DoubleStream.generate(go).limit(REPEATS).sorted().toArray();
+    figures.accept(name, Math.rint(sorted[REPEATS / 2]));
   }
 
   private double[] millis(Way way, Trials kind, int most, long nanos) {
