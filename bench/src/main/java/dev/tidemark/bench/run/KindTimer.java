@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
@@ -78,15 +79,16 @@ public final class KindTimer implements AutoCloseable {
   /** Runs all kinds in turn to warm the JVMs, and then times each, for three seconds at most. */
   public void timeSearches(Map<String, Trials> kinds, int warmupSeconds, int searches) {
     long warm = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmupSeconds);
+    List<Way> all = List.of(ways.getFirst(), withVersion(ways.getLast()), ways.getLast());
     Parallel.forEach(
-        ways,
-        ways.size(),
+        all,
+        all.size(),
         way -> {
           while (!Clock.isPast(warm)) {
             kinds.values().forEach(kind -> millis(way, kind, Integer.MAX_VALUE, WARM_TURN_NANOS));
           }
         });
-    for (Way way : ways) {
+    for (Way way : all) {
       kinds.forEach(
           (name, kind) -> {
             double[] millis = millis(way, kind, searches, MAX_KIND_NANOS);
@@ -109,6 +111,19 @@ public final class KindTimer implements AutoCloseable {
       report(
           way.name + ", import until served, rows/s", () -> load(way, definition, batches, rows));
     }
+  }
+
+  /** A search that names a version, as the Java client's do, needs no word from a coordinator. */
+  private static Way withVersion(Way way) {
+    var seen = new AtomicLong();
+    Search search =
+        request -> {
+          SearchResponse answer =
+              way.search.send(request.toBuilder().minVersion(seen.get()).build());
+          seen.set(answer.version());
+          return answer;
+        };
+    return new Way(way.name + " with min_version", search, way.write);
   }
 
   /** The median of several goes, after others have warmed the JVMs. */
