@@ -130,7 +130,7 @@ public final class KindTimer implements AutoCloseable {
   private void report(String name, DoubleSupplier go) {
     long warm = System.nanoTime() + WARM_GOES_NANOS;
     while (!Clock.isPast(warm)) {
-      go.getAsDouble();
+      var _ = go.getAsDouble();
     }
     double[] sorted = DoubleStream.generate(go).limit(REPEATS).sorted().toArray();
     figures.accept(name, Math.rint(sorted[REPEATS / 2]));

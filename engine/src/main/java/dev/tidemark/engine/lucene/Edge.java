@@ -5,15 +5,24 @@ import java.util.Arrays;
 
 /** A position in the order of hits, such as the cursor, for comparing one segment's rows with. */
 final class Edge {
+  /** After this many rows with lower ids, a binary search is cheaper than comparing on. */
+  private static final int FEW_ROWS = 16;
+
   private final RowsObject rows;
   private final SortKey[] keys;
   private final Ordering.Parts parts;
   private final int[] ranks;
 
-  /** Within a shard ids rise with rows, so from here to its end they are greater than this id. */
-  private int greaterFrom;
+  /**
+   * What is known of one shard, in which ids rise with rows: those from {@code lowFrom} to {@code
+   * lowTo} are at most this id, and those from {@code greaterFrom} to its end are greater.
+   */
+  private int lowFrom;
 
+  private int lowTo;
+  private int greaterFrom;
   private int shardEnd;
+  private int lowRows;
 
   Edge(RowsObject rows, SortKey[] keys, Ordering.Parts parts) {
     this.rows = rows;
@@ -45,15 +54,30 @@ final class Edge {
         return rank > ranks[k];
       }
     }
-    return (row >= greaterFrom && row < shardEnd) || precedesId(row);
+    return allGreater(row, row) || (!noneGreater(row, row) && precedesId(row));
+  }
+
+  /** Whether it is already known that all rows from first to last have greater ids. */
+  boolean allGreater(int first, int last) {
+    return first >= greaterFrom && last < shardEnd;
+  }
+
+  /** Whether it is already known that none has. */
+  boolean noneGreater(int first, int last) {
+    return first >= lowFrom && last < lowTo;
   }
 
   private boolean precedesId(int row) {
-    if (rows.compareId(row, parts.id()) <= 0) {
-      return false;
+    if (rows.compareId(row, parts.id()) > 0) {
+      greaterFrom = row;
+      shardEnd = rows.start(rows.shard(row) + 1);
+      return true;
     }
-    greaterFrom = row;
-    shardEnd = rows.start(rows.shard(row) + 1);
-    return true;
+    if (++lowRows % FEW_ROWS == 0) {
+      int shard = rows.shard(row);
+      lowFrom = rows.start(shard);
+      lowTo = rows.firstAfter(shard, parts.id());
+    }
+    return false;
   }
 }

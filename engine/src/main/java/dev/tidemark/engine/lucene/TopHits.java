@@ -101,7 +101,7 @@ final class TopHits {
     }
 
     void offer(Block block) {
-      if (limit == 0 || block.size == 0) {
+      if (limit == 0 || block.size == 0 || (keys.length == 0 && isOutOfPage(block))) {
         return;
       }
       int[] ranks = block.scratch;
@@ -124,6 +124,14 @@ final class TopHits {
         }
       }
       findWorst();
+    }
+
+    /** In an order by id alone, most blocks lie wholly before the cursor or after the worst hit. */
+    private boolean isOutOfPage(Block block) {
+      int first = block.rows[0];
+      int last = block.rows[block.size - 1];
+      return (worst != null && worst.allGreater(first, last))
+          || (cursor != null && cursor.noneGreater(first, last));
     }
 
     /**
