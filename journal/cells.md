@@ -47,7 +47,7 @@ By bytes alone, a burst of empty collections would all go to one cell, and it is
 | run | result |
 | --- | --- |
 | A cluster made by 0.1.0, with TLS and tokens: upgraded, joined by a cell, each cell lost and restored, and the second forgotten | Rows were kept and versions rose. A name created after the first cell's backup stayed in its cell. |
-| `chaos --cells 2 --nodes 4 --memory 16m --fill 70 --rate 60`, seed 1, on 3 cores | 87 faults and 21,298 answers. Every promise held. |
+| `chaos --cells 2 --nodes 4 --memory 16m --fill 70 --rate 60`, seeds 1 and 2, on 3 cores | 87 and 57 faults, and 21,298 and 24,193 answers. Every promise held. |
 | 40,000 searches of 100 rows over plain HTTP from 8 threads, three times after a warm-up, on a busy machine | All nodes together spent 120 to 140 µs of CPU on a search at its entry, and 320 to 443 µs through another cell. The Java client pays that once for each collection. |
 
 The simulator still runs one cell. `RegistrarTest` covers the directory's rules, and `CellsTest` the real processes.
