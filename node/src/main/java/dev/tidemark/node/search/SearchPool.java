@@ -2,7 +2,6 @@ package dev.tidemark.node.search;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * its collection {@linkplain #hasRoomFor has room}.
  */
 public final class SearchPool implements AutoCloseable {
-  /** Enough to keep a core busy until an event loop looks again. */
+  /**
+   * Enough to keep a core busy until an event loop looks again. A search counts once for each
+   * millisecond that it takes, up to this.
+   */
   static final int QUEUED_PER_CORE = 16;
 
   /** A collection that has searches queued or running. */
   private static final class Tenant {
     final String collection;
     final ArrayDeque<Runnable> queue = new ArrayDeque<>();
+    int weight = 1;
     int running;
     long usedNanos;
 
@@ -56,7 +59,10 @@ public final class SearchPool implements AutoCloseable {
     }
   }
 
-  /** About how many searches a new one of this collection would wait behind, as turns go round. */
+  /**
+   * About how many light searches a new one of this collection would wait behind, as turns go
+   * round.
+   */
   public int backlog(String collection) {
     if (queued.get() == 0) {
       return 0;
@@ -69,20 +75,29 @@ public final class SearchPool implements AutoCloseable {
       for (Tenant tenant : tenants.values()) {
         ahead += Math.min(tenant.queue.size(), rounds);
       }
-      return ahead;
+      return own == null ? 0 : ahead * own.weight;
     } finally {
       lock.unlock();
     }
   }
 
-  /** Queues {@code work}, which must not throw. */
-  void submit(String collection, Runnable work) {
-    enqueue(collection, queue -> queue.addLast(work));
+  /**
+   * Queues {@code work}, which must not throw.
+   *
+   * @param usualMicros the CPU time that the collection's searches take
+   */
+  void submit(String collection, long usualMicros, Runnable work) {
+    enqueue(
+        collection,
+        tenant -> {
+          tenant.weight = Math.clamp(usualMicros / 1_000, 1, QUEUED_PER_CORE);
+          tenant.queue.addLast(work);
+        });
   }
 
   /** Queues the last step of a search ahead of its collection's others. */
   void finish(String collection, Runnable work) {
-    enqueue(collection, queue -> queue.addFirst(work));
+    enqueue(collection, tenant -> tenant.queue.addFirst(work));
   }
 
   boolean ownsCurrentThread() {
@@ -108,17 +123,17 @@ public final class SearchPool implements AutoCloseable {
     lock.lock();
     try {
       Tenant tenant = tenants.get(collection);
-      return tenant == null ? 0 : tenant.queue.size();
+      return tenant == null ? 0 : tenant.queue.size() * tenant.weight;
     } finally {
       lock.unlock();
     }
   }
 
-  private void enqueue(String collection, Consumer<Deque<Runnable>> add) {
+  private void enqueue(String collection, Consumer<Tenant> add) {
     lock.lock();
     try {
       Tenant tenant = tenants.computeIfAbsent(collection, name -> new Tenant(name, floorNanos));
-      add.accept(tenant.queue);
+      add.accept(tenant);
       queued.incrementAndGet();
       if (tenant.running < cores) {
         runnable.signal();

@@ -130,7 +130,8 @@ public final class ShardServer implements Turns.Cores {
       }
     }
     return CompletableFuture.supplyAsync(
-        () -> search(work, deadlineNanos), task -> pool.submit(collection, task));
+        () -> search(work, deadlineNanos),
+        task -> pool.submit(collection, work.slices().getFirst().usualMicros(), task));
   }
 
   private List<Part<Found>> search(Work work, long deadlineNanos) {

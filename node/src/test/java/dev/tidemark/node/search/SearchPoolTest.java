@@ -19,25 +19,33 @@ class SearchPoolTest {
   @BeforeEach
   void flood() {
     for (int i = 0; i < ROOM + 2; i++) {
-      pool.submit("hot", heavy::acquireUninterruptibly);
+      pool.submit("hot", 0, heavy::acquireUninterruptibly);
     }
   }
 
   @AfterEach
   void close() {
-    heavy.release(ROOM + 2);
+    heavy.release(2 * ROOM);
     pool.close();
   }
 
   @Test
   void aCollectionThatFloodsThePoolHasNoRoomWhileItsNeighbourIsServed() {
     var neighbour =
-        CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", task));
+        CompletableFuture.supplyAsync(() -> "served", task -> pool.submit("quiet", 0, task));
     assertThat(neighbour.join()).isEqualTo("served");
     assertThat(pool.hasRoomFor("hot")).isFalse();
     assertThat(pool.hasRoomFor("quiet")).isTrue();
     assertThat(pool.backlog("hot")).isPositive();
     assertThat(pool.backlog("quiet")).isZero();
+  }
+
+  @Test
+  void aFewHeavySearchesFillTheRoom() {
+    for (int i = 0; i < 4; i++) {
+      pool.submit("heavy", 50_000, heavy::acquireUninterruptibly);
+    }
+    assertThat(pool.hasRoomFor("heavy")).isFalse();
   }
 
   @Test
