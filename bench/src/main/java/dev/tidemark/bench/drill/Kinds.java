@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Times each kind of search on the first collection, then paging through it, and then importing a
- * copy of it.
+ * Times importing a copy of the first collection, which it drops again, and then each kind of
+ * search and paging on the collection itself.
  *
  * @param warmupSeconds of all kinds in turn, before any is timed
  * @param searches to time of each kind, in each of {@link KindTimer}'s ways
@@ -53,6 +53,7 @@ record Kinds(int warmupSeconds, int searches) implements Drill {
             run.testbed().local().urls(),
             subject.name(),
             run.tally()::figure)) {
+      timeImport(timer, dataset);
       timer.timeSearches(kinds, warmupSeconds, searches);
       timer.timePaging(
           "paging through all",
@@ -62,7 +63,6 @@ record Kinds(int warmupSeconds, int searches) implements Drill {
           "paging through all in stock",
           SearchRequest.builder().filter(List.of(Filter.eq(Dataset.IN_STOCK, true))).build(),
           () -> inOrder(run, dataset, row -> dataset.product(row, 0).inStock()));
-      timeImport(timer, dataset);
     }
   }
 
