@@ -5,6 +5,8 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -19,7 +21,15 @@ final class Chores {
   private static final long MIN_SEGMENT_BYTES = 256 << 10;
   private static final long MAX_SPANNING_BYTES = 4 << 20;
 
+  /**
+   * A gather costs about as much as a seal, so a collection that seals fast pauses between them.
+   */
+  private static final long GATHER_PAUSE_MS = 2_000;
+
+  private record Pause(Plan plan, long until) {}
+
   private final Cell cell;
+  private final Deque<Pause> pauses = new ArrayDeque<>();
 
   Chores(Cell cell) {
     this.cell = cell;
@@ -59,21 +69,22 @@ final class Chores {
       // No version loads until all its lost indexes are rebuilt, however many they are.
       return Folds.wanted(plan, tiers.rules, cell.now, this::isCompacting)
           .filter(fold -> fold.quick() == quick)
-          .or(() -> quick ? gather() : Optional.empty())
+          .or(() -> quick ? gather(plan.justGathered) : Optional.empty())
           .or(() -> full ? Optional.empty() : merge(quick))
           .or(() -> Rebuilds.wanted(tiers, cell.now, quick, full));
     }
 
+    /** A gather that only waits for its pause to end counts. */
     boolean hasAny() {
-      return first(true).isPresent() || first(false).isPresent();
+      return gather(false).isPresent() || first(true).isPresent() || first(false).isPresent();
     }
 
     private boolean isCompacting() {
-      return gather().isPresent() || merge(true).isPresent() || merge(false).isPresent();
+      return gather(false).isPresent() || merge(true).isPresent() || merge(false).isPresent();
     }
 
-    private Optional<Job> gather() {
-      return Gathers.wanted(tiers, cell.settings.gatherAt());
+    private Optional<Job> gather(boolean pausing) {
+      return Gathers.wanted(tiers, cell.settings.gatherAt(), pausing);
     }
 
     private Optional<Job> merge(boolean quick) {
@@ -86,6 +97,22 @@ final class Chores {
         outstanding += change instanceof Waiting.Seal ? 0 : 1;
       }
       return outstanding;
+    }
+  }
+
+  void started(Plan plan, Job job) {
+    if (job instanceof Job.Compact compact && compact.gather() && !plan.justGathered) {
+      plan.justGathered = true;
+      pauses.add(new Pause(plan, cell.now + GATHER_PAUSE_MS));
+    }
+  }
+
+  void tick() {
+    while (!pauses.isEmpty() && pauses.getFirst().until() <= cell.now) {
+      Plan plan = pauses.removeFirst().plan();
+      plan.justGathered = false;
+      plan.needsReview = true;
+      cell.wake(plan);
     }
   }
 

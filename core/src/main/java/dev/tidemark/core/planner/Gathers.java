@@ -38,8 +38,12 @@ final class Gathers {
         > MAX_INPUTS / 4;
   }
 
-  /** The gather that could start now. */
-  static Optional<Job> wanted(Tiers tiers, int gatherAt) {
+  /**
+   * The gather that could start now.
+   *
+   * @param pausing whether only a large one is worth it, unless memory is tight
+   */
+  static Optional<Job> wanted(Tiers tiers, int gatherAt, boolean pausing) {
     int least = tiers.tight ? 2 : Math.max(2, gatherAt);
     if (tiers.gatherable.size() < least) {
       return Optional.empty();
@@ -48,7 +52,9 @@ final class Gathers {
     for (Job job : tiers.plan.jobs.values()) {
       running += job instanceof Job.Compact compact && compact.gather() ? 1 : 0;
     }
-    least = running < USUAL_JOBS ? least : Math.max(least, MAX_INPUTS / 2);
+    if (running >= USUAL_JOBS || (pausing && !tiers.tight)) {
+      least = Math.max(least, MAX_INPUTS / 2);
+    }
     if (running >= MAX_JOBS || tiers.gatherable.size() < least) {
       return Optional.empty();
     }

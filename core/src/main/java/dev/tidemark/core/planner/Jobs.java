@@ -158,6 +158,7 @@ final class Jobs {
   }
 
   void tick() {
+    chores.tick();
     longTurns.addAll(longTurnsToCome);
     longTurnsToCome.clear();
     for (Worker worker : List.copyOf(workers.values())) {
@@ -222,6 +223,7 @@ final class Jobs {
     worker.quickJobs += job.quick() ? 1 : 0;
     if (plan != null) {
       plan.jobs.put(id, job);
+      chores.started(plan, job);
       plan.forgetStatus();
     }
     cell.gate.send(worker.id, new ToPeer.Work(cell.catalog.term(), id, job));

@@ -23,9 +23,7 @@ final class Packer {
   }
 
   void note(Plan plan) {
-    if (Trial.SPREAD == 1
-        && !plan.dropped
-        && plan.state.placement().serving().size() > plan.wantedCopies()) {
+    if (!plan.dropped && plan.state.placement().serving().size() > plan.wantedCopies()) {
       scattered.add(plan);
     }
   }

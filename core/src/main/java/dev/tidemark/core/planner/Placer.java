@@ -57,22 +57,6 @@ final class Placer {
   }
 
   void placeNew(Plan plan) {
-    if (Trial.SPREAD > 1) {
-      int shards = plan.state.spec().shards();
-      var homes = new Homes(cell, plan, null, false);
-      for (int part = 0; part < Trial.SPREAD * plan.state.spec().copies(); part++) {
-        int at = part % Trial.SPREAD;
-        ShardSet run = ShardSet.range(at * shards / Trial.SPREAD, (at + 1) * shards / Trial.SPREAD);
-        if (!run.isEmpty()) {
-          homes
-              .findInAnyZone(
-                  run,
-                  cell.nodes.values(),
-                  node -> plan.holders.containsKey(node.id()) ? -1 : Homes.room(node, 0))
-              .ifPresent(home -> transfer(plan, null, home));
-        }
-      }
-    }
     fill(plan, false, node -> Math.min(Homes.room(node, 0), node.ledger.budget / FIRST_SHARE));
     // Its expected size was only a hint, and an empty copy fits anywhere.
     fill(plan, false, _ -> Long.MAX_VALUE);

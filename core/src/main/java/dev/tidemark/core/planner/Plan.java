@@ -123,6 +123,9 @@ final class Plan {
   /** Small segments from changes up to this one are being merged into their shards' own. */
   long drainThrough;
 
+  /** Whether a gather has started so lately that the next waits for more segments than usual. */
+  boolean justGathered;
+
   /** Whether the placer's last attempt at the wanted copies found nothing that it could do. */
   boolean unrepairable;
 

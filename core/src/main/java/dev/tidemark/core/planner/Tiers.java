@@ -91,9 +91,7 @@ final class Tiers {
       }
     }
     // What a drain marks can no longer be gathered, and stays until every group's job has read it.
-    if (!draining
-        && bytes(gatherable) > Trial.LAZINESS * freshLimit
-        && !Gathers.areBehind(gatherable, rules)) {
+    if (!draining && bytes(gatherable) > freshLimit && !Gathers.areBehind(gatherable, rules)) {
       plan.drainThrough =
           gatherable.stream().mapToLong(piece -> piece.segment().change()).max().orElseThrow();
       gatherable.removeIf(piece -> isDue(piece, false) && due.add(piece));
@@ -129,8 +127,7 @@ final class Tiers {
       return true;
     }
     if (!base) {
-      return segment.change() <= plan.drainThrough
-          || (Trial.LAZINESS == 1 && length(piece) > rules.maxSpanningBytes() / 2);
+      return segment.change() <= plan.drainThrough || length(piece) > rules.maxSpanningBytes() / 2;
     }
     int hidden = plan.waste.getOrDefault(piece.id(), 0);
     return (hidden > 0 && hidden >= rows(piece) / (tight ? 32 : WASTE_SHARE))
