@@ -21,9 +21,12 @@ class ZonesTest extends FullCluster {
     assertApart("loading");
 
     Runnable mend = cutOff("zone0");
+    run(2 * SECOND);
+    // Their inputs stay pinned by the entries that were cut off, so they free nothing for 20 s.
+    names.stream().limit(NODES).forEach(name -> sim.client.order(new Call.CompactAll(name)));
     run(3 * SECOND);
     assertAllServedOutside("zone0");
-    run(40 * SECOND);
+    run(30 * SECOND);
     mend.run();
     run(3 * SECOND);
 
@@ -128,6 +131,8 @@ class ZonesTest extends FullCluster {
       searches.add(new SimSearch(sim, entry, names.get(i), read).start());
     }
     run(SECOND);
-    assertThat(searches).allMatch(search -> search.answer != null);
+    assertThat(searches.stream().filter(search -> search.answer == null))
+        .extracting(search -> search.collection + ": " + status(search.collection).waits())
+        .isEmpty();
   }
 }

@@ -250,15 +250,15 @@ public final class ViewKeeper<S> {
 
   /** Once searches have used enough to make the whole period hot, its end is not waited for. */
   private boolean heatIsDue() {
-    if (nowMs - heatAtMs >= HEAT_MS) {
-      return true;
+    long elapsedMs = nowMs - heatAtMs;
+    if (elapsedMs >= HEAT_MS || elapsedMs < HEAT_MS / 4) {
+      return elapsedMs >= HEAT_MS;
     }
     long micros = 0;
     for (Shelf<S> shelf : shelves.values()) {
       micros += shelf.spentMicros.get();
     }
-    return nowMs - heatAtMs >= HEAT_MS / 4
-        && micros > FromPeer.Report.HOT_SHARE * self.cores() * HEAT_MS * 1_000;
+    return micros > FromPeer.Report.HOT_SHARE * self.cores() * HEAT_MS * 1_000;
   }
 
   private Map<String, Long> takeHeat() {

@@ -51,11 +51,15 @@ final class Balancer {
     double mean = nodes.stream().mapToDouble(node -> node.ledger.fill()).average().orElseThrow();
     boolean spread = nodes.getFirst().ledger.fill() < EMPTY_SHARE * mean;
     double high = Math.max(SPLIT_ABOVE, (mean + FULL) / 2);
+    // What a move leaves behind stays pinned by the entries that have fallen silent.
+    boolean outage = placer.isOutage();
     var sources =
         new ArrayList<>(
             nodes.reversed().stream()
                 .filter(
-                    node -> isShort(node) || isAbove(node, spread ? Math.min(mean, high) : high))
+                    node ->
+                        isShort(node)
+                            || (!outage && isAbove(node, spread ? Math.min(mean, high) : high)))
                 .toList());
     if (sources.size() > MOVES_PER_ROUND) {
       // Nodes that cannot be relieved must not keep the others from their turn.
@@ -64,7 +68,7 @@ final class Balancer {
     }
     List<Node> targets = sources.isEmpty() ? List.of() : emptiestOfEachZone(nodes);
     sources.stream().limit(MOVES_PER_ROUND).forEach(source -> relieve(source, targets));
-    if (!spread) {
+    if (!spread && !outage) {
       packer.pack((1 + EMPTY_SHARE) / 2 * mean, (mean + 3 * high) / 4);
     }
   }

@@ -81,7 +81,12 @@ final class Ledger {
 
   /** Whether something waits for room while superseded data takes much of the room to turn. */
   boolean clogged() {
-    return !waiters.isEmpty() && held - settled - staged > freeWhenSettled() / 4;
+    return !waiters.isEmpty() && superseded() > freeWhenSettled() / 4;
+  }
+
+  /** What it holds only until the entries let go of it. */
+  long superseded() {
+    return held - settled - staged;
   }
 
   double fill() {

@@ -314,7 +314,7 @@ final class Placer {
   }
 
   /** Many nodes falling silent at once is overload or the network, which moves would make worse. */
-  private boolean isOutage() {
+  boolean isOutage() {
     long silent = cell.nodes.values().stream().filter(node -> !node.live && !isLost(node)).count();
     return silent > Math.max(2, cell.nodes.size() / 50);
   }

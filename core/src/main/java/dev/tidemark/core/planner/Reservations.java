@@ -134,13 +134,24 @@ final class Reservations {
         // time.
         ticket.inRoomOf = lost;
       }
-      if (lost != null || fitsNow(plan, change, needs, need -> keptFree(need, ticket))) {
+      boolean pinned = freesNothingSoon(plan, change);
+      if (lost != null || fitsNow(plan, change, needs, need -> keptFree(need, ticket, pinned))) {
         grant(plan, change, needs);
         withStaged = null;
       } else {
         claim(plan, ticket, needs);
       }
     }
+  }
+
+  /** A silent entry pins its version until it expires. A gather's inputs are mostly newer. */
+  private static boolean freesNothingSoon(Plan plan, Waiting change) {
+    for (Holder entry : plan.holders.values()) {
+      if (!entry.node.live && !Barrier.pinsOf(entry).isEmpty()) {
+        return change.added().stream().noneMatch(out -> out.origin() == Segment.Origin.GATHER);
+      }
+    }
+    return false;
   }
 
   /** The index that {@code change} replaces, if the store has lost it. */
@@ -226,15 +237,18 @@ final class Reservations {
 
   /**
    * What a replacement must leave free: room for an older one that is waiting, so that small steps
-   * do not starve a large one, and, unless it is the only one staged, room for fresh seals.
+   * do not starve a large one, and, unless it is the only one staged and little waits to be freed,
+   * room for fresh seals. One whose inputs are {@code pinned} leaves most of the room to seals.
    */
-  private static long keptFree(Need need, Plan.Ticket ticket) {
+  private static long keptFree(Need need, Plan.Ticket ticket, boolean pinned) {
     Ledger ledger = need.ledger();
     Ledger.Claim claim = ledger.claim;
     long forOlder =
         claim != null && (ticket.turn == 0 || claim.turn() < ticket.turn) ? claim.bytes() : 0;
     boolean minor = ledger.staged == 0 || need.bytes() < ledger.segmentCap() / 16;
-    return forOlder + (minor ? 0 : Math.max(0, ledger.freeWhenSettled()) / 4);
+    boolean piling = ledger.superseded() > ledger.freeWhenSettled() / 2;
+    int quarters = pinned ? 3 : minor && !piling ? 0 : 1;
+    return forOlder + quarters * Math.max(0, ledger.freeWhenSettled()) / 4;
   }
 
   /** Turns are in one order across all nodes, so two claimants never wait for each other. */

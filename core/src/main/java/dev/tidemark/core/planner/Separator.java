@@ -33,6 +33,9 @@ final class Separator {
       reviewedWith = cell.domains();
       cell.plans.values().forEach(plan -> Spread.review(cell, plan));
     }
+    if (cell.crowded.isEmpty() || placer.isOutage()) {
+      return;
+    }
     for (int left = Math.min(cell.crowded.size(), LOOKS_PER_ROUND); left > 0; left--) {
       Plan plan = cell.crowded.removeFirst();
       if (!plan.dropped && !plan.crowding.isEmpty()) {
