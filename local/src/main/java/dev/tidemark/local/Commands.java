@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Writes each process's command line. They run this JVM's {@code java} on its class path. */
 final class Commands {
   private static final String MAIN_CLASS = "dev.tidemark.cli.Main";
-  private static final long NODE_HEAP_ALLOWANCE = 192L << 20;
+  private static final long NODE_HEAP_ALLOWANCE = 232L << 20;
 
   private final ClusterOptions options;
   private final Layout layout;
