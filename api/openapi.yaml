@@ -1069,6 +1069,11 @@ components:
         collections: {type: integer}
         rolling: {type: integer}
         blocked: {type: integer}
+        crowded:
+          type: integer
+          description: >-
+            Collections with a shard whose copies share a machine or a zone, although the cluster
+            has others.
         cells:
           description: Those that answered. Absent in a cluster of one cell.
           type: array

@@ -21,6 +21,14 @@ final class StatusText {
   private StatusText() {}
 
   static String cluster(ClusterStatus cluster) {
+    return groups(cluster)
+        + (cluster.crowded() == 0
+            ? ""
+            : "Collections with two copies of a shard on one machine or in one zone: %d.\n"
+                .formatted(cluster.crowded()));
+  }
+
+  private static String groups(ClusterStatus cluster) {
     if (cluster.cells().isEmpty()) {
       return group(cluster.asCell(""));
     }

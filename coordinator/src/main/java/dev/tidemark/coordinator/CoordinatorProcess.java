@@ -164,6 +164,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         status.collections(),
         status.rolling(),
         status.blocked(),
+        status.crowded(),
         status.freshness());
   }
 

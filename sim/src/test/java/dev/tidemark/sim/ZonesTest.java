@@ -81,9 +81,12 @@ class ZonesTest extends FullCluster {
         .extracting(Wait::message)
         .containsExactly("shards 0-3 have more than one copy in zone east");
 
+    assertThat(sim.call(new Call.Cluster()).crowded()).isOne();
+
     sim.addNode(GB, "d", "west");
     awaitApart("a node with room");
     assertThat(status(SHOP).waits()).isEmpty();
+    assertThat(sim.call(new Call.Cluster()).crowded()).isZero();
   }
 
   @Test

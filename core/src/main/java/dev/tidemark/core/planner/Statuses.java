@@ -198,6 +198,8 @@ final class Statuses {
         states.size(),
         Collections.frequency(states, State.ROLLING),
         Collections.frequency(states, State.BLOCKED),
+        (int)
+            cell.crowded.stream().filter(plan -> !plan.dropped && !plan.crowding.isEmpty()).count(),
         cell.freshness);
   }
 }

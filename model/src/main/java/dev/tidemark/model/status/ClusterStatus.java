@@ -11,6 +11,8 @@ import java.util.Objects;
  *
  * @param leader the id of the leading coordinator
  * @param term rises each time a planner starts, and fences its commands
+ * @param crowded the collections with a shard whose copies share a machine or zone, although the
+ *     cluster has others
  * @param cells those that answered, or none for a cluster on its own
  */
 public record ClusterStatus(
@@ -23,6 +25,7 @@ public record ClusterStatus(
     int collections,
     int rolling,
     int blocked,
+    int crowded,
     Freshness freshness,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cell> cells,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Unreachable> unreachable) {
@@ -43,6 +46,7 @@ public record ClusterStatus(
       int collections,
       int rolling,
       int blocked,
+      int crowded,
       Freshness freshness) {
     this(
         leader,
@@ -54,6 +58,7 @@ public record ClusterStatus(
         collections,
         rolling,
         blocked,
+        crowded,
         freshness,
         List.of(),
         List.of());
@@ -73,6 +78,7 @@ public record ClusterStatus(
         all.stream().mapToInt(ClusterStatus::collections).sum(),
         all.stream().mapToInt(ClusterStatus::rolling).sum(),
         all.stream().mapToInt(ClusterStatus::blocked).sum(),
+        all.stream().mapToInt(ClusterStatus::crowded).sum(),
         all.stream().map(ClusterStatus::freshness).reduce(Freshness.NONE, Freshness::merge),
         cells.entrySet().stream().map(cell -> cell.getValue().asCell(cell.getKey())).toList(),
         unreachable);

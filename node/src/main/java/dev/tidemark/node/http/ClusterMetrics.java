@@ -98,6 +98,10 @@ final class ClusterMetrics {
                 cluster.blocked())),
         Gauges.by("tidemark_cluster_blocked", "Blocked collections, by cause.", "cause", blocked),
         Gauges.of(
+            "tidemark_cluster_crowded",
+            "Collections with a shard whose copies share a machine or zone.",
+            cluster.crowded()),
+        Gauges.of(
             "tidemark_cluster_lag_seconds",
             "How long the oldest seal not yet in service has waited.",
             lagMs / 1e3));

@@ -169,6 +169,7 @@ class SampleService implements HttpService {
                   2,
                   1,
                   1,
+                  0,
                   Freshness.NONE.plus(10).plus(11).plus(200_000));
           default -> throw new AssertionError("no endpoint asks " + call);
         };
