@@ -163,8 +163,8 @@ final class Barrier {
     CollectionState state = holder.plan.state;
     var slices = new LinkedHashMap<SliceId, Version>();
     for (Copy copy : holder.following) {
-      slices.put(SliceId.of(state.current(), copy.shards()), state.current());
-      slices.put(SliceId.of(state.newest(), copy.shards()), state.newest());
+      slices.put(holder.sliceOf(state.current(), copy.shards()), state.current());
+      slices.put(holder.sliceOf(state.newest(), copy.shards()), state.newest());
     }
     // An older slice is kept, but never loaded again: a node that has lost it refuses instead.
     for (SliceId slice : holder.slices()) {
@@ -175,7 +175,7 @@ final class Barrier {
               || route.copies().contains(new Copy(holder.node.id(), slice.shards()))) {
             state
                 .retained(pin.version())
-                .filter(slice::isOf)
+                .filter(version -> slice.equals(holder.sliceOf(version, slice.shards())))
                 .ifPresent(version -> slices.put(slice, version));
           }
         }

@@ -95,8 +95,12 @@ final class Holder {
     return copy.node().equals(node.id());
   }
 
+  SliceId sliceOf(Version version, ShardSet shards) {
+    return slices.idOf(version, shards);
+  }
+
   boolean canServe(Version version, Copy copy) {
-    SliceId id = SliceId.of(version, copy.shards());
+    SliceId id = sliceOf(version, copy.shards());
     Slice slice = slices.get(id);
     return slice != null
         && slice.since() <= node.applied

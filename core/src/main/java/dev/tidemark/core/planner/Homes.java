@@ -130,8 +130,11 @@ final class Homes {
   }
 
   private boolean hasCapacity(Node node) {
-    return !paced
-        || node.holders.values().stream().filter(Homes::isLoadingCopy).count() < MAX_INCOMING;
+    if (paced && node.incomingCountedAt != cell.now) {
+      node.incomingCountedAt = cell.now;
+      node.incoming = node.holders.values().stream().filter(Homes::isLoadingCopy).count();
+    }
+    return !paced || node.incoming < MAX_INCOMING;
   }
 
   private static boolean isLoadingCopy(Holder holder) {

@@ -49,6 +49,11 @@ final class Node {
   /** Whether searches keep it or its machine so busy that new copies are better put elsewhere. */
   boolean busy;
 
+  /** How many copies it is loading, counted at most once a moment, and after each placement. */
+  long incoming;
+
+  long incomingCountedAt = -1;
+
   long directoryRevision;
   long workersRevision = -1;
 

@@ -75,6 +75,7 @@ final class Placer {
   private void place(Plan plan, Placement placement) {
     cell.record(plan, new CatalogRecord.Placed(plan.name(), placement));
     directory.changed(plan.name(), plan.state.placedAt());
+    plan.holders.values().forEach(holder -> holder.node.incomingCountedAt = -1);
     Reservations.weigh(plan);
     Spread.review(cell, plan);
     cell.wake(plan);

@@ -38,6 +38,16 @@ final class Slices {
     return slices.stream().map(Slice::id).toList();
   }
 
+  /** The same as {@link SliceId#of}, without reading every view if it holds that very version. */
+  SliceId idOf(Version version, ShardSet shards) {
+    for (Slice slice : slices) {
+      if (slice.version().number() == version.number() && slice.id().shards().equals(shards)) {
+        return slice.id();
+      }
+    }
+    return SliceId.of(version, shards);
+  }
+
   @Nullable Slice get(SliceId id) {
     for (Slice slice : slices) {
       if (slice.id().equals(id)) {
