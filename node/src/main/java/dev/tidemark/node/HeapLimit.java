@@ -17,7 +17,10 @@ public final class HeapLimit {
   /** After a collection, the next waits for this many times its length. */
   static final int REST_PER_PAUSE = 50;
 
-  private static final Duration POLL = Duration.ofMillis(100);
+  /** It waits less once the heap has grown twice as far as it should. */
+  static final int URGENT_REST_PER_PAUSE = 5;
+
+  static final Duration POLL = Duration.ofMillis(100);
 
   /** The JVM's heap. */
   interface Heap {
@@ -30,6 +33,8 @@ public final class HeapLimit {
   private final Heap heap;
   private final long allowedBytes;
   private final LongSupplier chargedBytes;
+  private Duration lastPause = Duration.ZERO;
+  private Duration rested = Duration.ZERO;
 
   HeapLimit(Heap heap, LongSupplier chargedBytes) {
     this.heap = heap;
@@ -46,18 +51,23 @@ public final class HeapLimit {
   private void run() {
     try {
       while (true) {
-        Thread.sleep(check());
+        Thread.sleep(POLL);
+        check();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  /** Collects if need be, and returns how long to wait before the next check. */
-  Duration check() {
-    return heap.committedBytes() <= allowedBytes + chargedBytes.getAsLong()
-        ? POLL
-        : heap.collect().multipliedBy(REST_PER_PAUSE).plus(POLL);
+  /** Collects if need be. It is called once in each {@link #POLL}. */
+  void check() {
+    rested = rested.plus(POLL);
+    long excess = heap.committedBytes() - allowedBytes - chargedBytes.getAsLong();
+    int rest = excess > GROWTH_BYTES ? URGENT_REST_PER_PAUSE : REST_PER_PAUSE;
+    if (excess > 0 && rested.compareTo(lastPause.multipliedBy(rest)) > 0) {
+      lastPause = heap.collect();
+      rested = Duration.ZERO;
+    }
   }
 
   private static final class OwnHeap implements Heap {

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class HeapLimitTest implements HeapLimit.Heap {
   private static final long FIRST_BYTES = 500 << 20;
-  private static final Duration PAUSE = Duration.ofMillis(80);
+  private static final Duration PAUSE = HeapLimit.POLL;
 
   private long committed = FIRST_BYTES;
   private long charged;
@@ -28,8 +28,22 @@ class HeapLimitTest implements HeapLimit.Heap {
 
   @Test
   void aHeapThatCannotShrinkIsLeftToWorkMostOfTheTime() {
+    committed = FIRST_BYTES + HeapLimit.GROWTH_BYTES + 1;
+    check(2 * HeapLimit.REST_PER_PAUSE);
+    assertThat(collections).isEqualTo(2);
+  }
+
+  @Test
+  void aHeapFarPastItsLimitIsCollectedSooner() {
     committed = 2 * FIRST_BYTES;
-    assertThat(limit.check()).isGreaterThan(PAUSE.multipliedBy(HeapLimit.REST_PER_PAUSE));
+    check(2 * HeapLimit.URGENT_REST_PER_PAUSE);
+    assertThat(collections).isEqualTo(2);
+  }
+
+  private void check(int times) {
+    for (int i = 0; i < times; i++) {
+      limit.check();
+    }
   }
 
   @Override
