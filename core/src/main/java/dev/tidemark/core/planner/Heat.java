@@ -121,12 +121,12 @@ final class Heat {
 
   /** How many copies would each use {@code share} of their nodes. */
   private static int needed(Plan plan, double share) {
-    double mean =
+    // The parts of a split copy count as one, at their mean load.
+    double total =
         plan.state.placement().serving().stream()
-            .mapToDouble(copy -> load(plan.holder(copy)))
-            .average()
-            .orElse(0);
-    return (int) Math.ceil(Placer.placedCopies(plan) * mean / share);
+            .mapToDouble(copy -> load(plan.holder(copy)) * copy.shards().size())
+            .sum();
+    return (int) Math.ceil(total / plan.state.spec().shards() / share);
   }
 
   /** Nodes that share a machine share its cores, whatever each was told that it has. */
