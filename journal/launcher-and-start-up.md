@@ -32,3 +32,25 @@ We expected the AOT cache to win clearly, and it only matched CDS. An archive fi
 - Brief commands use the first compiler and the serial collector, which costs nothing.
 - The systemd example has each server keep a CDS archive, which the JVM writes and renews itself.
 - `up` uses none. Every process would write one at once when told to stop.
+
+## What compiling costs
+
+At box size 29 JVMs compile the same code at once. We read the compiler threads' CPU time from `/proc` in a small `tidewell` (three nodes, 600 searches and 6 seals a second) on four cores of a busy machine. The figures are CPU-seconds from the start until 70 s of load, summed over a role's processes. Each row is one run. The machine was less busy for the last two, so compare those only with each other.
+
+| flags | nodes: compiling | the rest | coordinators: compiling | the rest | search p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| default | 70 | 74 | 35 | 53 | 36 |
+| default again, logging each compilation | 63 | 70 | 34 | 52 | 25 |
+| `InlineSmallCode=1000` | 56 | 82 | 29 | 57 | 37 |
+| that, `FreqInlineSize=100` and `MaxInlineLevel=9` | 35 | 82 | 23 | 55 | 17 |
+| `InlineSmallCode=500` | 42 | 74 | 24 | 54 | 15 |
+| default | 50 | 57 | 25 | 41 | 9.7 |
+| an AOT cache with the method profiles of such a run | 50 | 58 | 26 | 32 | 8.1 |
+
+Compiling is half of a node's first minutes, and it is spread widely: 1,794 methods reached the second compiler, and the dearest took under 5% of its time. So there is no method to exclude.
+
+The AOT cache of JDK 25 holds profiles and no code. It moves compiling a little earlier and saves none of it, so it stays out.
+
+`InlineSmallCode=500` looked free, until `bench engine` ran with and without it, twice each and side by side. Text searches were as fast, but a vector search took 2.4 and 4.4 ms against 1.2 and 1.6, and a facet of every price 12 and 13 ms against 5.0 and 5.5. A node runs for months, so nodes keep the default, and so do workers, which build vector graphs with like loops.
+
+Coordinators take the flag. In `simulate --cluster 40,200,400`, side by side, the planner took 575 and 631 µs a seal with it and 721 and 846 without over 60 simulated seconds, and 366 and 373 against 356 and 378 over 300. So it warms sooner and ends as fast, and a new leader's planner is always cold.
