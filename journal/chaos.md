@@ -19,7 +19,7 @@ No run showed a wrong answer, a version going backwards, a batch lost or saved t
 5. **Local clusters' ports** lay where some machines put outgoing connections, so a restarted process found its port taken (seven runs). Fixed in 9fc79cb.
 6. **Cold nodes refused searches as `overloaded`,** which broke the `outage` rule (seeds 22 and 2001 on 95a41b0). The outage began 1 to 3 s after the runner had restarted every process, on a shared, busy machine. In its first 3.3 s, 5 of 4,502 and 46 of 3,301 searches with a version got a 429. The same refusals came before the outage began, so they were the nodes' admission control and not a need for coordinators. For its first 20 s a node now refuses only when a queue is full. Fixed in df89a8e, with the checker, its rules and the runs' timing unchanged.
 
-   Both seeds then passed on that machine and on two others each. Of the 30 runs of that commit, 11 opened with the outage, and no search got `overloaded` during any outage. Outside the outages 2,688 searches did, in 13 runs, never within 23 s of the end of filling. The rules allow that. But the outage lasts longer than the 20 s, so a machine that is starved enough could still break the rule.
+   Both seeds then passed on that machine and on two others each. Of the 30 runs of that commit, 11 opened with the outage, and no search got `overloaded` during any outage. Outside the outages 2,688 searches did, in 13 runs, never within 23 s of the end of filling. The rules allow that. But the outage lasts longer than the 20 s, so a machine that is starved enough could still break the rule. `overload.md` has the rule that replaced the exception.
 
 At 85% a drain cannot fit, so the operator's drains push the other nodes to their growth lines. Runs therefore spend much of their time at 95 to 100%, where most attempts to write get `no_room`. That is hard on the ledger, and easy on saves: a run saves only hundreds to a few thousand batches. The runs at 70% and 55% make up for some of that.
 

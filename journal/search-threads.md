@@ -57,3 +57,33 @@ that as much as it measures searching.
 The gap in memory between C1 and C2 suggested that the C allocator keeps the compiler's arenas. On
 `tidewell` with three nodes, two minutes in, anonymous memory was 225, 256 and 226 MiB without
 `TrimNativeHeapInterval=5000` and 190, 190 and 199 MiB with it, at the same CPU, so it is on.
+
+## What a search costs outside the engine
+
+`text` on three nodes of a busy machine, sampled with async-profiler. Shares are of the event loops' CPU.
+
+| searches a second a node | JVM | loops' CPU a search, µs | engine | kernel | reading JSON | writing it | entry | HTTP and turns |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 133 | a minute old | 1,400 | 25% | 14% | 14% | 7% | 11% | 29% |
+| 133 | warm | 720 | 27% | 19% | 15% | 6% | 8% | 25% |
+| 1,667 | warm | 240 | 39% | 22% | 9% | 5% | 6% | 20% |
+
+We expected hand-offs and wake-ups to explain the low rate's cost. They do not: a search woke one
+thread once, and the pool had 1% of the loops' CPU. Everything is about three times slower together,
+which points to processor caches that have gone cold between searches. In the first minute the
+compilers took another 1,400 µs a search. At the high rate no method outside the engine and the kernel
+had over 1.4%. Forwarding and confirmations are not in this workload, and were not profiled.
+
+So only what touches all the code was tried. Four single nodes ran side by side on the same cores of
+a busy machine, each adding a setting to the one before. Figures are CPU-µs a search on the loop.
+
+| | 130 a second, second 20 to 40 | compiling then | saturated | 130 a second, warm |
+| --- | --- | --- | --- | --- |
+| as it was | 1,243 | 1,355 | 109, 111 | 484, 525 |
+| **no sampling for leaked buffers** | 1,229 | 1,266 | 101, 102 | 477, 510 |
+| `UseTransparentHugePages` | 1,112 | 1,109 | 97, 99 | 442, 454 |
+| `MaxInlineLevel=6`, `InlineSmallCode=1000` | 1,165 | 761 | 110, 113 | 462, 495 |
+
+Huge pages took some 15 MB more a node, and the flag exists only on Linux, so they are left to
+`TIDEMARK_JAVA_OPTS`. A hand-written reader of search requests could save up to a tenth, but would be
+a second copy of the strict checks, and was not built.
