@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class Batches {
   private static final int MAX_PARTS = 8;
   private static final int PART_BYTES = 192 << 10;
-  private static final int PART_ROWS = 1_250;
+  private static final int PART_ROWS = 2_500;
 
   private Batches() {}
 
