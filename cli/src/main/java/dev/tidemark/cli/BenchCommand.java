@@ -192,8 +192,11 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "-x", description = "${COMPLETION-CANDIDATES}. Default: offered.")
     Point.Figure x = Point.Figure.OFFERED;
 
-    @Option(names = "-y", description = "The same. Default: search_p99.")
-    Point.Figure y = Point.Figure.SEARCH_P99;
+    @Option(
+        names = "-y",
+        split = ",",
+        description = "The same, or several for a chart each. Default: search_p99.")
+    List<Point.Figure> y = List.of(Point.Figure.SEARCH_P99);
 
     @Parameters(paramLabel = "FILE")
     Path file = Path.of("");

@@ -21,47 +21,63 @@ public final class Plot {
   private static final List<String> COLOURS =
       List.of("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9");
 
-  /** Whole powers of ten, laid between two pixels. Infinity is drawn at the far end. */
-  private record Scale(Point.Figure axis, int low, int high, int from, int to) {
+  /**
+   * Ticks at 1, 2 and 5 times a power of ten, laid between two pixels. Infinity is at the far end.
+   */
+  private record Scale(Point.Figure axis, List<Double> ticks, int from, int to) {
+    private static final List<Double> ROUND =
+        IntStream.rangeClosed(-3, 12)
+            .boxed()
+            .flatMap(power -> Stream.of(1, 2, 5).map(digit -> digit * Math.pow(10, power)))
+            .toList();
+
     static Scale of(Point.Figure axis, List<Point> points, int from, int to) {
-      var logs =
+      var values =
           points.stream()
-              .mapToDouble(point -> Math.log10(point.get(axis)))
-              .filter(Double::isFinite)
+              .mapToDouble(point -> point.get(axis))
+              .filter(value -> value > 0 && Double.isFinite(value))
               .summaryStatistics();
-      int low = logs.getCount() == 0 ? 0 : (int) Math.floor(logs.getMin());
-      return new Scale(axis, low, Math.max(low + 1, (int) Math.ceil(logs.getMax())), from, to);
+      double least = values.getCount() == 0 ? 1 : values.getMin();
+      long upToLeast = ROUND.stream().filter(tick -> tick <= least).count();
+      long upToMost = ROUND.stream().filter(tick -> tick <= values.getMax()).count();
+      int first = Math.clamp(upToLeast - 1, 0, ROUND.size() - 2);
+      int last = Math.clamp(upToMost, first + 1, ROUND.size() - 1);
+      return new Scale(axis, ROUND.subList(first, last + 1), from, to);
     }
 
     long pixel(double value) {
-      double share = Math.clamp((Math.log10(value) - low) / (high - low), 0, 1);
-      return Math.round(from + share * (to - from));
-    }
-
-    List<Double> ticks() {
-      return IntStream.rangeClosed(low, high)
-          .boxed()
-          .flatMap(power -> Stream.of(1, 2, 5).map(digit -> digit * Math.pow(10, power)))
-          .filter(tick -> tick <= Math.pow(10, high))
-          .toList();
+      double share =
+          Math.log(value / ticks.getFirst()) / Math.log(ticks.getLast() / ticks.getFirst());
+      return Math.round(from + Math.clamp(share, 0, 1) * (to - from));
     }
   }
 
   private Plot() {}
 
+  /** One chart for each of {@code ys}, one below the other. */
+  public static String svg(Point.Figure x, List<Point.Figure> ys, List<Point> all) {
+    var svg = new StringJoiner("\n");
+    svg.add(
+        """
+        <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">
+        <rect width="100%%" height="100%%" fill="white"/>"""
+            .formatted(WIDTH, HEIGHT * ys.size()));
+    for (int at = 0; at < ys.size(); at++) {
+      svg.add("<g transform=\"translate(0 %d)\">".formatted(HEIGHT * at));
+      svg.add(chart(x, ys.get(at), all)).add("</g>");
+    }
+    return svg.add("</svg>").toString();
+  }
+
   /** One line for each name, through its points in order of {@code x}. */
-  public static String svg(Point.Figure x, Point.Figure y, List<Point> all) {
+  private static String chart(Point.Figure x, Point.Figure y, List<Point> all) {
     Map<String, List<Point>> lines =
         all.stream()
             .collect(Collectors.groupingBy(Point::line, LinkedHashMap::new, Collectors.toList()));
     Scale across = Scale.of(x, all, LEFT, RIGHT);
     Scale up = Scale.of(y, all, BOTTOM, TOP);
     var svg = new StringJoiner("\n");
-    svg.add(
-        """
-        <svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">
-        <rect width="100%%" height="100%%" fill="white"/>"""
-            .formatted(WIDTH, HEIGHT));
+
     for (double tick : across.ticks()) {
       svg.add("<path d=\"M%d %dV%d\" stroke=\"#ddd\"/>".formatted(across.pixel(tick), TOP, BOTTOM));
       svg.add(text(across.pixel(tick), BOTTOM + 18, "text-anchor=\"middle\"", number(tick)));
@@ -79,7 +95,7 @@ public final class Plot {
       svg.add(line(across, up, line.getValue(), colour));
       svg.add(text(RIGHT + 16, TOP + 14 + 20L * index++, "fill=\"" + colour + "\"", line.getKey()));
     }
-    return svg.add("</svg>").toString();
+    return svg.toString();
   }
 
   private static String line(Scale across, Scale up, List<Point> points, String colour) {

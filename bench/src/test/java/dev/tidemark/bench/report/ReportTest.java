@@ -50,8 +50,18 @@ class ReportTest {
     List<Point> points = Point.parse((table + "\n" + table).lines().toList());
     assertThat(points).hasSize(2);
     assertThat(points.getFirst().get(Point.Figure.ANSWERED)).isEqualTo(90);
-    assertThat(Plot.svg(Point.Figure.OFFERED, Point.Figure.SEARCH_P99, points))
+    assertThat(Plot.svg(Point.Figure.OFFERED, List.of(Point.Figure.SEARCH_P99), points))
         .contains("A &amp; B, one shard", "<circle");
+  }
+
+  @Test
+  void severalFiguresAreDrawnAgainstClusterSize() {
+    List<Point> points =
+        Point.parse(List.of("24,3200,3500,1,7,160,300,a", "300,40000,43000,3,29,400,550,a"));
+    var figures = List.of(Point.Figure.ANSWERED, Point.Figure.FRESHNESS_P99);
+    assertThat(Plot.svg(Point.Figure.NODES, figures, points))
+        .contains("searches answered a second", "freshness p99, ms", ">20<", ">500<", ">50k<")
+        .doesNotContain(">10<");
   }
 
   private static Report part(int index, int answered, int unanswered) {
