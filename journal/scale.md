@@ -21,6 +21,8 @@ Wrong guess: that 216 cores were ample, since the average need is under a third 
 
 **Freshness missed.** Saving took 1,044 of the 1,229 ms at p99. The workers were mostly idle, and during loading their threads were nearly all found waiting on the store, whose one metadata server was half busy. With the same workers and five times the seals on nine MinIO servers, saving took 111 ms at p99. That points at the store, but those seals were tiny, and the store was not timed alone.
 
+What was done about the hot collection and the zone is in `hot-collections.md` and `zones.md`.
+
 ## Where one group saturates
 
 | seals a second | planner's thread | saved a second |

@@ -37,6 +37,18 @@ class ZonesTest extends FullCluster {
   }
 
   @Test
+  void aRewriteThatASilentEntryPinsLeavesRoomForSeals() {
+    cluster(2, GB);
+    collection(SHOP, 60, 2, 14 * MB);
+    cutOff("zone0");
+
+    sim.call(new Call.CompactAll(SHOP));
+    run(5 * SECOND);
+
+    served(SHOP, saved(write(SHOP, IntStream.range(60, 62), 10 * MB)), 2 * SECOND);
+  }
+
+  @Test
   void growthAndDrainsKeepCopiesApart() {
     addNodes(NODES, 3);
     load(0.85, false);
