@@ -4,7 +4,6 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -42,10 +41,6 @@ final class Placer {
    * objects, and it is the first few that end the overload.
    */
   private static final int FIRST_WAVE = 4;
-
-  /** The {@code shards} that a copy could give up. */
-  private record Spare(
-      Copy copy, Node node, ShardSet shards, boolean inSync, boolean keepsSpread) {}
 
   private final Cell cell;
   private final DirectoryNews directory;
@@ -279,39 +274,11 @@ final class Placer {
   /** The surplus only starts to move here. It goes once the copies that stay are in sync. */
   void trim(Plan plan) {
     List<Copy> inSync = plan.inSync();
-    while (true) {
-      ShardSet surplus = shardsWhere(plan, count -> count > plan.wantedCopies());
-      Comparator<Spare> keepFirst =
-          Comparator.comparing((Spare spare) -> !spare.inSync())
-              .thenComparing(spare -> spare.node().draining)
-              .thenComparing(Spare::keepsSpread)
-              .thenComparing(spare -> spare.shards().equals(spare.copy().shards()))
-              .thenComparingInt(spare -> -spare.copy().shards().size())
-              .thenComparingDouble(spare -> spare.node().ledger.fill());
-      Spare spare =
-          plan.state.placement().serving().stream()
-              .filter(copy -> copy.shards().intersects(surplus))
-              .map(copy -> spare(plan, copy, surplus, inSync))
-              .max(keepFirst)
-              .orElse(null);
-      if (spare == null) {
-        return;
-      }
-      Copy copy = spare.copy();
-      place(plan, plan.state.placement().assign(copy.node(), copy.shards().minus(spare.shards())));
+    Optional<Copy> left = Surplus.cutDown(cell, plan, inSync);
+    while (left.isPresent()) {
+      place(plan, plan.state.placement().assign(left.get().node(), left.get().shards()));
+      left = Surplus.cutDown(cell, plan, inSync);
     }
-  }
-
-  private Spare spare(Plan plan, Copy copy, ShardSet surplus, List<Copy> inSync) {
-    Node node = plan.holder(copy).node;
-    ShardSet shards = copy.shards().intersection(surplus);
-    ShardSet needless = shards.minus(Spread.restingOn(cell, plan, node));
-    // One that was cut down a moment ago is as much in sync as the copy that it was cut from.
-    boolean serves =
-        inSync.stream()
-            .anyMatch(old -> old.node().equals(node.id()) && old.shards().containsAll(shards));
-    return new Spare(
-        copy, node, needless.isEmpty() ? shards : needless, serves, !needless.isEmpty());
   }
 
   /** Many nodes falling silent at once is overload or the network, which moves would make worse. */
@@ -325,7 +292,7 @@ final class Placer {
   }
 
   /** The shards whose number of serving copies passes {@code test}. */
-  private static ShardSet shardsWhere(Plan plan, IntPredicate test) {
+  static ShardSet shardsWhere(Plan plan, IntPredicate test) {
     List<Copy> serving = plan.state.placement().serving();
     return plan.allShards().stream()
         .filter(shard -> test.test(count(serving, shard)))
