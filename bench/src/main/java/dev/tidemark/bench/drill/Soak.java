@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +31,8 @@ import java.util.stream.Stream;
  * quarter of the run: the last quarter's may be {@code growth} times the second's.
  *
  * <p>A heap is measured by collecting it, which would hide garbage that piles up. So every third
- * node is never collected, and all nodes must keep to their allowance in every sample.
+ * process of each role is left alone. Such a coordinator's or worker's heap must stay flat with its
+ * garbage, and all nodes must keep to their allowance in every sample.
  */
 record Soak(int sampleSeconds, double growth) implements Drill {
   /** What the manual says that a node needs beside its budget. */
@@ -89,17 +90,20 @@ record Soak(int sampleSeconds, double growth) implements Drill {
   /** Anonymous memory right after a collection shows what leaks outside the heap as well. */
   private static void sampleHeaps(Role role, LocalCluster cluster, Series series) {
     List<LocalProcess> all = cluster.processes(role);
-    List<LocalProcess> collected =
-        IntStream.range(0, all.size())
-            .filter(i -> role != Role.NODE || i % 3 != 2)
-            .mapToObj(all::get)
-            .toList();
+    Map<Boolean, List<LocalProcess>> leftAlone =
+        all.stream().collect(Collectors.partitioningBy(each -> all.indexOf(each) % 3 == 1));
+    List<LocalProcess> collected = leftAlone.getOrDefault(false, List.of());
     series.add(
         role.command() + " live heaps, MiB",
-        sum(collected, each -> LiveHeap.bytesOf(each.pid())) / MIB);
+        sum(collected, each -> Heaps.liveBytes(each.pid())) / MIB);
     series.add(
         role.command() + " anonymous memory, MiB",
         sum(collected, each -> sample(each).anonymousBytes()) / MIB);
+    if (role != Role.NODE) {
+      series.add(
+          role.command() + " heaps left alone, MiB",
+          sum(leftAlone.getOrDefault(true, List.of()), each -> Heaps.usedBytes(each.pid())) / MIB);
+    }
   }
 
   private static ProcessSample sample(LocalProcess process) {

@@ -6,23 +6,31 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
-/**
- * Has another JVM collect its whole heap, and reads what is left at once. A class histogram would
- * be exact, but pauses a process several times as long.
- */
-final class LiveHeap {
+/** Measures another JVM's heap. */
+final class Heaps {
   /** The serial collector has one such line for each generation. */
   private static final Pattern USED = Pattern.compile("(?:total|committed) \\d+K, used (\\d+)K");
 
-  private LiveHeap() {}
+  private Heaps() {}
 
-  static long bytesOf(long pid) {
+  /** What it holds now, garbage included. */
+  static long usedBytes(long pid) {
+    return ask(pid, "GC.heap_info");
+  }
+
+  /**
+   * What is left right after a whole collection. A class histogram would be exact, but pauses a
+   * process several times as long.
+   */
+  static long liveBytes(long pid) {
+    return ask(pid, "GC.run\nGC.heap_info");
+  }
+
+  private static long ask(long pid, String commands) {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     try {
       Process asked =
-          new ProcessBuilder(jcmd, Long.toString(pid), "GC.run\nGC.heap_info")
-              .redirectErrorStream(true)
-              .start();
+          new ProcessBuilder(jcmd, Long.toString(pid), commands).redirectErrorStream(true).start();
       return bytesIn(new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

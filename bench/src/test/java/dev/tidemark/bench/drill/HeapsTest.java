@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-class LiveHeapTest {
+class HeapsTest {
   @Test
   void everyGenerationCounts() {
     String serial =
@@ -15,13 +15,13 @@ class LiveHeapTest {
         Tenured    total 32768K, used 14000K [0x02, 0x03, 0x04)
         """;
     String g1 = "garbage-first heap   total reserved 1048576K, committed 65536K, used 20000K";
-    assertThat(LiveHeap.bytesIn(serial)).isEqualTo(14_525 << 10);
-    assertThat(LiveHeap.bytesIn(g1)).isEqualTo(20_000 << 10);
+    assertThat(Heaps.bytesIn(serial)).isEqualTo(14_525 << 10);
+    assertThat(Heaps.bytesIn(g1)).isEqualTo(20_000 << 10);
   }
 
   @Test
   void aProcessThatDoesNotAnswerIsNotTakenForEmpty() {
-    assertThatThrownBy(() -> LiveHeap.bytesIn("java.io.IOException: No such process"))
+    assertThatThrownBy(() -> Heaps.bytesIn("java.io.IOException: No such process"))
         .hasMessageContaining("No such process");
   }
 }
