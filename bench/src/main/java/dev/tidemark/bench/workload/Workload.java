@@ -50,6 +50,7 @@ public record Workload(
       Map<Role, List<String>> arguments,
       Map<Role, List<String>> jvmFlags) {
     public Cluster {
+      cells = cells == 0 ? 1 : cells; // Reports of 0.1.0 leave it out.
       require(nodes > 0 && workers > 0, "a cluster needs a node and a worker");
       require(cells > 0 && nodes % cells == 0, "cluster.nodes must be a multiple of cluster.cells");
       require(fill > 0 && fill <= 1, "cluster.fill must be above 0 and at most 1");
