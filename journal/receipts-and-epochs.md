@@ -27,6 +27,8 @@ Workers first named a seal's files with the epoch at the time of upload, and bui
 
 A seal now keeps the epoch in which it began, so its files close when its receipt goes. A request that waited in the paused worker's socket would begin late, but by then the node has dropped the silent connection, and a worker submits nothing for a caller that has hung up. What remains is the window of any idempotency key: a client's request that itself arrives over ten minutes after its twin was saved is a new write.
 
+Cells made that window the system's own. A node hedges a write to a second node of the collection's cell, so a spare copy can wait in a paused node although the client sent the write once. That node wakes, dials a worker afresh, and no caller has hung up. Passing the epoch along with each write would close this without a clock, but a forwarding node knows no epoch of another cell. So `PauseGuard` has a node that finds a minute missing refuse writes for ten seconds, which empties its sockets. That covers a client's own hedges too. It misses a frozen machine whose monotonic clock stops with it.
+
 ## Two clusters in one store
 
 Collection ids and epochs start at the same numbers in every cluster, so to the sweep another cluster's files look like abandoned uploads. At first only the manual warned of it. Workers now leave a claim named after their coordinator group, and a sweep that finds a second claim deletes nothing, so the mistake costs space instead of data. Refusing to start would be stricter, but would also stop a restore into the old store, which is the quickest recovery. Tagging each file with its cluster would leave a pipeline's abandoned uploads unswept. Neither was built.

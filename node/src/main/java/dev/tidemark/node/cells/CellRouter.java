@@ -15,6 +15,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
+import dev.tidemark.node.relay.PauseGuard;
 import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
@@ -42,11 +43,12 @@ public final class CellRouter implements HttpService {
   private final OtherCells others;
   private final HomeFinder homes;
 
-  public CellRouter(HttpService local, Wire wire, CoordinatorLink link, Directory directory) {
+  public CellRouter(
+      HttpService local, Wire wire, CoordinatorLink link, Directory directory, PauseGuard pauses) {
     this.local = local;
     this.link = link;
     this.directory = directory;
-    this.others = new OtherCells(wire, link);
+    this.others = new OtherCells(wire, link, pauses);
     this.homes = new HomeFinder(directory, others);
   }
 

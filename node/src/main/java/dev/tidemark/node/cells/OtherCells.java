@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.relay.PauseGuard;
 import dev.tidemark.node.relay.Race;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.CoordinatorLink;
@@ -52,11 +53,13 @@ final class OtherCells {
 
   private final Wire wire;
   private final CoordinatorLink link;
+  private final PauseGuard pauses;
   private final Peers peers = new Peers();
 
-  OtherCells(Wire wire, CoordinatorLink link) {
+  OtherCells(Wire wire, CoordinatorLink link, PauseGuard pauses) {
     this.wire = wire;
     this.link = link;
+    this.pauses = pauses;
   }
 
   CompletableFuture<Home> find(String cell, String collection) {
@@ -105,18 +108,27 @@ final class OtherCells {
 
   CompletableFuture<CellProtocol.Saved> write(
       Home home, String collection, String key, byte[] rows) {
-    return race(
+    return save(
         home,
         CellProtocol.WRITE,
         new CellProtocol.Write(home.cell(), collection, key, rows),
-        WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS,
-        WRITE_TIMEOUT_MS);
+        WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS);
   }
 
   CompletableFuture<CellProtocol.Saved> submit(
       Home home, String collection, @Nullable String key, ChangeRequest change) {
     var submit = new CellProtocol.Submit(home.cell(), collection, key, change);
-    return race(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS, WRITE_TIMEOUT_MS);
+    return save(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS);
+  }
+
+  private <Q> CompletableFuture<CellProtocol.Saved> save(
+      Home home, Method<Q, CellProtocol.Saved> method, Q request, long hedgeMs) {
+    return race(
+        home,
+        (address, leftMs) ->
+            pauses.send(() -> wire.call(address, method, request, leftMs + GRACE_MS)),
+        hedgeMs,
+        WRITE_TIMEOUT_MS);
   }
 
   private <Q, R> CompletableFuture<R> race(

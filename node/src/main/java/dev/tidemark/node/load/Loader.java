@@ -233,11 +233,11 @@ public final class Loader implements AutoCloseable {
     chores.execute(cache::trim);
   }
 
-  /** Closes every object and keeps its file for the next run. No search may still be running. */
   public int residentObjects() {
     return resident.size();
   }
 
+  /** Closes every object and keeps its file for the next run. No search may still be running. */
   @Override
   public void close() throws IOException {
     for (ExecutorService threads : List.of(loads, frees, chores)) {

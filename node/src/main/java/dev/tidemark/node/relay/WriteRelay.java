@@ -33,11 +33,13 @@ public final class WriteRelay {
 
   private final Wire wire;
   private final Directory directory;
+  private final PauseGuard pauses;
   private final Peers workers = new Peers();
 
-  public WriteRelay(Wire wire, Directory directory) {
+  public WriteRelay(Wire wire, Directory directory, PauseGuard pauses) {
     this.wire = wire;
     this.directory = directory;
+    this.pauses = pauses;
   }
 
   public CompletableFuture<Long> seal(String collection, @Nullable String key, byte[] rows) {
@@ -69,7 +71,7 @@ public final class WriteRelay {
     Collections.rotate(order, turn);
     var rules =
         new Race.Rules<>(
-            worker -> wire.call(worker, method, request, TIMEOUT_MS),
+            worker -> pauses.send(() -> wire.call(worker, method, request, TIMEOUT_MS)),
             hedgeMs,
             hedgeMs,
             code ->
