@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param <S> the engine's open form of a slice
  */
 public final class ViewKeeper<S> {
-  private static final long HEAT_MS = 1_000;
-
   /** The keeper's decisions. None may call back into it before returning. */
   public interface Io<S> {
     void send(String coordinator, FromPeer message);
@@ -69,6 +67,7 @@ public final class ViewKeeper<S> {
   private final Entry entry;
   private final ResidentLedger ledger;
   private final Conversation conversation;
+  private final HeatMeter heat;
   private final Directory directory = new Directory();
   private final Map<String, Shelf<S>> shelves = new TreeMap<>();
 
@@ -85,7 +84,6 @@ public final class ViewKeeper<S> {
 
   private NodeInfo self;
   private long nowMs;
-  private long heatAtMs;
   private volatile boolean caughtUp;
 
   private volatile Memory memory = Memory.NONE;
@@ -98,7 +96,7 @@ public final class ViewKeeper<S> {
     this.ledger = new ResidentLedger(self.budgetBytes(), io, nowMs);
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
-    this.heatAtMs = nowMs;
+    this.heat = new HeatMeter(self.cores(), nowMs);
   }
 
   /** Gives the addresses of a process that learns them only by binding, before its first event. */
@@ -245,32 +243,7 @@ public final class ViewKeeper<S> {
         holdings,
         emptied,
         directory.revision(),
-        heatIsDue() ? takeHeat() : null);
-  }
-
-  /** Once searches have used enough to make the whole period hot, its end is not waited for. */
-  private boolean heatIsDue() {
-    long elapsedMs = nowMs - heatAtMs;
-    if (elapsedMs >= HEAT_MS || elapsedMs < HEAT_MS / 4) {
-      return elapsedMs >= HEAT_MS;
-    }
-    long micros = 0;
-    for (Shelf<S> shelf : shelves.values()) {
-      micros += shelf.spentMicros.get();
-    }
-    return micros > FromPeer.Report.HOT_SHARE * self.cores() * HEAT_MS * 1_000;
-  }
-
-  private Map<String, Long> takeHeat() {
-    var heat = new TreeMap<String, Long>();
-    for (Shelf<S> shelf : shelves.values()) {
-      long perSecond = shelf.spentMicros.getAndSet(0) * 1_000 / (nowMs - heatAtMs);
-      if (perSecond > 0) {
-        heat.put(shelf.name, perSecond);
-      }
-    }
-    heatAtMs = nowMs;
-    return heat;
+        heat.takeIfDue(shelves.values(), nowMs));
   }
 
   /**

@@ -45,7 +45,7 @@ final class Heat {
 
   /** A new planner takes the copies that it finds beyond the spec's to be there for heat. */
   void adopt(Plan plan) {
-    plan.extraCopies = Math.max(0, Placer.placedCopies(plan) - plan.state.spec().copies());
+    plan.extraCopies = Math.max(0, CopyCounts.placedCopies(plan) - plan.state.spec().copies());
     if (plan.extraCopies > 0) {
       widened.add(plan);
     }
@@ -81,7 +81,7 @@ final class Heat {
                 plan ->
                     plan.hotAt == cell.now
                         && plan.unrepairable
-                        && Placer.placedCopies(plan) < plan.wantedCopies());
+                        && CopyCounts.placedCopies(plan) < plan.wantedCopies());
     for (Plan plan : widened) {
       if (cell.now - plan.hotAt >= (roomWanted ? COOL_FOR_OTHERS_MS : COOL_FOR_MS)) {
         setCopies(plan, Math.max(plan.state.spec().copies(), needed(plan, COOL)));
@@ -96,7 +96,7 @@ final class Heat {
    */
   private void widen(Plan plan, List<Node> nodes) {
     boolean settled =
-        Placer.placedCopies(plan) == plan.wantedCopies()
+        CopyCounts.placedCopies(plan) == plan.wantedCopies()
             && plan.inSync().containsAll(plan.state.placement().serving());
     if (!settled) {
       plan.widenAt = cell.now + SETTLE_MS;

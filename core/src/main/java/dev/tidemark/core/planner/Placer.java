@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -112,8 +111,8 @@ final class Placer {
     return moving.shards().stream()
         .allMatch(
             shard ->
-                count(ready, shard)
-                    >= Math.clamp(count(awaited, shard), 1, plan.state.spec().copies()));
+                CopyCounts.count(ready, shard)
+                    >= Math.clamp(CopyCounts.count(awaited, shard), 1, plan.state.spec().copies()));
   }
 
   private static boolean isMisplaced(Plan plan) {
@@ -235,7 +234,7 @@ final class Placer {
     if (plan.extraCopies == 0) {
       return false;
     }
-    int inSync = fewest(plan, plan.inSync());
+    int inSync = CopyCounts.fewest(plan, plan.inSync());
     int firstWave = plan.state.spec().copies() + FIRST_WAVE;
     var homes = new Homes(cell, plan, null, true);
     // Later waves leave room for the first wave of the next collection to turn hot.
@@ -260,9 +259,12 @@ final class Placer {
 
   /** Says whether every shard has come to have that many. */
   private boolean fillTo(Plan plan, int copies, Function<ShardSet, Optional<Homes.Home>> find) {
-    for (int has = placedCopies(plan); has < copies; has = placedCopies(plan)) {
+    for (int has = CopyCounts.placedCopies(plan);
+        has < copies;
+        has = CopyCounts.placedCopies(plan)) {
       int fewest = has;
-      Optional<Homes.Home> home = find.apply(shardsWhere(plan, count -> count == fewest));
+      Optional<Homes.Home> home =
+          find.apply(CopyCounts.shardsWhere(plan, count -> count == fewest));
       if (home.isEmpty()) {
         return false;
       }
@@ -289,31 +291,5 @@ final class Placer {
 
   private boolean isLost(Node node) {
     return node.downFor(cell.settings.replaceAfterMs(), cell.now);
-  }
-
-  /** The shards whose number of serving copies passes {@code test}. */
-  static ShardSet shardsWhere(Plan plan, IntPredicate test) {
-    List<Copy> serving = plan.state.placement().serving();
-    return plan.allShards().stream()
-        .filter(shard -> test.test(count(serving, shard)))
-        .mapToObj(ShardSet::of)
-        .reduce(ShardSet.EMPTY, ShardSet::union);
-  }
-
-  /** How many serving copies every shard has. */
-  static int placedCopies(Plan plan) {
-    return fewest(plan, plan.state.placement().serving());
-  }
-
-  private static int fewest(Plan plan, List<Copy> copies) {
-    return plan.allShards().stream().map(shard -> count(copies, shard)).min().orElse(0);
-  }
-
-  private static int count(List<Copy> copies, int shard) {
-    int count = 0;
-    for (Copy copy : copies) {
-      count += copy.shards().contains(shard) ? 1 : 0;
-    }
-    return count;
   }
 }

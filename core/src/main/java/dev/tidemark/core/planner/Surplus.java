@@ -16,7 +16,7 @@ final class Surplus {
 
   /** What is to be left of the copy that is next to give up shards, which may be nothing. */
   static Optional<Copy> cutDown(Cell cell, Plan plan, List<Copy> inSync) {
-    ShardSet surplus = Placer.shardsWhere(plan, count -> count > plan.wantedCopies());
+    ShardSet surplus = CopyCounts.shardsWhere(plan, count -> count > plan.wantedCopies());
     Comparator<Spare> keepFirst =
         Comparator.comparing((Spare spare) -> !spare.inSync())
             .thenComparing(spare -> spare.node().draining)

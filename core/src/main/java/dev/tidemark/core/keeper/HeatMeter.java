@@ -1,0 +1,45 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.protocol.FromPeer;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the CPU time that each collection's searches have spent into a report's heat. */
+final class HeatMeter {
+  private static final long PERIOD_MS = 1_000;
+
+  private final int cores;
+  private long takenAtMs;
+
+  HeatMeter(int cores, long nowMs) {
+    this.cores = cores;
+    this.takenAtMs = nowMs;
+  }
+
+  @Nullable Map<String, Long> takeIfDue(Collection<? extends Shelf<?>> shelves, long nowMs) {
+    long elapsedMs = nowMs - takenAtMs;
+    if (elapsedMs < PERIOD_MS / 4 || (elapsedMs < PERIOD_MS && !isHotAlready(shelves))) {
+      return null;
+    }
+    var heat = new TreeMap<String, Long>();
+    for (Shelf<?> shelf : shelves) {
+      long perSecond = shelf.spentMicros.getAndSet(0) * 1_000 / elapsedMs;
+      if (perSecond > 0) {
+        heat.put(shelf.name, perSecond);
+      }
+    }
+    takenAtMs = nowMs;
+    return heat;
+  }
+
+  /** Once searches have used enough to make the whole period hot, its end is not waited for. */
+  private boolean isHotAlready(Collection<? extends Shelf<?>> shelves) {
+    long micros = 0;
+    for (Shelf<?> shelf : shelves) {
+      micros += shelf.spentMicros.get();
+    }
+    return micros > FromPeer.Report.HOT_SHARE * cores * PERIOD_MS * 1_000;
+  }
+}
