@@ -126,6 +126,18 @@ class TurnsTest implements Turns.Cores {
   }
 
   @Test
+  void waitingSearchesAndWaitingRefusalsAreBothBounded() {
+    int offered = Turns.MAX_WAITING + Refusals.MAX_WAITING + 10;
+    for (int i = 0; i < offered; i++) {
+      add("shop" + i % 100, 1);
+    }
+    assertThat(refused).hasSize(10);
+    drain();
+    assertThat(started).hasSize(Turns.MAX_WAITING);
+    assertThat(refused).hasSize(offered - Turns.MAX_WAITING);
+  }
+
+  @Test
   void aCollectionThatWasHeldBackHasSavedUpNoTurns() {
     held.add("hot");
     add("hot", 100);
