@@ -35,3 +35,25 @@ rarer than that would not have shown.
 | "No search refused" ends with its drill (4ad034c). | The same, since the load ends there too. |
 | Chaos writers are busier and less patient (142b2c4); the lost-object fault retries its first status call (ecf86a8). | Stricter, and the same. No chaos check or limit changed. |
 | Coordinator and backup tests wait three minutes, not one (2ddd970). | Looser, but these only catch hangs, and three minutes is promise 5. |
+
+## After 0.1.0
+
+Another model that wrote none of them read every change to a test, guard, drill or workload from
+23a9a9c to 3803f23. These verdicts come from reading, and no earlier form was rerun.
+
+| change | verdict |
+| --- | --- |
+| The soak reads heaps after a forced collection (085a809, 1d58984, b0f2c2e). | As strict for nodes: a third are left alone, and all must keep to their allowance. **Weaker for coordinators and workers**, which were all collected every 20 s, so garbage that piles up there could not show. The earlier guard had failed on the coordinators, at 231 and then 485 MiB. It is back for every third of them (8218961). A soak from before that shows only that their live data is flat. |
+| `TurnsTest`: past saturation a search waits under 1,200 ms, not 250 (17ca235). | **Looser, by design**: a queue now holds [a second of work](search-threads.md), and the excess is refused on arrival, not after a wait. Neighbours are held to the same. |
+| `TurnsTest` lost its full queue and its cold node (17ca235). | The cold exemption is gone from the node too. The bound on all waiting searches was left untested, and has a test again, with that on refusals. |
+| `SearchPoolTest` asserts that a flood has no room, not that it is refused (17ca235). | The same, as refusing has moved to `Turns`. The pool has no bound of its own now, and rests on that and on the entry's. |
+| `InboxTest` fills a line of seals, not the whole inbox (3c3482d). | As strict: seals alone are refused, and taken again after a burst. It also checks that reports go first. |
+| The overload drill floods from its own threads, and parses no reply (5b7c25c). | Stricter: two more floods, and every search must get a reply. The 50 ms stays. The flood's answers were never checked. |
+| `PushBackTest` allows 850 segments, not 600 (883f447). | As strict: the limit went from 512 to 768, and the margin from 88 to 82. |
+| `ZonesTest` cuts a zone off for 35 s, not 43, and orders rewrites meanwhile (fc0fb01). | Stricter. It is still past the 30 s after which copies are replaced. |
+| `HeapLimitTest` counts collections, not the length of a rest (326e999). | As strict, for both rests. |
+| `LargeSegmentTest` asks the graph for 10 candidates, not 20; `VectorIndexTest` has the new threshold (aba4dba). | Stricter: the same searches use the graph, and must have the same recall. |
+| Chaos limits lost disks for each cell's group, and deals collections to cells (3ba8915, 535c3a5). | The same with one cell. With several, "the leader" is always the first cell's, so another's is hit only by chance. |
+| The bench hashes ids without strings, and counts batches made late (3f959fb). | The same rows, lead and clock. Freshness had been charged for the generator's own delay, so figures from before are not comparable on large collections. |
+| `kinds` scans the collection for one answer in 101, not 50 (baf3559). | A smaller share of more answers, as those of a minute's warm-up are checked too. Paging and import must still find every row. |
+| The simulator, `GroceryTest`, `BatchesTest`, `RowParserTest`, `EntryTest` and the HTTP tests. | Added cases, moved helpers and new signatures. No check, scenario, seed or limit of the simulator changed. |

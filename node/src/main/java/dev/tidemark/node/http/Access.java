@@ -12,7 +12,7 @@ enum Access {
   WRITE,
   /** Defining or dropping a collection. */
   MANAGE,
-  /** Draining or forgetting a node. */
+  /** Draining a node, or forgetting a node or a cell. */
   MANAGE_CLUSTER;
 
   boolean clusterWide() {
