@@ -48,6 +48,31 @@ baseline already had the faster engine format, and we suspect that compiling is 
 29 JVMs in runs this short, but did not measure it. Freshness p99 still misses 100 ms: 18 of the 1,609
 seals had 10,000 rows, and half of those took over 150 ms.
 
+## Against the baseline, with bulk seals built in even parts
+
+`243b6e2` and `c8399d6` ran alternately on one quiet 32-core machine, with no pinned cursors, 40 s of
+warm-up and 70 s timed. Each pair had a new random seed, and each run loaded its own rows. All six met
+every guard.
+
+| run | commit | seed | freshness p50, p99, max, ms | bulk seals, and their p50 | search p99 | freeing p99 | searches per CPU-second | workers' cores | analyzer changes | settling after the load, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 1207455763 | 28.2, 79.4, 1,655 | 18, 185 | 9.7 | 598 | 328 | 3.31 | 181 | 38 |
+| 2 | later | | 28.3, 64.5, 147 | 18, 81 | 9.1 | 721 | 366 | 2.07 | 260 | 36 |
+| 3 | baseline | 4104562448 | 28.9, 75.8, 375 | 21, 195 | 8.6 | 885 | 326 | 3.15 | 176 | 22 |
+| 4 | later | | 27.6, 63.2, 122 | 21, 87 | 9.7 | 672 | 350 | 2.09 | 252 | 67 |
+| 5 | baseline | 959511088 | 29.3, 68.6, 1,491 | 17, 201 | 14.0 | 815 | 302 | 3.36 | 153 | 32 |
+| 6 | later | | 27.9, 61.7, 123 | 17, 82 | 9.9 | 758 | 342 | 2.11 | 229 | 76 |
+
+All three seeds happened to draw under 1% of bulk seals, so **the baseline met 100 ms here too**, and
+p99 says little. The bulk seals' own column is the comparison, and [the runs with twice as
+many](seal-path.md#where-a-bulk-seals-time-went) are the test of the target. Each commit ran its own
+generator, and the baseline's was slower to make a bulk batch, which may be part of its figures.
+
+The gain in cost is all the workers'. They did about 45% more analyzer changes with a third less CPU.
+Small seals are hardly faster. Settling after a load took longer in two pairs of three, although the
+whole of runs 3 and 4 differed by only 18 s; we did not find out how much of that is graphs left to
+compaction, and how much the smaller parts.
+
 ## The run before it
 
 The first attempt gave 24 cold JVMs the full rate at once, on a machine already at a load of 60. It

@@ -56,11 +56,60 @@ An earlier pair of runs, side by side on a machine at load 50 or more, had p50 1
 
 ## Building a bulk seal in parallel
 
-A batch of 5,000 rows or more is parsed in pieces and built as up to eight segments, each over a run of shards. Four parts were expected to cut 115 ms of CPU to about 30 ms of waiting. They saved about 35 ms on a directory (169 to 134, from 6 to 21 samples a run). Why the gain is so much smaller was not established; these JVMs were under a minute old.
+A batch of 5,000 rows or more is parsed in pieces and built as up to eight segments, each over a run of shards. Four parts were expected to cut 115 ms of CPU to about 30 ms of waiting. They saved about 35 ms on a directory (169 to 134, from 6 to 21 samples a run). Why the gain was so small came out [later](#where-a-bulk-seals-time-went).
 
-It is kept, but it misses its aim: a 10,000-row seal still takes over 100 ms. One seal in a hundred is of that size, so the p99 over all seals lands on one side of the target or the other according to how many a run draws. The "all" row for a directory shows that and little else.
+It was kept, but it missed its aim: a 10,000-row seal still took over 100 ms. One seal in a hundred is of that size, so the p99 over all seals lands on one side of the target or the other according to how many a run draws. The "all" row for a directory shows that and little else.
 
 The parts matter more where rows have vectors. Whole, 10,000 such rows are too large to span shards, so each shard's segment gets an HNSW graph during the seal: the baseline's worst freshness, 4.5 s, was one of these. Each part is small enough to span, and a spanning segment needs no graph until it is compacted. Five alternating builds of 10,000 rows with 32 dimensions, on a machine at load 110, took 3,294, 536, 895, 1,033 and 403 ms whole, and 400, 180, 230, 86 and 105 ms in parts.
+
+## Where a bulk seal's time went
+
+At box size a bulk seal took 154 ms at p50. Timestamps at each hop, on 6 nodes of a busy machine, gave these medians in ms since the batch was due:
+
+| | at the node | at the worker | has its rules | parsed | built | uploaded | acknowledged | slices open | answered by every entry |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 bulk seals | 2.0 | 7.2 | 9.9 | 37 | 100 | 105 | 113 | 121 | 130 |
+| 496 small ones | 0.6 | 1.2 | 1.3 | 1.4 | 1.8 | 4.5 | 12 | 15 | 23 |
+
+We had blamed cold JVMs. The causes were plainer:
+
+- **The parallel build was not parallel.** Parts were equal runs of *shards*, and a bulk batch holds a few neighbouring shards, so it nearly always fell into one part. Parts are now equal in rows. A shard that is larger than a part is shared out by a hash of the id, which needs no sort and keeps all rows of one id together.
+- **Parsing threads contended.** Each row took a buffer from Jackson's shared pool, and set up data binding twice. Rows are now read and written as tokens, with a pool for each thread, into two arrays instead of two linked maps.
+- **The rules cost a commit** whenever they were ten seconds old, 86 and 155 ms in the two slowest seals. They are now renewed in the background. Only the upload epoch must be recent, and an answer about any collection renews it. Old index settings cost a refusal and a second build, so a worker also learns them from its jobs.
+- **A rebuild parsed every field** to read one, and the text index made a string for each token.
+
+In one JVM on eight cores of a busy machine, for 10,000 rows of two shards, before and after `4c8851f`:
+
+| ms | parse in parts | build in parts | rebuild the text index |
+| --- | --- | --- | --- |
+| without vectors | 20, then 3.8 | 59, then 18 | 37, then 22 |
+| with 32 dimensions | 24, then 13 | 133, then 20 | 66, then 20 |
+
+Release 0.1.0 and the new code took and refused the same lines of 200,000 random ones, a sixth of them damaged, and built the same rows objects and text indexes from them with each analyzer. Only the wording of some refusals, and which of a line's several faults is named, have changed.
+
+### What else was tried
+
+Box size on a quiet machine, seed 11, with bulk seals doubled to 2% so that p99 falls among them. The first three runs had 41 of them, and the other four 32.
+
+| | freshness p99, ms | bulk p50 | its build | nodes' cores |
+| --- | --- | --- | --- | --- |
+| G1 with regions of 8 MB (kept) | 92 | 88 | 29 | 8.0 |
+| G1 with regions of 1 MB, as before | 96 | 93 | 32 | 8.0 |
+| ZGC | 91 | 86 | 28 | 8.3 |
+| four parts (kept) | 96, 97 | 94, 95 | 30, 29 | 8.5, 8.6 |
+| eight parts (`bc5ebad`) | 99, 95 | 97, 90 | 23, 23 | 9.3, 9.1 |
+
+With small regions a bulk body is a humongous array, and the log showed such arrays starting concurrent cycles with two pauses of about 10 ms. Larger regions gained little more than the noise of one run. ZGC gained nothing further, and had the worst single seal, 342 ms. Eight parts build sooner, but the nodes pay for twice the objects.
+
+Relaying 1.6 MB from node to worker takes 3 to 6 ms by itself, and was left alone. Lowering the priority of compactions was not tried, as the workers had cores to spare.
+
+### The generator was in the figure
+
+A batch is made in the 150 ms before it is due. For a collection of 640,000 rows, making a bulk one took 110 to 300 ms of CPU on a busy machine, much of it in hashing every id through a string, and the excess counted as freshness. `3f959fb` makes the same batches in 70 to 180 ms there, and counts those that are still late. None was, in the seven runs above or the three against the baseline.
+
+### What is left
+
+A small seal takes 28 ms, of which the worker's own work is 1 ms and the upload 3.5. Submitting takes 9 ms, and the promotion is a second commit, although a put with two syncs takes under 3 ms on the same disk. So the next gain is in the log, or in the wait for the batch in flight, and not in the worker.
 
 ## Not built
 
