@@ -43,6 +43,7 @@ final class Attempts {
   private final Supplier<List<Node>> preferred;
   private final Request request;
   private final Duration timeout;
+  private final long deadline;
   private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>(MAX_AT_ONCE);
   private final SequencedMap<Node, Thread> running = new LinkedHashMap<>(4);
 
@@ -64,12 +65,13 @@ final class Attempts {
     this.preferred = preferred;
     this.request = request;
     this.timeout = timeout;
+    this.deadline = System.nanoTime() + timeout.toNanos();
   }
 
   /** A successful reply. Otherwise it throws the refusal, or a timeout if there was none. */
   Reply run() {
     try {
-      return untilAnswered(System.nanoTime() + timeout.toNanos());
+      return untilAnswered();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
@@ -78,7 +80,7 @@ final class Attempts {
     }
   }
 
-  private Reply untilAnswered(long deadline) throws InterruptedException {
+  private Reply untilAnswered() throws InterruptedException {
     long patience = request.patience().toNanos();
     start();
     long wait = patience;
@@ -180,8 +182,10 @@ final class Attempts {
 
   private Outcome attempt(Node node) {
     try {
-      Reply reply = node.exchange(request);
+      Reply reply = node.exchange(request, deadline);
       return reply.ok() ? new Answered(node, reply) : new Failed(node, reply.refusal());
+    } catch (TidemarkException e) {
+      return new Failed(node, e);
     } catch (InterruptedException e) {
       return new Failed(node, new TidemarkException(ErrorCode.UNAVAILABLE, "called off", e));
     } catch (IOException | RuntimeException e) {

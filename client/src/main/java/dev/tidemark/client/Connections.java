@@ -1,6 +1,8 @@
 package dev.tidemark.client;
 
 import dev.tidemark.api.Headers;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -48,8 +50,15 @@ final class Connections implements AutoCloseable {
     this.tls = tls;
   }
 
-  Reply exchange(Request request) throws IOException, InterruptedException {
-    turns.acquire();
+  /**
+   * Waits for a connection for half the time that is left. Otherwise, in a long line, every request
+   * would get its turn just as it ran out of time, and break a connection for nothing.
+   */
+  Reply exchange(Request request, long deadline) throws IOException, InterruptedException {
+    if (!turns.tryAcquire((deadline - System.nanoTime()) / 2, TimeUnit.NANOSECONDS)) {
+      throw new TidemarkException(
+          ErrorCode.OVERLOADED, "all of this client's connections to " + url + " are in use");
+    }
     try {
       return exchangeInTurn(request);
     } finally {

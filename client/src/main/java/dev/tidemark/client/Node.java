@@ -27,10 +27,10 @@ final class Node implements AutoCloseable {
     return url;
   }
 
-  Reply exchange(Request request) throws IOException, InterruptedException {
+  Reply exchange(Request request, long deadline) throws IOException, InterruptedException {
     inFlight.incrementAndGet();
     try {
-      Reply reply = connections.exchange(request);
+      Reply reply = connections.exchange(request, deadline);
       lastReply = System.nanoTime();
       avoidedUntil = lastReply;
       return reply;

@@ -162,6 +162,33 @@ class TidemarkClientTest {
   }
 
   @Test
+  void aCallThatFindsEveryConnectionInUseIsRefusedAndBreaksNone() throws IOException {
+    var arrived = new Semaphore(0);
+    var mayAnswer = new Semaphore(0);
+    ScriptedNode busy =
+        node(
+            exchange -> {
+              arrived.release();
+              mayAnswer.acquireUninterruptibly();
+              at(1).take(exchange);
+            });
+    TidemarkClient client = client(settings(busy).routeToEntries(false));
+    SearchRequest patient = ALL.toBuilder().timeoutMs(60_000).build();
+    var searches =
+        Stream.generate(() -> client.searchAsync("a", patient))
+            .limit(Connections.MAX_IN_USE)
+            .toList();
+    arrived.acquireUninterruptibly(Connections.MAX_IN_USE);
+
+    assertThatThrownBy(() -> client.search("a", ALL.toBuilder().timeoutMs(1_000).build()))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+
+    mayAnswer.release(Connections.MAX_IN_USE);
+    searches.forEach(CompletableFuture::join);
+    assertThat(busy.received).hasSize(Connections.MAX_IN_USE);
+  }
+
+  @Test
   void behindALoadBalancerItKeepsToItsUrl() throws IOException {
     ScriptedNode entry = node(at(2));
     TidemarkClient client = client(settings(node(naming(entry.url()))).routeToEntries(false));
