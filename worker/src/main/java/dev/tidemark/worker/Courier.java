@@ -26,7 +26,13 @@ final class Courier {
   /** How long a collection's nodes are remembered. */
   private static final long FRESH_MS = 5_000;
 
-  private record Located(CompletableFuture<Call.Located> nodes, long askedAtMs) {}
+  /** {@code before} stands in until {@code nodes} are known. */
+  private record Located(
+      CompletableFuture<Call.Located> nodes, long askedAtMs, List<NodeInfo> before) {
+    List<NodeInfo> known() {
+      return nodes.state() == Future.State.SUCCESS ? nodes.resultNow().entries() : before;
+    }
+  }
 
   private final Wire wire;
   private final CoordinatorLink link;
@@ -46,15 +52,17 @@ final class Courier {
         (_, last) ->
             last != null && !isOld(last)
                 ? last
-                : new Located(link.call(new Call.Locate(collection), LOCATE_MS), wire.nowMs()));
+                : new Located(
+                    link.call(new Call.Locate(collection), LOCATE_MS),
+                    wire.nowMs(),
+                    last == null ? List.of() : last.known()));
   }
 
   /** Never waits, and sends nothing if the change is large or its nodes are not known. */
   void deliver(String collection, Change change) {
-    Located known = located.get(collection);
+    Located nodes = located.get(collection);
     List<StoredObject> objects = change.objects();
-    if (known == null
-        || known.nodes().state() != Future.State.SUCCESS
+    if (nodes == null
         || objects.stream().mapToLong(StoredObject::length).sum() > Delivery.MAX_BYTES) {
       return;
     }
@@ -62,7 +70,7 @@ final class Courier {
     for (StoredObject object : objects) {
       recent.get(object).ifPresent(bytes -> parcels.add(new Delivery.Parcel(object, bytes)));
     }
-    for (NodeInfo node : known.nodes().resultNow().entries()) {
+    for (NodeInfo node : nodes.known()) {
       wire.connection(node.address()).send(Delivery.TOPIC, new Delivery(parcels));
     }
   }
