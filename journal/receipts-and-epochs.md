@@ -29,6 +29,8 @@ A seal now keeps the epoch in which it began, so its files close when its receip
 
 Cells made that window the system's own. A node hedges a write to a second node of the collection's cell, so a spare copy can wait in a paused node although the client sent the write once. That node wakes, dials a worker afresh, and no caller has hung up. Passing the epoch along with each write would close this without a clock, but a forwarding node knows no epoch of another cell. So `PauseGuard` has a node that finds a minute missing refuse writes for ten seconds, which empties its sockets. That covers a client's own hedges too. It misses a frozen machine whose monotonic clock stops with it.
 
+On real processes, with epochs of a second, we sent a write to a stopped node, saved it through another, changed the row, and woke the node after 63 s. With 0.1.0 the row went back to its old value, and with the guard it stayed. A first try showed nothing: that node had only one worker, and probably failed on its dead connection to it.
+
 ## Two clusters in one store
 
 Collection ids and epochs start at the same numbers in every cluster, so to the sweep another cluster's files look like abandoned uploads. At first only the manual warned of it. Workers now leave a claim named after their coordinator group, and a sweep that finds a second claim deletes nothing, so the mistake costs space instead of data. Refusing to start would be stricter, but would also stop a restore into the old store, which is the quickest recovery. Tagging each file with its cluster would leave a pipeline's abandoned uploads unswept. Neither was built.
