@@ -53,7 +53,7 @@ final class CatalogClient {
    * @param unused runs only if the catalog has certainly not taken these objects and never will. An
    *     attempt whose outcome is unknown may be the very one that won, or may still arrive.
    */
-  Call.Saved submit(Call.Submit submit, Runnable unused) {
+  Call.Saved submit(Call<Call.Saved> submit, Runnable unused) {
     var inDoubt = new AtomicBoolean();
     boolean taken = false;
     try {

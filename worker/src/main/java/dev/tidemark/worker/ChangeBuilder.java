@@ -46,7 +46,11 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Seal seal(BuildRules rules, byte[] jsonLines) throws IOException {
-    return seal(rules, Batches.parse(rules.spec(), jsonLines, threads));
+    return seal(rules, parse(rules, jsonLines));
+  }
+
+  List<Row> parse(BuildRules rules, byte[] jsonLines) throws IOException {
+    return Batches.parse(rules.spec(), jsonLines, threads);
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
@@ -55,9 +59,7 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   /** Names its files with the upload epoch of {@code rules}, however long the build takes. */
-  Change.Seal sealInEpochOf(BuildRules rules, byte[] jsonLines, Laps laps) throws IOException {
-    List<Row> rows = Batches.parse(rules.spec(), jsonLines, threads);
-    laps.ended(Stage.PARSE);
+  Change.Seal sealInEpochOf(BuildRules rules, List<Row> rows, Laps laps) throws IOException {
     List<BuiltSegment> built = build(rules, rows);
     laps.ended(Stage.BUILD);
     var seal = new Change.Seal(uploader.uploadSeal(rules, built));

@@ -9,6 +9,8 @@ final class Laps {
     WAIT,
     RULES,
     PARSE,
+    /** For other writes to share a seal with. Only the first of them times the later stages. */
+    SHARE,
     BUILD,
     UPLOAD,
     /** Until the catalog has saved it. */

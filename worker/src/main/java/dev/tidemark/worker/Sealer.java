@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.api.Row;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
@@ -12,6 +13,7 @@ import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.WorkerProtocol;
 import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,7 @@ final class Sealer {
   private final CatalogClient catalog;
   private final Courier courier;
   private final ChangeBuilder builder;
+  private final SealSharing sharing = new SealSharing(this::save, System::nanoTime, Thread::sleep);
 
   Sealer(CatalogClient catalog, Courier courier, ChangeBuilder builder) {
     this.catalog = catalog;
@@ -44,7 +47,7 @@ final class Sealer {
     for (int tries = 1; ; tries++) {
       laps.ended(Stage.RULES);
       try {
-        return seal(rules, key, request.body(), caller, laps);
+        return sharing.save(parse(rules, key, request.body(), caller, laps));
       } catch (TidemarkException refusal) {
         if (refusal.code().retryable()) {
           throw refusal;
@@ -72,25 +75,42 @@ final class Sealer {
     return fresh.inEpoch(used.uploadEpoch());
   }
 
-  private Call.Saved seal(BuildRules rules, String key, byte[] body, Connection caller, Laps laps)
+  private Write parse(BuildRules rules, String key, byte[] body, Connection caller, Laps laps)
       throws IOException {
-    CollectionSpec spec = rules.spec();
-    courier.prepare(spec.name());
+    courier.prepare(rules.spec().name());
     CompletableFuture<Long> digest =
         body.length <= WriteService.SMALL_BYTES
             ? CompletableFuture.completedFuture(Sha256.first64Bits(body))
             : CompletableFuture.supplyAsync(() -> Sha256.first64Bits(body));
-    Change change = builder.sealInEpochOf(rules, body, laps);
-    if (caller.isClosed()) {
+    List<Row> rows = builder.parse(rules, body);
+    laps.ended(Stage.PARSE);
+    return new Write(rules, key, digest, rows, body.length, caller::isClosed, laps);
+  }
+
+  /** Saves writes that have the same rules as one change. */
+  private Call.Saved save(List<Write> writes) throws IOException {
+    Write first = writes.getFirst();
+    CollectionSpec spec = first.rules().spec();
+    List<Row> rows = writes.stream().flatMap(write -> write.rows().stream()).toList();
+    Change change = builder.sealInEpochOf(first.rules(), rows, first.laps());
+    if (writes.stream().anyMatch(write -> write.abandoned().getAsBoolean())) {
       builder.discard(change);
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");
     }
     courier.deliver(spec.name(), change);
-    var submit = new Call.Submit(spec.name(), spec.id(), key, digest.join(), change, false);
+    Call<Call.Saved> submit =
+        writes.size() == 1
+            ? new Call.Submit(
+                spec.name(), spec.id(), first.key(), first.digest().join(), change, false)
+            : new Call.SubmitShared(
+                new Call.Submit(spec.name(), spec.id(), null, 0, change, false),
+                writes.stream()
+                    .map(write -> new Call.Sharer(write.key(), write.digest().join()))
+                    .toList());
     try {
       return catalog.submit(submit, () -> builder.discard(change));
     } finally {
-      laps.ended(Stage.SUBMIT);
+      first.laps().ended(Stage.SUBMIT);
     }
   }
 }

@@ -79,7 +79,8 @@ final class Calls {
 
   private Object answer(Call<?> call) {
     return switch (call) {
-      case Call.Submit submit -> submissions.submit(submit);
+      case Call.Submit submit -> submissions.submit(submit, List.of());
+      case Call.SubmitShared shared -> submissions.submit(shared.seal(), shared.sharers());
       case Call.Confirm confirm ->
           new Call.Confirmed(confirm.collections().stream().map(this::currentOrZero).toList());
       case Call.Create _, Call.CreateAt _ -> throw new AssertionError("it is answered later");

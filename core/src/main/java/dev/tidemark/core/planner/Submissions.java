@@ -38,7 +38,7 @@ final class Submissions {
     this.cell = cell;
   }
 
-  Call.Saved submit(Call.Submit call) {
+  Call.Saved submit(Call.Submit call, List<Call.Sharer> sharers) {
     Plan plan = cell.plan(call.collection());
     if (plan.state.spec().id() != call.collectionId()) {
       throw new TidemarkException(
@@ -47,16 +47,17 @@ final class Submissions {
               + plan.name()
               + " was dropped and created again since these objects were built");
     }
-    List<Long> keys = keys(call);
+    List<Long> keys = keys(call, sharers);
     for (int at = 0; at < keys.size(); at++) {
       Receipts.Receipt receipt = cell.catalog.receipts().find(keys.get(at)).orElse(null);
-      if (receipt != null && at == 0 && receipt.digest() == call.digest()) {
+      if (receipt != null && at == 0 && isRepeat(call, receipt)) {
         return new Call.Saved(receipt.change(), true);
       } else if (receipt != null) {
+        String parts = sharers.isEmpty() ? "files" : "writes";
         String reused =
             at == 0 && call.key() != null
                 ? "this Idempotency-Key was used with another body"
-                : "one of these files was submitted already";
+                : "one of these " + parts + " was submitted already";
         throw new TidemarkException(ErrorCode.CONFLICT, reused + ", as change " + receipt.change());
       }
     }
@@ -74,16 +75,37 @@ final class Submissions {
     return new Call.Saved(plan.state.counters().change(), false);
   }
 
+  private boolean isRepeat(Call.Submit call, Receipts.Receipt receipt) {
+    if (receipt.digest() == call.digest()) {
+      return true;
+    }
+    return call.key() != null
+        && cell.catalog
+            .receipts()
+            .find(Receipts.key(call.collectionId(), shareName(call.key(), call.digest())))
+            .isPresent();
+  }
+
+  /** A change's receipts have one digest, so a sharer's own is in the name of a second receipt. */
+  private static String shareName(String key, long digest) {
+    return "share " + digest + " " + key;
+  }
+
   /**
    * Every file gets a receipt, so that none can be committed again after it has been compacted away
    * and deleted. By the time the receipt goes, its upload epoch is over.
    */
-  private static List<Long> keys(Call.Submit call) {
+  private static List<Long> keys(Call.Submit call, List<Call.Sharer> sharers) {
     Stream<String> files =
         call.change().objects().stream().map(object -> "file " + object.file()).distinct();
     Stream<String> names =
         Stream.concat(Stream.ofNullable(call.key()).map(key -> "key " + key), files);
-    return names.map(name -> Receipts.key(call.collectionId(), name)).toList();
+    Stream<String> shares =
+        sharers.stream()
+            .flatMap(each -> Stream.of("key " + each.key(), shareName(each.key(), each.digest())));
+    return Stream.concat(names, shares)
+        .map(name -> Receipts.key(call.collectionId(), name))
+        .toList();
   }
 
   /**

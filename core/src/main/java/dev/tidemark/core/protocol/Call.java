@@ -100,6 +100,22 @@ public sealed interface Call<R> {
   }
 
   /**
+   * Saves a seal that holds the rows of several writes, or refuses with CONFLICT if one of them is
+   * saved already. Afterwards a {@link Submit} of any of them is a repeat.
+   *
+   * @param seal has no key, so its file makes a repeat the same change
+   */
+  record SubmitShared(Submit seal, List<Sharer> sharers) implements Call<Saved> {
+    @Override
+    public Class<Saved> replyType() {
+      return Saved.class;
+    }
+  }
+
+  /** One write in a shared seal, with the key and digest that its own {@link Submit} would have. */
+  record Sharer(String key, long digest) {}
+
+  /**
    * A saved change.
    *
    * @param repeated whether an earlier call saved it, so that this one's own upload may be unused

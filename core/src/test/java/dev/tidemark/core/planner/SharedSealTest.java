@@ -1,0 +1,97 @@
+package dev.tidemark.core.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SharedSealTest implements Leader.Io {
+  private static final Call.Sharer A = new Call.Sharer("a", 11);
+  private static final Call.Sharer B = new Call.Sharer("b", 12);
+
+  private Submissions submissions;
+  private Catalog catalog = new Catalog();
+  private int files;
+
+  SharedSealTest() {
+    catalog.replay(
+        new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+    submissions = failOver();
+  }
+
+  @Test
+  void aRetryOfASharerIsTheSameChangeAndAnotherBodyIsAConflict() {
+    assertThat(submissions.submit(seal(null, 0), List.of(A, B)))
+        .isEqualTo(new Call.Saved(1, false));
+    submissions = failOver();
+    assertThat(alone(A)).isEqualTo(new Call.Saved(1, true));
+    assertThat(alone(B)).isEqualTo(new Call.Saved(1, true));
+    assertConflict(() -> alone(new Call.Sharer(A.key(), B.digest())));
+  }
+
+  @Test
+  void aSharedSealWhoseReplyWasLostIsSavedOnce() {
+    Call.Submit seal = seal(null, 0);
+    submissions.submit(seal, List.of(A, B));
+    assertThat(submissions.submit(seal, List.of(A, B))).isEqualTo(new Call.Saved(1, true));
+  }
+
+  @Test
+  void aSharerThatIsSavedAlreadyLeavesTheOthersUnsaved() {
+    alone(B);
+    assertConflict(() -> submissions.submit(seal(null, 0), List.of(A, B)));
+    assertThat(alone(A)).isEqualTo(new Call.Saved(2, false));
+    assertThat(alone(B)).isEqualTo(new Call.Saved(1, true));
+  }
+
+  @Test
+  void aWriteIsInOnlyOneSharedSeal() {
+    submissions.submit(seal(null, 0), List.of(A, B));
+    assertConflict(() -> submissions.submit(seal(null, 0), List.of(new Call.Sharer("c", 13), B)));
+  }
+
+  private Submissions failOver() {
+    var cell =
+        new Cell(new Catalog(catalog.image()), PlannerSettings.DEFAULTS, new CommitGate(this, 0));
+    catalog = cell.catalog;
+    cell.plans.put("shop", new Plan(catalog.collection("shop").orElseThrow(), 0));
+    return new Submissions(cell);
+  }
+
+  private Call.Saved alone(Call.Sharer write) {
+    return submissions.submit(seal(write.key(), write.digest()), List.of());
+  }
+
+  private Call.Submit seal(String key, long digest) {
+    var object = new StoredObject(new FileName(1, 0, "f" + ++files).toString(), 0, 100, 0);
+    var content = new Content(ShardSet.of(0), 10, 0, object, List.of());
+    return new Call.Submit("shop", 1, key, digest, new Change.Seal(List.of(content)), false);
+  }
+
+  private static void assertConflict(Runnable call) {
+    assertThatThrownBy(call::run)
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT));
+  }
+
+  @Override
+  public void append(Batch batch) {}
+
+  @Override
+  public void send(String peer, ToPeer message) {}
+}
