@@ -65,6 +65,12 @@ Only a full collection shows what is live. A class histogram counts it exactly, 
 
 Forced collections would have hidden the very fault that we had found. So every third node is left alone, and a new guard holds all nodes to their allowance.
 
+## Slow spells
+
+The second soak passed, with a freshness p99 of 457 ms. A usual minute's median was 15 to 23 ms throughout, so nothing crept. The tail came from spells around seconds 432 to 520, 778 to 837, 1,245 to 1,265, and in the last minute. In the two worst stretches the median was over 500 ms, while the coordinators' CPU fell from 1.9 cores to 1.3 and the workers' from 2.5 to 0.6. Searches kept a p99.9 of 12 ms, and no process logged a warning. So something waited, and the nodes' search path did not. We guess that it was the one disk, which the store, the logs, the caches and unrelated builds shared, but that run did not sample it.
+
+A run of 9 minutes (seed 278934839124761, at c18902c) did, and settled nothing. Its freshness p99 was 655 ms, on a machine that small clusters also used. One spell of 4 s matched a burst of 715 MB/s on the disk. A longer one, in its first 40 s, came with an idle disk and slow searches, so it looks like a lack of CPU. The next step is a soak on a machine of its own, with the time of each log commit recorded.
+
 ## Settled too early
 
 After a whole restart, status once said `settled` while searches got "shard 0 has no copy that is ready". The first entry to report is given a route even if that lacks shards, and status asked only whether the entry had some route and no offer open. `SettledTest` reproduces two ways past that. The entry falls silent before it is offered a whole route. Or status is asked in the same burst of events as the report of the last load, before the planner makes the offer. Overload makes both likely. Status now asks whether the entry's own route covers every shard with copies that are in sync.
