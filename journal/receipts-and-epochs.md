@@ -35,6 +35,6 @@ On real processes, with epochs of a second, we sent a write to a stopped node, s
 
 Collection ids and epochs start at the same numbers in every cluster, so to the sweep another cluster's files look like abandoned uploads. At first only the manual warned of it. Workers now leave a claim named after their coordinator group, and a sweep that finds a second claim deletes nothing, so the mistake costs space instead of data. Refusing to start would be stricter, but would also stop a restore into the old store, which is the quickest recovery. Tagging each file with its cluster would leave a pipeline's abandoned uploads unswept. Neither was built.
 
-## Left out
+## A wrong guess
 
-Concurrent small writes do not share a segment. If one of them turned out to be a repeat, the shared segment would have to be built again without it, and waiting to fill a segment costs freshness. Promotion batches them instead, and a gather merges them moments later.
+At first concurrent small writes did not share a segment: a repeat among them would mean building again, waiting costs freshness, and promotion and gathers batch them anyway. That overlooked what each segment costs a node before it is gathered. They [share one now](shared-seals.md).
