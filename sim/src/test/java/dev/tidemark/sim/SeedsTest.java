@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
   @Test
@@ -21,6 +23,13 @@ class SeedsTest {
         });
 
     assertThat(failures).as("replay one with: tidemark simulate --trace --seed SEED").isEmpty();
+  }
+
+  /** In these, a node is given shards that fit its budget, but not beside those it is giving up. */
+  @ParameterizedTest
+  @ValueSource(longs = {13_652, 15_123})
+  void aMoveThatWouldPassTheTurnLineIsUndone(long seed) {
+    assertThat(Seeds.run(seed, null).failure()).isNull();
   }
 
   @Test

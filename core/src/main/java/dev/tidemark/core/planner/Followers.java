@@ -39,17 +39,11 @@ final class Followers {
     stepBackIfStuck(plan);
     for (Copy copy : placed) {
       Holder holder = plan.holder(copy);
-      if (!holder.node.live || holder.following.contains(copy)) {
+      if (!holder.node.live || holder.following.contains(copy) || isHeldBack(holder, copy)) {
         continue;
       }
-      boolean needed = plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards());
-      boolean inService = holder.canServe(plan.state.current(), copy) && !holder.steppedBack;
-      if (!needed && !inService && passesTurnLine(holder, copy)) {
-        continue; // With its reserve gone, the node could load no compaction, and would block them
-        // all.
-      }
       if ((shortToFollow(holder, copy) > 0 || wouldUseLastReserve(holder, copy))
-          && needed
+          && isNeeded(plan, copy)
           && !isCramped(holder, copy)) {
         // Serving current comes before loading anything newer.
         promotion.abandon(plan);
@@ -64,6 +58,19 @@ final class Followers {
       }
     }
     return began;
+  }
+
+  /**
+   * Whether a copy that others can stand in for has to wait, because it would take its node's last
+   * reserve. The node could then load no compaction, and would block them all.
+   */
+  static boolean isHeldBack(Holder holder, Copy copy) {
+    boolean inService = holder.canServe(holder.plan.state.current(), copy) && !holder.steppedBack;
+    return !isNeeded(holder.plan, copy) && !inService && passesTurnLine(holder, copy);
+  }
+
+  private static boolean isNeeded(Plan plan, Copy copy) {
+    return plan.missingFrom(plan.copiesWhere((_, _) -> true)).intersects(copy.shards());
   }
 
   /**

@@ -57,7 +57,7 @@ final class Holder {
   /** Since when its loads have been stalling, or -1. */
   long stalledAt = -1;
 
-  /** Since when its serving copy would not fit even with everything in passing gone, or -1. */
+  /** Since when its serving copy has been cramped or held back for lack of room, or -1. */
   long crampedAt = -1;
 
   /** Whether it stopped following to give its node room to turn. */

@@ -155,7 +155,7 @@ final class Placer {
     Holder holder = plan.holder(copy);
     if (!holder.node.live
         || holder.following.contains(copy)
-        || !Followers.isCramped(holder, copy)) {
+        || !(Followers.isCramped(holder, copy) || Followers.isHeldBack(holder, copy))) {
       holder.crampedAt = -1;
     } else if (holder.crampedAt < 0) {
       holder.crampedAt = cell.now;
