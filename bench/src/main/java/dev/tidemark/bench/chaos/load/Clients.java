@@ -4,9 +4,11 @@ import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.run.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -78,15 +80,27 @@ public final class Clients implements AutoCloseable {
           return sample.get().share();
         }
       }
+      List<Shelf> growing = shelvesOfEmptiestCell();
       // Near the mark, one batch at a time, so as not to pass it by much.
-      int batches = sample.filter(it -> it.share() < share - 0.1).isPresent() ? shelves.size() : 1;
+      int batches = sample.filter(it -> it.share() < share - 0.1).isPresent() ? growing.size() : 1;
       for (int i = 0; i < batches; i++) {
-        Writer writer = writers.get((turn + i) % shelves.size() * Writer.SHARES);
+        Shelf shelf = growing.get((turn + i) % growing.size());
+        Writer writer = writers.get(shelves.indexOf(shelf) * Writer.SHARES);
         start(round, () -> writer.grow(GROWTH_ROWS));
       }
       awaitRound(deadline);
     }
     throw new IllegalStateException("the cluster did not fill to " + share + " of its memory");
+  }
+
+  /** Cells hold different numbers of copies, so one would be full before the other is near it. */
+  private List<Shelf> shelvesOfEmptiestCell() {
+    List<String> cells = watcher.cellsByFill();
+    return shelves.stream()
+        .filter(shelf -> shelf.cell != null && cells.contains(shelf.cell))
+        .min(Comparator.comparingInt(shelf -> cells.indexOf(shelf.cell)))
+        .map(first -> shelves.stream().filter(it -> Objects.equals(it.cell, first.cell)).toList())
+        .orElse(shelves);
   }
 
   private void create(Shelf shelf) {
@@ -96,10 +110,11 @@ public final class Clients implements AutoCloseable {
     var definition =
         new HashMap<String, Object>(
             Map.of("shards", shelf.shards, "copies", shelf.copies, "fields", fields));
-    // The collections grow alike, so only an even deal lets every cell fill.
+    // Only an even deal lets every cell fill.
     List<String> cells = watcher.cells();
     if (!cells.isEmpty()) {
-      definition.put("cell", cells.get(shelves.indexOf(shelf) % cells.size()));
+      shelf.cell = cells.get(shelves.indexOf(shelf) % cells.size());
+      definition.put("cell", shelf.cell);
     }
     if (!front.operate("PUT", shelf.path(), definition)
         || watcher.wholeStatus(shelf.name).filter(status -> status.saved() == 0).isEmpty()) {

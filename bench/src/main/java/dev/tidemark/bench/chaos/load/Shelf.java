@@ -2,12 +2,16 @@ package dev.tidemark.bench.chaos.load;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** One collection of the run, and what its clients have learned of it. */
 final class Shelf {
   final String name;
   final int shards;
   final int copies;
+
+  /** Null in a cluster on its own. */
+  @Nullable String cell;
 
   /** Its rows are numbered from 0 to below this. */
   final AtomicInteger rows = new AtomicInteger();

@@ -15,6 +15,7 @@ import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.State;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -38,6 +39,22 @@ public final class Watcher {
     return front.get("/v1/cluster").as(ClusterStatus.class).stream()
         .flatMap(cluster -> cluster.cells().stream())
         .map(ClusterStatus.Cell::name)
+        .toList();
+  }
+
+  /** The cells' names, from the one whose nodes are least full. */
+  List<String> cellsByFill() {
+    return front.get("/v1/nodes").as(NodeList.class).stream()
+        .flatMap(list -> list.nodes().stream())
+        .collect(
+            Collectors.groupingBy(
+                node -> Objects.requireNonNullElse(node.cell(), ""),
+                Collectors.averagingDouble(
+                    node -> (double) node.memory().residentBytes() / node.budgetBytes())))
+        .entrySet()
+        .stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
         .toList();
   }
 
