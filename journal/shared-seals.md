@@ -26,6 +26,21 @@ Both checkers already allowed batches to share a change, and are unchanged.
 
 ## What it gave
 
-See [the figures](../docs/performance.md#many-small-writes-to-one-collection). Without sharing, five nodes on eight cores fell ever further behind. With it, freshness p99 was about a quarter of a second at worst. The nodes' cores fell by only 30%, but before they were short of CPU and served a fraction of the writes. The coordinators' cores nearly doubled, probably because promotions no longer stall; that was not profiled.
+On a quiet machine with CPU to spare, [the gain](../docs/performance.md#many-small-writes-to-one-collection) is about a tenth of freshness and 7% of the nodes' CPU, and saves take a few milliseconds longer. It matters when CPU is short:
+
+`bench tiny --scale 1 --seed 8 --set cluster.nodes=5 --set cluster.workers=1 --set data.collections=2 --set searches.collection_skew=8 --set searches.hot_spot_seconds=0 --set searches.rate=400 --set seals.rate=400 --set rebuilds.at_once=0 --warmup 24 --seconds 25 --slow-store`, with everything on eight cores of a busy machine. Each cell gives two runs, and none had a wrong answer.
+
+| | a seal for each write (6db396a) | shared seals (3f5d3ac) |
+| --- | --- | --- |
+| freshness p50, ms | never, 11,207 | 85, 88 |
+| freshness p99, ms | never, never | 202, 252 |
+| writes that the generator shed, of 10,052 | 7,209, 3,078 | 29, 56 |
+| search p99, ms | never, 4,719 | 23, 20 |
+| cores of the five nodes | 4.55, 4.55 | 3.13, 3.18 |
+| cores of the coordinators | 0.85, 0.84 | 1.58, 1.59 |
+
+A shed write is never sent and counts as never served, so all four runs fail that guard.
+
+Without sharing, five nodes on eight cores fell ever further behind. With it, freshness p99 was about a quarter of a second at worst. The nodes' cores fell by only 30%, but before they were short of CPU and served a fraction of the writes. The coordinators' cores nearly doubled, probably because promotions no longer stall; that was not profiled.
 
 A stream of retries spoils the groups that it lands in, which then cost one upload more than going alone. Building again without the repeated write was not tried.
