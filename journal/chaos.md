@@ -38,7 +38,48 @@ Thirteen virtual machines: three coordinators, two workers, six query nodes of 6
 
 Four more runs with `--url` gave one fault at a time: three at 85% on 142b2c4, and one at 55% on 05655da, which has the figures in docs/performance.md. All were clean, but had no event logs checked.
 
-## Every seeded run
+## The repeat after 0.1.0
+
+Cells, admission, placement, the ledger and the seal path had all changed, so the check was repeated with new seeds at the default settings. The machine was shared, with a load average mostly between 40 and 90 on 32 cores. No run showed a wrong answer or a lost or repeated write. Two things failed.
+
+7. **A move waited for good** in 2 of 20,000 simulator seeds (13652 and 15123, on 3f5d3ac). In seed 13652 a node gave up shards and was given others twice in one round. Old and new together fitted its budget but passed its turn line, so the new copy was held back, and the old one waited for the new. Moves were undone only past the whole budget, which left a gap between bugs 8 and 19 of [simulator.md](simulator.md). The other seed ended in the same wait. A copy that is held back for 5 s is now undone too. Fixed in f598d1e, after which seeds 0 to 39,999 were clean. Only the two seeds guard it, and they will drift as the planner changes. A script that planted crossing moves in the catalog did not reproduce it: that takes a failover, after which the new copy follows first.
+8. **Two cells never filled to 85%** (seeds 4003 and 4005). The fault was the driver's. It grew all collections alike, and one cell holds seven copies to the other's six, so that cell said `no_room` at 91% with the other at 76%. Two cells had been run only at 70%. Rows now go to the emptiest cell (4b55719), and the same seeds were run again. No rule, limit or timing changed.
+
+| seed | commit | settings | minutes | result |
+| --- | --- | --- | --- | --- |
+| 4001 | 6db396a |  | 7.7 | clean |
+| 4002 | 3f5d3ac |  | 7.5 | clean |
+| 4003 | 3f5d3ac | --cells 2 | 10.2 | **did not fill** (8) |
+| 4004 | f598d1e |  | 7.5 | clean |
+| 4005 | f598d1e | --cells 2 | 5.6 | **did not fill** (8), and was stopped |
+| 4006 | f598d1e |  | 7.2 | clean |
+| 4003 | 4b55719 | --cells 2 | 8.9 | clean |
+| 4005 | 4b55719 | --cells 2 | 8.6 | clean |
+| 4007 | 4b55719 |  | 7.7 | clean |
+| 0 to 19,999 | 3f5d3ac | simulator | 4.3 | **2 missed the deadline** (7) |
+| 0 to 19,999 | f598d1e | simulator | 1.5 | clean |
+| 20,000 to 39,999 | 4b55719 | simulator | 2.0 | clean |
+
+The seven clean runs had 508 faults and 508,054 answers. They took at most 47.9 s from healing to the newest version, and 30.5 s more to free the rest.
+
+### Shared seals
+
+The simulator never submits a shared seal, and two writers a collection seldom make one. So a one-off driver, which is not in the repository, ran 64 writers on one collection. Workers, leaders and nodes were killed, paused, cut off and slowed, one of each role at a time.
+
+Each batch puts a marker and deletes its writer's last, so a lost or repeated batch leaves a marker for good. Batches also race on common ids. Writers hang up early, send a key twice at once, repeat batches up to 8 minutes old, race two bodies for one key, and mix in bad and keyless bodies. Every answer is all the marker and common rows, by filter or by vector, and is compared with the batches up to its `through`. Beside that, a second collection is created through two nodes at once and dropped, and its versions must only rise. In each run, the judge caught a history in which one batch had been moved to the end.
+
+| seed | commit | cells | minutes | faults | batches | in shared seals | of those, sent more than once | result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 6db396a | 2 | 0.8 | 9 | 4,387 | 0 | 0 | clean |
+| 2 | 3f5d3ac | 1 | 3.4 | 85 | 51,566 | 23,455 | 6,896 | clean |
+| 3 | 3f5d3ac | 2 | 9.5 | 250 | 135,076 | 60,146 | 17,125 | clean |
+| 4 | 4b55719 | 2 | 5.6 | 133 | 65,439 | 29,465 | 8,426 | clean |
+
+Another script killed, and then paused, each of two whole cells (3f5d3ac, 1.1 minutes). The other cell wrote and searched, the lost cell's name got 503 and could not be made again, and every node had every row afterwards.
+
+None of these runs checked zones on real processes, restoring or forgetting a cell, a key in its last two minutes, shared seals during an upgrade, S3, a power cut, or the times in docs/failures.md. With two cells, `chaos` aims at the first cell's leader only, and hits the other's by chance.
+
+## Every seeded run up to 0.1.0
 
 131 runs took 15.5 hours, counting filling and healing. 112 of them, and 13.3 hours, were clean at 85%. On the last commit, df89a8e, all 30 were clean (224 minutes, 2,045 faults and 2,133,832 answers). They took at most 54.3 s from healing to the newest version, and 30.4 s more to free the rest. The first run (finding 1) and the suite's short run are not listed.
 
