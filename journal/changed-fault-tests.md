@@ -57,3 +57,10 @@ Another model that wrote none of them read every change to a test, guard, drill 
 | The bench hashes ids without strings, and counts batches made late (3f959fb). | The same rows, lead and clock. Freshness had been charged for the generator's own delay, so figures from before are not comparable on large collections. |
 | `kinds` scans the collection for one answer in 101, not 50 (baf3559). | A smaller share of more answers, as those of a minute's warm-up are checked too. Paging and import must still find every row. |
 | The simulator, `GroceryTest`, `BatchesTest`, `RowParserTest`, `EntryTest` and the HTTP tests. | Added cases, moved helpers and new signatures. No check, scenario, seed or limit of the simulator changed. |
+
+Two later changes were each read by a model that did not write them.
+
+| change | verdict |
+| --- | --- |
+| Shared seals (3f5d3ac). | No checker changed. Chaos already let concurrent batches have one change number. |
+| Chaos fills the emptiest cell first (4b55719). | As strict. It changes only which collection grows during the fill, and not the mark, faults, timing or rules. |

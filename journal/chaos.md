@@ -64,7 +64,7 @@ The seven clean runs had 508 faults and 508,054 answers. They took at most 47.9 
 
 ### Shared seals
 
-The simulator never submits a shared seal, and two writers a collection seldom make one. So a one-off driver, which is not in the repository, ran 64 writers on one collection. Workers, leaders and nodes were killed, paused, cut off and slowed, one of each role at a time.
+The simulator never submits a shared seal, and the `chaos` runs above, with two writers a collection, made none. So a one-off driver, which is not in the repository, ran 64 writers on one collection. Workers, leaders and nodes were killed, paused, cut off and slowed, one of each role at a time.
 
 Each batch puts a marker and deletes its writer's last, so a lost or repeated batch leaves a marker for good. Batches also race on common ids. Writers hang up early, send a key twice at once, repeat batches up to 8 minutes old, race two bodies for one key, and mix in bad and keyless bodies. Every answer is all the marker and common rows, by filter or by vector, and is compared with the batches up to its `through`. Beside that, a second collection is created through two nodes at once and dropped, and its versions must only rise. In each run, the judge caught a history in which one batch had been moved to the end.
 
