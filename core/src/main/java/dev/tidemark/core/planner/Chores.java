@@ -101,7 +101,7 @@ final class Chores {
   }
 
   void started(Plan plan, Job job) {
-    if (job instanceof Job.Compact compact && compact.gather() && !plan.justGathered) {
+    if (Gathers.isGather(job) && !plan.justGathered) {
       plan.justGathered = true;
       pauses.add(new Pause(plan, cell.now + GATHER_PAUSE_MS));
     }

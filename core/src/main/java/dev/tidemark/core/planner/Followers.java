@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -111,11 +110,10 @@ final class Followers {
   /** Whether following would add to the node, and leave it without room to turn. */
   private static boolean passesTurnLine(Holder holder, Copy copy) {
     ShardSet shards = holder.shards().union(copy.shards());
-    Version target = Footprint.withStaged(holder.plan);
-    long growth = Footprint.settled(target, shards) - holder.settled;
+    Footprint.Weight target = Footprint.weigh(Footprint.withStaged(holder.plan), shards);
+    long growth = target.settled() - holder.settled;
     Ledger ledger = holder.node.ledger;
-    return growth > 0
-        && ledger.settled + growth > ledger.turnLine(Footprint.largestSegment(target, shards));
+    return growth > 0 && ledger.settled + growth > ledger.turnLine(target.largestSegment());
   }
 
   /** The bytes that a copy's node lacks to hold current, next and all that is staged. */
@@ -125,7 +123,7 @@ final class Followers {
     var objects = new HashSet<StoredObject>();
     for (Version version : List.of(state.current(), state.newest())) {
       // After a failover every node has its slices already.
-      if (!holder.slices().contains(SliceId.of(version, shards))) {
+      if (!holder.slices().contains(holder.sliceOf(version, shards))) {
         objects.addAll(Footprint.objects(version, shards));
       }
     }

@@ -117,10 +117,6 @@ final class Footprint {
     return charge;
   }
 
-  static long largestSegment(Version version, ShardSet shards) {
-    return weigh(version, shards).largestSegment();
-  }
-
   static long largestSegment(List<Content> segments, ShardSet shards) {
     return segments.stream()
         .filter(content -> content.shards().intersects(shards))

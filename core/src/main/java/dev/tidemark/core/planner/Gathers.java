@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +28,27 @@ final class Gathers {
 
   private static final int MAX_JOBS = 16;
 
+  /** With this many seals served but not yet gathered, each further one slows all the others. */
+  private static final int MAX_UNGATHERED = 768;
+
   private Gathers() {}
+
+  static boolean isGather(Job job) {
+    return job instanceof Job.Compact compact && compact.gather();
+  }
+
+  /** Writers wait only for a gather that is under way, so nothing can keep them out for good. */
+  static boolean areOutrun(Plan plan) {
+    List<Piece> pieces = plan.state.current().pieces();
+    return pieces.size() >= MAX_UNGATHERED
+        && plan.jobs.values().stream().anyMatch(Gathers::isGather)
+        && pieces.stream().filter(Gathers::isTinySeal).count() >= MAX_UNGATHERED;
+  }
+
+  private static boolean isTinySeal(Piece piece) {
+    return piece.segment().origin() == Segment.Origin.SEAL
+        && piece.content().rowCount() <= TINY_ROWS;
+  }
 
   /** Whether so many tiny segments wait that a gather would soon make them one. */
   static boolean areBehind(List<Piece> fresh, BuildRules rules) {
@@ -50,7 +71,7 @@ final class Gathers {
     }
     int running = 0;
     for (Job job : tiers.plan.jobs.values()) {
-      running += job instanceof Job.Compact compact && compact.gather() ? 1 : 0;
+      running += isGather(job) ? 1 : 0;
     }
     if (running >= USUAL_JOBS || (pausing && !tiers.tight)) {
       least = Math.max(least, MAX_INPUTS / 2);

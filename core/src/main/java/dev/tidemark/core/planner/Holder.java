@@ -146,7 +146,7 @@ final class Holder {
   }
 
   boolean troubledBy(Version version, Copy copy) {
-    Slice slice = troubles().isEmpty() ? null : slices.get(SliceId.of(version, copy.shards()));
+    Slice slice = troubles().isEmpty() ? null : slices.get(sliceOf(version, copy.shards()));
     return slice != null && troubledBy(slice.objects());
   }
 

@@ -5,13 +5,10 @@ import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.Piece;
-import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
@@ -23,11 +20,6 @@ final class Submissions {
   private static final int MAX_WAITING_SEALS = 2_000;
 
   private static final int MAX_WAITING = 3 * MAX_WAITING_SEALS;
-
-  /** With this many seals served but not yet gathered, each further one slows all the others. */
-  private static final int MAX_UNGATHERED = 768;
-
-  private static final int SMALL_ROWS = 512;
 
   /** Moves cannot pack the nodes perfectly, so only this share of their room is counted on. */
   private static final double PACKING = 0.97;
@@ -119,7 +111,7 @@ final class Submissions {
     if (waiting.size() >= MAX_WAITING_SEALS * (onlyDeletes ? 2 : 1)) {
       throw backlog(plan);
     }
-    if (!onlyDeletes && outrunsGathers(plan)) {
+    if (!onlyDeletes && Gathers.areOutrun(plan)) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
           "small batches reach "
@@ -161,20 +153,6 @@ final class Submissions {
                 + " bytes for these rows, and no other node has room; add a node, delete rows, or write smaller batches");
       }
     }
-  }
-
-  /** Writers wait only for a gather that is under way, so nothing can keep them out for good. */
-  private static boolean outrunsGathers(Plan plan) {
-    List<Piece> pieces = plan.state.current().pieces();
-    return pieces.size() >= MAX_UNGATHERED
-        && plan.jobs.values().stream()
-            .anyMatch(job -> job instanceof Job.Compact compact && compact.gather())
-        && pieces.stream().filter(Submissions::isSmallSeal).count() >= MAX_UNGATHERED;
-  }
-
-  private static boolean isSmallSeal(Piece piece) {
-    return piece.segment().origin() == Segment.Origin.SEAL
-        && piece.content().rowCount() <= SMALL_ROWS;
   }
 
   private boolean clusterHasRoom(Plan plan, List<Content> segments) {
