@@ -59,21 +59,8 @@ public final class Gateway {
 
   private CompletableFuture<CellProtocol.Searched> search(CellProtocol.Search search) {
     Home home = home(search.cell(), search.collection());
-    var turn = new CompletableFuture<Long>();
-    local.queue(
-        search.collection(),
-        new Waiter() {
-          @Override
-          public void start(long waitedMs) {
-            turn.complete(waitedMs);
-          }
-
-          @Override
-          public void refuse(TidemarkException why) {
-            turn.completeExceptionally(why);
-          }
-        });
-    return turn.thenCompose(
+    return Waiter.inTurn(
+            waiter -> local.queue(search.collection(), waiter),
             waitedMs -> local.search(search.collection(), search.search(), waitedMs))
         .thenApply(response -> new CellProtocol.Searched(response, home));
   }

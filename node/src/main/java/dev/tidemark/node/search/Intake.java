@@ -40,22 +40,7 @@ final class Intake {
 
   /** Queues another node's call. {@code search} is given the milliseconds that it waited. */
   <T> CompletableFuture<T> call(String collection, LongFunction<CompletableFuture<T>> search) {
-    var started = new CompletableFuture<Long>();
-    CompletableFuture<T> result = started.thenCompose(search::apply);
-    add(
-        collection,
-        new Waiter() {
-          @Override
-          public void start(long waitedMs) {
-            started.complete(waitedMs);
-          }
-
-          @Override
-          public void refuse(TidemarkException why) {
-            result.completeExceptionally(why);
-          }
-        });
-    return result;
+    return Waiter.inTurn(waiter -> add(collection, waiter), search);
   }
 
   int waiting(String collection) {
