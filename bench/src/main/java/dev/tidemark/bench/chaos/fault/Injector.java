@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -35,12 +35,12 @@ final class Injector {
 
   private final LocalCluster cluster;
   private final Machines machines;
-  private final Supplier<String> leader;
+  private final Function<String, LocalProcess> leaderOfCell;
 
-  Injector(LocalCluster cluster, Machines machines, Supplier<String> leader) {
+  Injector(LocalCluster cluster, Machines machines, Function<String, LocalProcess> leaderOfCell) {
     this.cluster = cluster;
     this.machines = machines;
-    this.leader = leader;
+    this.leaderOfCell = leaderOfCell;
   }
 
   Active start(FaultKind kind, RandomGenerator dice) {
@@ -102,7 +102,7 @@ final class Injector {
         pick(
             dice,
             cluster.processes(kind < 4 ? Role.COORDINATOR : kind < 9 ? Role.NODE : Role.WORKER));
-    return kind < 2 ? cluster.process(leader.get()) : drawn;
+    return kind < 2 ? leaderOfCell.apply(drawn.cell()) : drawn;
   }
 
   private Active kill(LocalProcess victim, Disk wanted) {

@@ -7,6 +7,7 @@ import dev.tidemark.bench.chaos.load.Clients;
 import dev.tidemark.bench.chaos.load.Front;
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,10 +15,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -37,7 +40,9 @@ public final class Nemesis {
   private final SplittableRandom dice;
   private final List<FaultKind> overlapping = new ArrayList<>();
   private final List<FaultKind> openings = new ArrayList<>();
-  private volatile String leader = "c1";
+
+  /** Who was last seen to lead each cell. */
+  private final Map<String, LocalProcess> leaders = new ConcurrentHashMap<>();
 
   public Nemesis(
       LocalCluster cluster,
@@ -53,7 +58,7 @@ public final class Nemesis {
     this.log = log;
     this.dice = new SplittableRandom(seed).split();
     this.machines = new Machines(cluster, front, recorder);
-    this.injector = new Injector(cluster, machines, () -> leader);
+    this.injector = new Injector(cluster, machines, this::leaderOf);
     for (FaultKind kind : new TreeSet<>(kinds)) {
       overlapping.addAll(Collections.nCopies(kind.weight, kind));
       if (kind.weight == 0) {
@@ -133,7 +138,15 @@ public final class Nemesis {
 
   private void look() {
     machines.restartCrashed();
-    Thread.startVirtualThread(() -> clients.watcher().leader().ifPresent(id -> leader = id));
+    Thread.startVirtualThread(
+        () ->
+            clients.watcher().leaders().stream()
+                .map(cluster::process)
+                .forEach(leader -> leaders.put(leader.cell(), leader)));
+  }
+
+  private LocalProcess leaderOf(String cell) {
+    return leaders.getOrDefault(cell, cluster.processes(cell, Role.COORDINATOR).getFirst());
   }
 
   /** Records any process that has ended by itself since the faults were healed. */

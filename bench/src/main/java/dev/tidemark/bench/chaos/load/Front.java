@@ -56,8 +56,8 @@ public final class Front implements AutoCloseable {
   }
 
   /** Reads from any node, and records a refusal. */
-  Reply get(String path) {
-    Reply reply = send("GET", anyNode(), path, new byte[0], PATIENCE);
+  Reply get(String path, String... headers) {
+    Reply reply = send("GET", anyNode(), path, new byte[0], PATIENCE, headers);
     if (!reply.exchange().succeeded()) {
       recorder.record(new Event.Operation("GET " + path, reply.exchange()));
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.bench.chaos.load;
 
+import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.NodeList;
 import dev.tidemark.bench.chaos.history.Event;
@@ -30,8 +31,17 @@ public final class Watcher {
     this.front = front;
   }
 
-  public Optional<String> leader() {
-    return front.get("/v1/cluster").as(ClusterStatus.class).map(ClusterStatus::leader);
+  /** The leader of each cell that answers. */
+  public List<String> leaders() {
+    return front
+        .get("/v1/cluster", Headers.ALLOW_PARTIAL, "1")
+        .as(ClusterStatus.class)
+        .map(
+            cluster ->
+                cluster.cells().isEmpty()
+                    ? List.of(cluster.leader())
+                    : cluster.cells().stream().map(ClusterStatus.Cell::leader).toList())
+        .orElse(List.of());
   }
 
   /** The cells' names, or none for a cluster on its own. */
