@@ -25,7 +25,11 @@ final class Findings {
   }
 
   void count(String what) {
-    checked.merge(what, 1L, Long::sum);
+    count(what, 1);
+  }
+
+  void count(String what, long more) {
+    checked.merge(what, more, Long::sum);
   }
 
   void measure(String what, double value) {

@@ -7,11 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Works out which change each batch became, and checks that it became only one. */
 final class Saves {
-  /** Concurrent batches may share a change. They are of different writers, so their rows differ. */
+  /** Concurrent batches may share a change, if their rows differ. */
   private final NavigableMap<Long, List<Written>> byChange = new TreeMap<>();
 
   private final Map<Integer, Long> changes = new HashMap<>();
@@ -56,6 +59,33 @@ final class Saves {
                 + ", although "
                 + earlier
                 + " had been given out before it was sent");
+      }
+    }
+    checkShared(trace, findings);
+  }
+
+  private void checkShared(Trace trace, Findings findings) {
+    Map<Integer, Long> sendings =
+        trace.saves().stream()
+            .filter(save -> !save.altered())
+            .collect(Collectors.groupingBy(Save::batch, Collectors.counting()));
+    List<List<Written>> shared = byChange.values().stream().filter(it -> it.size() > 1).toList();
+    List<Written> sharers = shared.stream().flatMap(List::stream).toList();
+    findings.count("shared changes", shared.size());
+    findings.count("shared changes' batches", sharers.size());
+    findings.count(
+        "shared changes' batches that were sent more than once",
+        sharers.stream().filter(batch -> sendings.getOrDefault(batch.batch(), 0L) > 1).count());
+    for (List<Written> batches : shared) {
+      List<Integer> rows =
+          batches.stream()
+              .flatMap(batch -> Stream.concat(batch.puts().stream(), batch.deletes().stream()))
+              .toList();
+      if (Set.copyOf(rows).size() < rows.size()) {
+        findings.breach(
+            Rule.WHOLE_VERSION,
+            batches.getLast().timeUs(),
+            "one change has a row twice, so neither is the latest: " + batches);
       }
     }
   }

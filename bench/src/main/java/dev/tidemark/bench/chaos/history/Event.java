@@ -12,8 +12,8 @@ public sealed interface Event {
   record Created(String collection, int shards) implements Event {}
 
   /**
-   * A batch, before it is first sent. A collection's writers own different rows, and each sends a
-   * batch until it is acknowledged before it makes another.
+   * A batch, before it is first sent. It is sent until it is acknowledged, so its change is known,
+   * and that orders it among the other batches of its rows.
    */
   record Written(
       String collection, int batch, long timeUs, List<Integer> puts, List<Integer> deletes)

@@ -32,6 +32,7 @@ public final class Clients implements AutoCloseable {
   private final SplittableRandom dice;
   private final List<Shelf> shelves = new ArrayList<>();
   private final List<Writer> writers = new ArrayList<>();
+  private final List<Racers> racers = new ArrayList<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<CompletableFuture<?>> round = new ArrayList<>();
   private final List<Throwable> bugs = new CopyOnWriteArrayList<>();
@@ -44,6 +45,7 @@ public final class Clients implements AutoCloseable {
     this.watcher = new Watcher(front);
     this.reader = new Reader(front);
     this.dice = new SplittableRandom(seed);
+    var racersDice = new SplittableRandom(~seed);
     for (int i = 0; i < collections; i++) {
       var shelf =
           new Shelf(
@@ -54,6 +56,7 @@ public final class Clients implements AutoCloseable {
       for (int share = 0; share < Writer.SHARES; share++) {
         writers.add(new Writer(front, shelf, share, dice.split(), () -> closed));
       }
+      racers.add(new Racers(front, shelf, racersDice.split(), () -> closed));
     }
   }
 
@@ -138,10 +141,11 @@ public final class Clients implements AutoCloseable {
         });
   }
 
-  /** Starts the writers, the operator and the watching of status. */
+  /** Starts the writers, the racers, the operator and the watching of status. */
   public void startRound() {
     writing = true;
     writers.forEach(writer -> start(round, () -> whileWriting(() -> writer.step(reader))));
+    racers.forEach(each -> start(round, () -> whileWriting(() -> each.step(reader))));
     var operator = new Operator(front, shelves, nodes, dice.split());
     start(
         round,

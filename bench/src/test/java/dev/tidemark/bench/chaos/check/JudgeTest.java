@@ -74,6 +74,47 @@ class JudgeTest {
     assertThat(story.broken()).isEmpty();
   }
 
+  @Test
+  void sharedChangesAreCounted() {
+    var story = new Story();
+    assertThat(story.verdict().checked()).containsEntry("shared changes", 0L);
+    story.race(0, 30, 1, 30);
+    story.events.add(new Save(SHOP, 4, false, ok(505), 30));
+    story.search(510, answer(7, 30, hit(0, 3), hit(1, 4)));
+    assertThat(story.broken()).isEmpty();
+    assertThat(story.verdict().checked())
+        .containsEntry("shared changes", 1L)
+        .containsEntry("shared changes' batches", 2L)
+        .containsEntry("shared changes' batches that were sent more than once", 1L);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> wrongRaces() {
+    return Stream.of(
+        breaks(Rule.WHOLE_VERSION, "a row twice in a change", story -> story.race(0, 30, 0, 30)),
+        breaks(
+            Rule.WHOLE_VERSION,
+            "half a shared change",
+            story -> {
+              story.race(0, 30, 1, 30);
+              story.search(510, answer(7, 30, hit(0, 3), hit(1, 2)));
+            }),
+        breaks(
+            Rule.WHOLE_VERSION,
+            "the earlier change wins",
+            story -> {
+              story.race(0, 31, 0, 30);
+              story.search(510, answer(7, 31, hit(0, 4), hit(1, 2)));
+            }),
+        breaks(
+            Rule.EXACTLY_ONCE,
+            "saved in a shared change and alone",
+            story -> {
+              story.race(0, 30, 1, 30);
+              story.events.add(new Save(SHOP, 4, false, ok(505), 31));
+            }));
+  }
+
   @TestFactory
   Stream<DynamicTest> wrongAnswers() {
     return Stream.of(

@@ -148,7 +148,19 @@ final class Story {
     return seconds * 1_000_000;
   }
 
+  /** Adds two batches that race after all else, and are saved as those changes. */
+  void race(int row, long change, int otherRow, long otherChange) {
+    events.add(new Written(SHOP, 3, us(500), List.of(row), List.of()));
+    events.add(new Written(SHOP, 4, us(500), List.of(otherRow), List.of()));
+    events.add(new Save(SHOP, 3, false, ok(500), change));
+    events.add(new Save(SHOP, 4, false, ok(500), otherChange));
+  }
+
+  Verdict verdict() {
+    return Judge.of(new History(events, Map.of("n1", log)), Duration.ZERO);
+  }
+
   Set<Rule> broken() {
-    return Judge.of(new History(events, Map.of("n1", log)), Duration.ZERO).breaches().keySet();
+    return verdict().breaches().keySet();
   }
 }
