@@ -27,9 +27,25 @@ Workers first named a seal's files with the epoch at the time of upload, and bui
 
 A seal now keeps the epoch in which it began, so its files close when its receipt goes. A request that waited in the paused worker's socket would begin late, but by then the node has dropped the silent connection, and a worker submits nothing for a caller that has hung up. What remains is the window of any idempotency key: a client's request that itself arrives over ten minutes after its twin was saved is a new write.
 
-Cells made that window the system's own. A node hedges a write to a second node of the collection's cell, so a spare copy can wait in a paused node although the client sent the write once. That node wakes, dials a worker afresh, and no caller has hung up. Passing the epoch along with each write would close this without a clock, but a forwarding node knows no epoch of another cell. So `PauseGuard` has a node that finds a minute missing refuse writes for ten seconds, which empties its sockets. That covers a client's own hedges too. It misses a frozen machine whose monotonic clock stops with it.
+Cells made that window the system's own. A node hedges a write to a second node of the collection's cell, so a spare copy can wait in a paused node although the client sent the write once. That node wakes, dials a worker afresh, and no caller has hung up. The first fix (`PauseGuard`, last in 5f35c56) had a node that found a minute missing refuse writes for ten seconds, which empties its sockets. It missed a frozen machine whose monotonic clock stops with it.
 
 On real processes, with epochs of a second, we sent a write to a stopped node, saved it through another, changed the row, and woke the node after 63 s. With 0.1.0 the row went back to its old value, and with the guard it stayed. A first try showed nothing: that node had only one worker, and probably failed on its dead connection to it.
+
+## A stamp on every write
+
+| option | flaw |
+| --- | --- |
+| Notice the pause on the time-of-day clock too | A resumed machine has that wrong as well, until it is stepped. |
+| Keep receipts while any node is silent | A dead node makes them grow for good. |
+| Have clients stamp their writes | Exact, but it costs a round trip before a first write, and does nothing for `curl`. |
+| Stamp a write with the newest epoch that its node has heard | A waking node may hear the news before it reads the request that waited in its socket. |
+| **Stamp it with the epoch that the node knew ten seconds of running earlier** | Chosen. |
+
+The stamp is no later than the epoch in which any twin is saved, so it closes no later than that twin's receipt goes. The coordinators' count of epochs is the witness of the pause, and the node's own clock only has to run while the node does. A pause of under nine minutes now costs nothing, where the guard refused writes after any of a minute.
+
+For another cell, asking for its epoch when a write is in hand has the flaw of the fourth row. Passing epochs along with the list of cells would stop writes ten minutes into an outage of the first cell. So every node greets each other cell once an epoch: at 1,000 nodes in four cells, that is 50 calls a second in all.
+
+What is left is the window of any idempotency key: a client's request that spends ten minutes on its way to a node is a new write.
 
 ## Two clusters in one store
 

@@ -11,7 +11,6 @@ import dev.tidemark.node.http.HttpServer;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.relay.Forwarder;
-import dev.tidemark.node.relay.PauseGuard;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.SearchPool;
 import dev.tidemark.node.search.SearchService;
@@ -27,7 +26,6 @@ import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,19 +78,18 @@ public final class NodeProcess implements AutoCloseable {
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches = new SearchService(wire, entry, directory, shards, pool, forwarder);
 
-    var pauses = new PauseGuard(wire, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-    var local =
-        new NodeService(config, shell, entry, searches, new WriteRelay(wire, directory, pauses));
+    var writes = new WriteRelay(wire, directory);
+    var local = new NodeService(config, shell, entry, searches, writes);
     String bound =
         wire.listen(
             config.listen(),
-            new Gateway(local, shell.link, directory)
+            new Gateway(local, writes, shell.link, directory)
                 .addTo(new Handlers())
                 .receive(Delivery.TOPIC, (_, delivery) -> loader.receive(delivery))
                 .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
-    var service = new CellRouter(local, wire, shell.link, directory, pauses);
+    var service = new CellRouter(local, wire, shell.link, directory);
     HttpServer http = parts.own(HttpServer.start(config.http(), wire, service));
     String scheme = wire.tls().isPresent() ? "https://" : "http://";
     url =

@@ -36,7 +36,7 @@ record NodeService(
 
   @Override
   public CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows) {
-    return writes.seal(collection, key, rows);
+    return writes.seal(collection, key, rows, shell.link.epoch().stamp());
   }
 
   @Override

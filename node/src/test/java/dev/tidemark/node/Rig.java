@@ -239,7 +239,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
 
   @Override
   public void connected(String peer) {
-    peers.send(peer, new ToPeer.Leading(1));
+    peers.send(peer, new ToPeer.Leading(1, null));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.core.protocol.UploadEpoch;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import io.netty.channel.EventLoop;
@@ -43,6 +44,7 @@ public final class CoordinatorLink implements AutoCloseable {
   private final Map<String, Dialer> dialers = new ConcurrentHashMap<>();
   private final AtomicInteger callCount = new AtomicInteger();
   private final Future<?> redialling;
+  private final KnownEpoch epoch;
   private volatile @Nullable Lead lead;
   private volatile @Nullable Cells cells;
 
@@ -60,6 +62,7 @@ public final class CoordinatorLink implements AutoCloseable {
     this.loop = wire.linkLoop();
     this.receiver = receiver;
     this.wire = wire;
+    this.epoch = new KnownEpoch(loop);
     coordinators.forEach(this::dial);
     redialling =
         loop.scheduleWithFixedDelay(
@@ -78,6 +81,11 @@ public final class CoordinatorLink implements AutoCloseable {
   /** The number that tells the leader's coordinator group from any other, once it is known. */
   public Optional<Long> group() {
     return Optional.ofNullable(lead).map(Lead::group);
+  }
+
+  /** The upload epoch of the leader's cell. */
+  public KnownEpoch epoch() {
+    return epoch;
   }
 
   /** The service's cells, or null for a cluster on its own. An answer never overtakes this news. */
@@ -153,9 +161,14 @@ public final class CoordinatorLink implements AutoCloseable {
   }
 
   private void received(Connection from, ToPeer message) {
-    if (message instanceof ToPeer.Leading(long term) && isNews(term, from)) {
-      lead = new Lead(term, from, groupOf.get(from.peer()));
-      List.copyOf(calls).forEach(Retried::attempt);
+    if (message instanceof ToPeer.Leading(long term, UploadEpoch present)) {
+      if (present != null) {
+        epoch.heard(present);
+      }
+      if (isNews(term, from)) {
+        lead = new Lead(term, from, groupOf.get(from.peer()));
+        List.copyOf(calls).forEach(Retried::attempt);
+      }
     }
     receiver.accept(message);
   }

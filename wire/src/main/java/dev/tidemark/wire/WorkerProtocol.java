@@ -19,9 +19,11 @@ public final class WorkerProtocol {
    * @param key makes a repeat, to any worker, the same change. A node that retries a request that
    *     came without one must make one up first.
    * @param body JSON Lines
+   * @param epoch the {@link KnownEpoch#stamp} of the node that took it from the client. It is
+   *     refused once that epoch has closed. Null stands for the epoch in which the worker reads it.
    */
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
-  public record Seal(String collection, @Nullable String key, byte[] body) {}
+  public record Seal(String collection, @Nullable String key, byte[] body, @Nullable Long epoch) {}
 
   /** A change whose objects are already in the store. */
   public record External(String collection, @Nullable String key, Change change) {}

@@ -103,8 +103,8 @@ class CoordinatorLinkTest {
     }
 
     void lead(long term) throws InterruptedException {
-      server.send("n1", new ToPeer.Leading(term));
-      assertThat(next(heard)).isEqualTo(new ToPeer.Leading(term));
+      server.send("n1", new ToPeer.Leading(term, null));
+      assertThat(next(heard)).isEqualTo(new ToPeer.Leading(term, null));
     }
 
     @Override

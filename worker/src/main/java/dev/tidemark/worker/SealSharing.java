@@ -133,7 +133,7 @@ final class SealSharing {
     return Math.min(MAX_BYTES, rules.maxSpanningBytes() / 4);
   }
 
-  /** Writes with equal rules, and so one upload epoch, and with no key or id in common. */
+  /** Writes with equal rules but for their epochs, and with no key or id in common. */
   private static final class Group {
     final Write first;
     final long startNanos;
@@ -157,7 +157,7 @@ final class SealSharing {
       return writes.size() < MAX_WRITES
           && ids.size() + write.rows().size() <= MAX_ROWS
           && bytes + write.bytes() <= maxBytes(first.rules())
-          && write.rules().equals(first.rules())
+          && write.rules().inEpoch(first.rules().uploadEpoch()).equals(first.rules())
           && writes.stream().noneMatch(other -> other.key().equals(write.key()))
           && write.rows().stream().noneMatch(row -> ids.contains(row.id()));
     }

@@ -22,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
  * Saves a batch of rows: parse, build, upload, submit.
  *
  * <p>Another worker may have saved the same batch, and the catalog knows its key for only so many
- * upload epochs. A worker that is paused for longer must not save it again over later writes. So a
- * seal stays in the epoch in which it began, and is dropped once its caller has hung up.
+ * upload epochs. A copy that was held up for longer must not be saved over later writes. So a seal
+ * stays in the epoch in which its node took it, and is dropped once its caller has hung up.
  */
 final class Sealer {
   private static final int MAX_TRIES = 3;
@@ -44,6 +44,9 @@ final class Sealer {
     // With a key, a further try below cannot save the batch twice.
     String key = Objects.requireNonNullElseGet(request.key(), () -> UUID.randomUUID().toString());
     BuildRules rules = catalog.rules.recent(request.collection());
+    if (request.epoch() != null) {
+      rules = noLaterThan(request.epoch(), rules);
+    }
     for (int tries = 1; ; tries++) {
       laps.ended(Stage.RULES);
       try {
@@ -63,16 +66,18 @@ final class Sealer {
   /** The rules may have had a dropped collection, or old index settings. */
   private BuildRules rulesForAnotherTry(BuildRules used, TidemarkException refusal) {
     BuildRules fresh = catalog.rules.fresh(used.spec().name());
-    if (fresh.spec().id() != used.spec().id()) {
-      return fresh;
-    }
-    if (fresh.uploadEpoch() - used.uploadEpoch() > Catalog.OPEN_EPOCHS) {
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the write took too long to be saved");
-    }
+    BuildRules rules = noLaterThan(used.uploadEpoch(), fresh);
     if (fresh.spec().equals(used.spec())) {
       throw refusal;
     }
-    return fresh.inEpoch(used.uploadEpoch());
+    return rules;
+  }
+
+  private static BuildRules noLaterThan(long epoch, BuildRules rules) {
+    if (rules.uploadEpoch() - epoch > Catalog.OPEN_EPOCHS) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the write took too long to be saved");
+    }
+    return rules.inEpoch(Math.min(epoch, rules.uploadEpoch()));
   }
 
   private Write parse(BuildRules rules, String key, byte[] body, Connection caller, Laps laps)
@@ -87,12 +92,14 @@ final class Sealer {
     return new Write(rules, key, digest, rows, body.length, caller::isClosed, laps);
   }
 
-  /** Saves writes that have the same rules as one change. */
+  /** Saves writes that have the same rules as one change, in the earliest of their epochs. */
   private Call.Saved save(List<Write> writes) throws IOException {
     Write first = writes.getFirst();
     CollectionSpec spec = first.rules().spec();
     List<Row> rows = writes.stream().flatMap(write -> write.rows().stream()).toList();
-    Change change = builder.sealInEpochOf(first.rules(), rows, first.laps());
+    long epoch =
+        writes.stream().mapToLong(write -> write.rules().uploadEpoch()).min().orElseThrow();
+    Change change = builder.sealInEpochOf(first.rules().inEpoch(epoch), rows, first.laps());
     if (writes.stream().anyMatch(write -> write.abandoned().getAsBoolean())) {
       builder.discard(change);
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node that sent the write has gone");

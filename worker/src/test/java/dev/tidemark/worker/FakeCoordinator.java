@@ -127,7 +127,7 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
 
   @Override
   public void connected(String peer) {
-    server.send(peer, new ToPeer.Leading(1));
+    server.send(peer, new ToPeer.Leading(1, null));
   }
 
   @Override

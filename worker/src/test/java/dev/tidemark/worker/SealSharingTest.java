@@ -55,14 +55,23 @@ class SealSharingTest {
   }
 
   @Test
-  void aCommonIdOrKeyAnotherEpochOrOnlyDeletesKeepWritesApart() throws Exception {
+  void aCommonIdOrKeyOtherRulesOrOnlyDeletesKeepWritesApart() throws Exception {
     together(
         write("a", "1"),
         write("b", "1"),
         write("b", "2"),
         write(RULES, "c", Row.deleteOf("3")),
-        write(RULES.inEpoch(2), "d", row("4")));
+        write(
+            new BuildRules(RULES.spec(), 1, RULES.maxSegmentBytes() / 2, RULES.maxSpanningBytes()),
+            "d",
+            row("4")));
     assertThat(seals).containsExactlyInAnyOrder("a", "b", "b", "c", "d");
+  }
+
+  @Test
+  void writesOfDifferentEpochsShareASeal() throws Exception {
+    together(write("a", "1"), write(RULES.inEpoch(2), "b", row("2")));
+    assertThat(seals).containsExactly("a+b");
   }
 
   @Test

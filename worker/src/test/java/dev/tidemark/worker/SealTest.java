@@ -104,12 +104,12 @@ class SealTest extends WorkerFixture {
   }
 
   @Test
-  void aRecreatedCollectionIsWrittenUnderItsNewId() throws Exception {
+  void aRecreatedCollectionIsWrittenUnderItsNewIdInTheSameEpoch() throws Exception {
     seal("a", rows(0, 3));
     coordinator.rules = FakeCoordinator.rules(2, 5);
     seal("b", rows(0, 3));
     assertThat(coordinator.saved.getLast().change().objects())
-        .allMatch(object -> object.file().startsWith("2/5-"));
+        .allMatch(object -> object.file().startsWith("2/1-"));
     assertStoreHoldsWhatIsSaved();
   }
 
@@ -123,6 +123,20 @@ class SealTest extends WorkerFixture {
     assertRefused(() -> seal("k", rows(0, 3)), ErrorCode.UNAVAILABLE, "too long");
     assertThat(coordinator.saved).isEmpty();
     assertThat(seal("k", rows(0, 3))).isEqualTo(new Call.Saved(1, false));
+  }
+
+  @Test
+  void aSealIsSavedInTheEpochInWhichItsNodeTookIt() {
+    coordinator.rules = FakeCoordinator.rules(1, 7);
+    seal("k", rows(0, 3), 4L);
+    assertThat(coordinator.files()).singleElement().asString().startsWith("1/4-");
+  }
+
+  @Test
+  void aSealThatWaitedInANodeUntilItsEpochClosedIsRefused() {
+    coordinator.rules = FakeCoordinator.rules(1, 5 + Catalog.OPEN_EPOCHS);
+    assertRefused(() -> seal("k", rows(0, 3), 4L), ErrorCode.UNAVAILABLE, "too long");
+    assertThat(coordinator.saved).isEmpty();
   }
 
   @Test
@@ -154,7 +168,7 @@ class SealTest extends WorkerFixture {
           return answer;
         });
     Connection caller = dialWorker();
-    var request = new WorkerProtocol.Seal(FakeCoordinator.NAME, "k", rows(0, 3));
+    var request = new WorkerProtocol.Seal(FakeCoordinator.NAME, "k", rows(0, 3), null);
     var reply = caller.call(WorkerProtocol.SEAL, request, PATIENCE_MS);
     submitted.join();
     caller.close();

@@ -89,11 +89,15 @@ abstract class WorkerFixture {
   }
 
   Call.Saved seal(String key, byte[] body) {
+    return seal(key, body, null);
+  }
+
+  Call.Saved seal(String key, byte[] body, Long epoch) {
     return Failures.await(
         node.call(
             worker.address(),
             WorkerProtocol.SEAL,
-            new WorkerProtocol.Seal(FakeCoordinator.NAME, key, body),
+            new WorkerProtocol.Seal(FakeCoordinator.NAME, key, body, epoch),
             PATIENCE_MS));
   }
 

@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.core.protocol.UploadEpoch;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -213,9 +214,6 @@ public final class Leader {
           .filter(peer -> !cell.nodes.containsKey(peer) || !cell.node(peer).live)
           .forEach(this::announce);
     }
-    if (hasPassed(ANNOUNCE_MS)) {
-      peers.forEach(this::announce);
-    }
     heat.relieve();
     if (hasPassed(REVIEW_MS)) {
       heat.review();
@@ -226,6 +224,9 @@ public final class Leader {
       if (cell.catalog.uploadEpoch() % EPOCHS_PER_SWEEP == 0) {
         jobs.orderSweep();
       }
+    }
+    if (hasPassed(ANNOUNCE_MS) || hasPassed(cell.settings.epochMs())) {
+      peers.forEach(this::announce);
     }
   }
 
@@ -243,6 +244,7 @@ public final class Leader {
   }
 
   private void announce(String peer) {
-    cell.gate.send(peer, new ToPeer.Leading(cell.catalog.term()));
+    var epoch = new UploadEpoch(cell.catalog.uploadEpoch(), cell.settings.epochMs());
+    cell.gate.send(peer, new ToPeer.Leading(cell.catalog.term(), epoch));
   }
 }

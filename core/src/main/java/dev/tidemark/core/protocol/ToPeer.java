@@ -11,8 +11,10 @@ public sealed interface ToPeer {
   /**
    * Says that the sender leads. A peer sends everything to the coordinator with the highest term
    * that it has heard of. It goes to every peer on connection and on election, and is repeated.
+   *
+   * @param epoch null from release 0.1.0
    */
-  record Leading(long term) implements ToPeer {}
+  record Leading(long term, @Nullable UploadEpoch epoch) implements ToPeer {}
 
   /**
    * Opens a session. A node takes it only if it names this incarnation and is later than the

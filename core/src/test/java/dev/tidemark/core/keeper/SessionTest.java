@@ -51,7 +51,7 @@ class SessionTest {
 
   @Test
   void aLaterTermFencesTheEarlierOne() {
-    node.receive(new ToPeer.Leading(2));
+    node.receive(new ToPeer.Leading(2, null));
     assertThat(hello().last()).isEqualTo(new Session(1, 1));
     node.command(List.of(), "shop");
     node.openSession(new Session(1, 2));

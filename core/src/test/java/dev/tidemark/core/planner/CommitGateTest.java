@@ -57,7 +57,7 @@ class CommitGateTest implements Leader.Io {
   }
 
   private void send(String peer) {
-    gate.send(peer, new ToPeer.Leading(1));
+    gate.send(peer, new ToPeer.Leading(1, null));
     gate.flush();
   }
 

@@ -5,6 +5,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.UploadEpoch;
 import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Method;
 import java.util.List;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * in case the address has changed hands, and is never passed on to a third.
  */
 final class CellProtocol {
-  /** Finds a node that is awake, and brings its list of cells. */
-  static final Method<String, Cells> GREET = Method.cbor(50, String.class, Cells.class);
+  /** Finds a node that is awake, and brings what it knows. */
+  static final Method<String, Greeting> GREET = Method.cbor(50, String.class, Greeting.class);
 
   /** Answered from the node's memory, with no entries for a name that it does not know. */
   static final Method<Find, Home> FIND = Method.cbor(51, Find.class, Home.class);
@@ -28,6 +29,8 @@ final class CellProtocol {
   static final Method<Write, Saved> WRITE = Method.cbor(54, Write.class, Saved.class);
   static final Method<Submit, Saved> SUBMIT = Method.cbor(55, Submit.class, Saved.class);
 
+  record Greeting(Cells cells, @Nullable UploadEpoch epoch) {}
+
   record Find(String cell, String collection) {}
 
   record Ask(String cell, Call<?> call, long timeoutMs) {}
@@ -37,7 +40,7 @@ final class CellProtocol {
   record Searched(SearchResponse response, Home home) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
-  record Write(String cell, String collection, String key, byte[] rows) {}
+  record Write(String cell, String collection, String key, byte[] rows, long epoch) {}
 
   record Submit(String cell, String collection, @Nullable String key, ChangeRequest change) {}
 

@@ -15,7 +15,6 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
-import dev.tidemark.node.relay.PauseGuard;
 import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
@@ -43,12 +42,11 @@ public final class CellRouter implements HttpService {
   private final OtherCells others;
   private final HomeFinder homes;
 
-  public CellRouter(
-      HttpService local, Wire wire, CoordinatorLink link, Directory directory, PauseGuard pauses) {
+  public CellRouter(HttpService local, Wire wire, CoordinatorLink link, Directory directory) {
     this.local = local;
     this.link = link;
     this.directory = directory;
-    this.others = new OtherCells(wire, link, pauses);
+    this.others = new OtherCells(wire, link);
     this.homes = new HomeFinder(directory, others);
   }
 
@@ -232,9 +230,16 @@ public final class CellRouter implements HttpService {
   @Override
   public Optional<String> whyNotReady() {
     Cells cells = link.cells();
-    return cells != null && cells.all().isEmpty()
-        ? Optional.of("waiting for its cell to join the first cell")
-        : local.whyNotReady();
+    if (cells != null && cells.all().isEmpty()) {
+      return Optional.of("waiting for its cell to join the first cell");
+    }
+    return local
+        .whyNotReady()
+        .or(
+            () ->
+                others.epochs.askedAll()
+                    ? Optional.empty()
+                    : Optional.of("greeting the other cells"));
   }
 
   @Override

@@ -7,8 +7,10 @@ import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.cells.CellProtocol.Greeting;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
+import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.CoordinatorLink;
@@ -21,12 +23,14 @@ import java.util.concurrent.TimeUnit;
 /** Answers the nodes of other cells as this node answers its own clients. */
 public final class Gateway {
   private final HttpService local;
+  private final WriteRelay writes;
   private final CoordinatorLink link;
   private final Directory directory;
   private final Semaphore writeBytes = new Semaphore(2 * Limits.MAX_WRITE_BYTES);
 
-  public Gateway(HttpService local, CoordinatorLink link, Directory directory) {
+  public Gateway(HttpService local, WriteRelay writes, CoordinatorLink link, Directory directory) {
     this.local = local;
+    this.writes = writes;
     this.link = link;
     this.directory = directory;
   }
@@ -43,12 +47,12 @@ public final class Gateway {
   }
 
   /** A node that has lost its coordinators answers late, so that any other is chosen over it. */
-  private CompletableFuture<Cells> greet(String cell) {
-    Cells cells = requireToBe(cell);
+  private CompletableFuture<Greeting> greet(String cell) {
+    var greeting = new Greeting(requireToBe(cell), link.epoch().latest());
     return link.isConnected()
-        ? completedFuture(cells)
-        : new CompletableFuture<Cells>()
-            .completeOnTimeout(cells, 4 * OtherCells.HEDGE_MS, TimeUnit.MILLISECONDS);
+        ? completedFuture(greeting)
+        : new CompletableFuture<Greeting>()
+            .completeOnTimeout(greeting, 4 * OtherCells.HEDGE_MS, TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<byte[]> ask(CellProtocol.Ask ask) {
@@ -71,8 +75,8 @@ public final class Gateway {
     if (!writeBytes.tryAcquire(bytes)) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "too many writes from other cells wait");
     }
-    return local
-        .write(write.collection(), write.key(), write.rows())
+    return writes
+        .seal(write.collection(), write.key(), write.rows(), write.epoch())
         .whenComplete((_, _) -> writeBytes.release(bytes))
         .thenApply(change -> new CellProtocol.Saved(change, home));
   }

@@ -9,7 +9,6 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.cells.CellProtocol.Home;
-import dev.tidemark.node.relay.PauseGuard;
 import dev.tidemark.node.relay.Race;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.CoordinatorLink;
@@ -53,13 +52,13 @@ final class OtherCells {
 
   private final Wire wire;
   private final CoordinatorLink link;
-  private final PauseGuard pauses;
   private final Peers peers = new Peers();
+  final CellEpochs epochs;
 
-  OtherCells(Wire wire, CoordinatorLink link, PauseGuard pauses) {
+  OtherCells(Wire wire, CoordinatorLink link) {
     this.wire = wire;
     this.link = link;
-    this.pauses = pauses;
+    this.epochs = new CellEpochs(wire, link, cell -> greet(Home.in(cell)));
   }
 
   CompletableFuture<Home> find(String cell, String collection) {
@@ -78,9 +77,14 @@ final class OtherCells {
       return link.call(call, timeoutMs);
     }
     var ask = new CellProtocol.Ask(home.cell(), call, timeoutMs);
-    return race(home, (address, _) -> greet(address, home.cell()), HEDGE_MS, QUICK_TIMEOUT_MS)
+    return greet(home)
         .thenCompose(address -> wire.call(address, CellProtocol.ASK, ask, timeoutMs + GRACE_MS))
         .thenApplyAsync(reply -> Cbor.read(reply, call.replyType()), Thread::startVirtualThread);
+  }
+
+  /** Gives the address of a node that has just answered. */
+  private CompletableFuture<String> greet(Home home) {
+    return race(home, (address, _) -> greet(address, home.cell()), HEDGE_MS, QUICK_TIMEOUT_MS);
   }
 
   private CompletableFuture<String> greet(String address, String cell) {
@@ -88,7 +92,10 @@ final class OtherCells {
         .thenApply(
             theirs -> {
               if (cell.equals(CellId.FIRST.name())) {
-                link.learn(theirs);
+                link.learn(theirs.cells());
+              }
+              if (theirs.epoch() != null) {
+                epochs.heard(cell, theirs.epoch());
               }
               return address;
             });
@@ -108,27 +115,23 @@ final class OtherCells {
 
   CompletableFuture<CellProtocol.Saved> write(
       Home home, String collection, String key, byte[] rows) {
-    return save(
-        home,
-        CellProtocol.WRITE,
-        new CellProtocol.Write(home.cell(), collection, key, rows),
-        WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS);
+    long hedgeMs = WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS;
+    return epochs
+        .stamp(home.cell())
+        .thenApply(epoch -> new CellProtocol.Write(home.cell(), collection, key, rows, epoch))
+        .thenCompose(write -> race(home, CellProtocol.WRITE, write, hedgeMs, WRITE_TIMEOUT_MS))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                epochs.doubt(home.cell());
+              }
+            });
   }
 
   CompletableFuture<CellProtocol.Saved> submit(
       Home home, String collection, @Nullable String key, ChangeRequest change) {
     var submit = new CellProtocol.Submit(home.cell(), collection, key, change);
-    return save(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS);
-  }
-
-  private <Q> CompletableFuture<CellProtocol.Saved> save(
-      Home home, Method<Q, CellProtocol.Saved> method, Q request, long hedgeMs) {
-    return race(
-        home,
-        (address, leftMs) ->
-            pauses.send(() -> wire.call(address, method, request, leftMs + GRACE_MS)),
-        hedgeMs,
-        WRITE_TIMEOUT_MS);
+    return race(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS, WRITE_TIMEOUT_MS);
   }
 
   private <Q, R> CompletableFuture<R> race(

@@ -33,17 +33,17 @@ public final class WriteRelay {
 
   private final Wire wire;
   private final Directory directory;
-  private final PauseGuard pauses;
   private final Peers workers = new Peers();
 
-  public WriteRelay(Wire wire, Directory directory, PauseGuard pauses) {
+  public WriteRelay(Wire wire, Directory directory) {
     this.wire = wire;
     this.directory = directory;
-    this.pauses = pauses;
   }
 
-  public CompletableFuture<Long> seal(String collection, @Nullable String key, byte[] rows) {
-    var seal = new WorkerProtocol.Seal(collection, key == null ? newKey() : key, rows);
+  /** {@code epoch} is as in {@link WorkerProtocol.Seal}. */
+  public CompletableFuture<Long> seal(
+      String collection, @Nullable String key, byte[] rows, @Nullable Long epoch) {
+    var seal = new WorkerProtocol.Seal(collection, key == null ? newKey() : key, rows, epoch);
     int turn =
         rows.length <= SMALL_BYTES ? collection.hashCode() : ThreadLocalRandom.current().nextInt();
     return save(WorkerProtocol.SEAL, seal, turn, HEDGE_MS + rows.length / BYTES_PER_MS);
@@ -71,7 +71,7 @@ public final class WriteRelay {
     Collections.rotate(order, turn);
     var rules =
         new Race.Rules<>(
-            worker -> pauses.send(() -> wire.call(worker, method, request, TIMEOUT_MS)),
+            worker -> wire.call(worker, method, request, TIMEOUT_MS),
             hedgeMs,
             hedgeMs,
             code ->

@@ -1,23 +1,25 @@
 package dev.tidemark.node.cells;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.UploadEpoch;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.cells.CellProtocol.Home;
-import dev.tidemark.node.relay.PauseGuard;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -25,39 +27,72 @@ import org.junit.jupiter.api.Timeout;
 class OtherCellsTest {
   private static final Home EAST = Home.in("east");
 
-  private final AtomicLong nowMs = new AtomicLong();
-  private final AtomicInteger writes = new AtomicInteger();
+  private final Wire wire = new Wire("n1", 1, WireOptions.DEFAULT);
+  private final CoordinatorLink link = new CoordinatorLink(wire, List.of(), _ -> {});
+  private final List<Long> stamps = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> awake = new CompletableFuture<>();
+  private volatile long epoch = 3;
+  private OtherCells others;
+  private Cells cells;
+
+  @BeforeEach
+  void start() {
+    var east = new Cells.Member(new CellId(EAST.cell(), 1, 0), List.of(listen(), listen()), false);
+    cells = new Cells(CellId.FIRST, 1, List.of(east));
+    link.learn(cells);
+    others = new OtherCells(wire, link);
+  }
+
+  @AfterEach
+  void stop() {
+    link.close();
+    wire.close();
+  }
 
   @Test
-  void aNodeThatWakesFromALongPauseSendsNoSpareCopyOfAWrite() {
-    try (var wire = new Wire("n1", 1, WireOptions.DEFAULT);
-        var link = new CoordinatorLink(wire, List.of(listen(wire)), _ -> {})) {
-      List<String> gateways = List.of(listen(wire), listen(wire));
-      var east = new Cells.Member(new CellId(EAST.cell(), 1, 0), gateways, false);
-      link.learn(new Cells(CellId.FIRST, 1, List.of(east)));
-      var others = new OtherCells(wire, link, new PauseGuard(wire, nowMs::get));
-
-      assertThatThrownBy(others.write(EAST, "shop", "old", new byte[0])::join)
-          .cause()
-          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-      assertThat(writes).hasValue(1);
-
-      nowMs.addAndGet(TimeUnit.SECONDS.toMillis(20));
-      assertThat(others.write(EAST, "shop", "new", new byte[0]).join().change()).isEqualTo(2);
-    }
+  void aWriteIsRefusedUntilItsCellHasAnswered() {
+    assertThatThrownBy(others.write(EAST, "shop", "k", new byte[0])::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThat(stamps).isEmpty();
+    assertThat(others.epochs.askedAll()).isFalse();
   }
 
-  private String listen(Wire wire) {
-    return wire.listen("127.0.0.1:0", new Handlers().serve(CellProtocol.WRITE, (_, _) -> save()));
+  @Test
+  void aSpareCopyOfAWriteBearsTheEpochOfTheFirst() {
+    awake.complete(null);
+    greet().join();
+    assertThat(others.write(EAST, "shop", "k", new byte[0]).join().change()).isEqualTo(2);
+    assertThat(stamps).containsExactly(3L, 3L);
   }
 
-  /** The sender is paused during the first write, and finds its connection gone. */
-  private CompletableFuture<CellProtocol.Saved> save() {
-    int number = writes.incrementAndGet();
-    if (number == 1) {
-      nowMs.addAndGet(TimeUnit.MINUTES.toMillis(11));
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the connection was lost");
+  private CompletableFuture<?> greet() {
+    return others.ask(EAST, new Call.Cluster(), 10_000).exceptionally(_ -> null);
+  }
+
+  private String listen() {
+    return wire.listen(
+        "127.0.0.1:0",
+        new Handlers()
+            .serve(
+                CellProtocol.GREET,
+                (_, _) ->
+                    awake.thenApply(
+                        _ -> new CellProtocol.Greeting(cells, new UploadEpoch(epoch, 1))))
+            .serve(CellProtocol.WRITE, (_, write) -> save(write)));
+  }
+
+  /** The sender is paused for many epochs during the first copy, and hears of them on waking. */
+  private CompletableFuture<CellProtocol.Saved> save(CellProtocol.Write write) {
+    stamps.add(write.epoch());
+    if (stamps.size() > 1) {
+      return completedFuture(new CellProtocol.Saved(stamps.size(), EAST));
     }
-    return CompletableFuture.completedFuture(new CellProtocol.Saved(number, EAST));
+    epoch = 40;
+    return greet()
+        .thenApply(
+            _ -> {
+              throw new TidemarkException(ErrorCode.UNAVAILABLE, "the connection was lost");
+            });
   }
 }
