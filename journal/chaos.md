@@ -5,7 +5,7 @@
 The simulator runs the planner, keeper and entry. It leaves out Ratis, sockets, the engine, files and threads, and it was written by reading the code. So `tidemark chaos` was written from the documents, and judges only a recorded history.
 
 - **Its own model, not the benchmark's checker.** That one samples totals and facets, and runs beside the load. Here rows are simple enough that every answer is compared with a full scan afterwards, so a history can be judged again or gathered from many machines.
-- **Each writer owns its rows and retries until it is acknowledged.** Then every batch has a known change number, and the right answer at a watermark needs no search over orders. The price is that two writers never race on one id.
+- **Each writer retries until it is acknowledged.** Then every batch has a known change number, and the right answer at a watermark needs no search over orders. That holds for the racers too, which write anyone's rows: batches with a row in common never share a change.
 - **Rounds.** The deadlines need a healed cluster, so a run heals three times. Lost objects and the outage open a round alone: losing an object together with all its holders is outside the promises.
 
 ## What it found
@@ -77,7 +77,15 @@ Each batch puts a marker and deletes its writer's last, so a lost or repeated ba
 
 Another script killed, and then paused, each of two whole cells (3f5d3ac, 1.1 minutes). The other cell wrote and searched, the lost cell's name got 503 and could not be made again, and every node had every row afterwards.
 
-None of these runs checked zones on real processes, restoring or forgetting a cell, a key in its last two minutes, shared seals during an upgrade, S3, a power cut, or the times in docs/failures.md. With two cells, `chaos` aims at the first cell's leader only, and hits the other's by chance.
+None of these runs checked zones on real processes, restoring or forgetting a cell, a key in its last two minutes, shared seals during an upgrade, S3, a power cut, or the times in docs/failures.md. With two cells, `chaos` then aimed at the first cell's leader only.
+
+## Frozen nodes
+
+`FrozenNodeTest` stops a node for twelve epochs of 500 ms, in five ways. On 5f35c56 rows went back to old values in all five, and with [the stamp](receipts-and-epochs.md#a-stamp-on-every-write) (087ce16) in none. Three one-off probes on real processes still put a row back on 087ce16:
+
+9. **A retry that is sent after its twin was saved.** A write was saved in epoch E and sent again in E+4, to a stopped node. The client got its answer elsewhere and changed the row, and the node woke in E+12. The stamp was still open and the receipt was gone. With epochs of 8 s the pause was 64 s, and 5f35c56 refused that copy.
+10. **A request whose last byte comes after the drain.** It is stamped once it is whole, so it gets a fresh epoch. 5f35c56 did the same after a pause of 12 s.
+11. **A collection that is dropped and made again** while a copy waits. The copy is saved in the new collection, over its later row. So it was on 5f35c56.
 
 ## Every seeded run up to 0.1.0
 
