@@ -79,6 +79,17 @@ Another script killed, and then paused, each of two whole cells (3f5d3ac, 1.1 mi
 
 None of these runs checked zones on real processes, restoring or forgetting a cell, a key in its last two minutes, shared seals during an upgrade, S3, a power cut, or the times in docs/failures.md. With two cells, `chaos` then aimed at the first cell's leader only.
 
+## Racers
+
+`chaos` now makes shared seals itself, and aims at every cell's leader. A run shares far fewer changes than the one-off driver did.
+
+| seed | commit | settings | batches | shared changes | their batches | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5001 | ebffcc2 | --rounds 1 | 1,108 | 50 | 160 | clean |
+| 5002 | ebffcc2 | --cells 2 --rounds 2 | 3,051 | 152 | 507 | clean |
+| 5003 | 7d6351d |  | 1,792 | 89 | 273 | clean |
+| 5004 | b6812fd | --cells 2 --rounds 1 | 1,925 | 88 | 292 | clean |
+
 ## Frozen nodes
 
 `FrozenNodeTest` stops a node for twelve epochs of 500 ms, in five ways. On 5f35c56 rows went back to old values in all five, and with [the stamp](receipts-and-epochs.md#a-stamp-on-every-write) (087ce16) in none. Three one-off probes on real processes still put a row back on 087ce16:
