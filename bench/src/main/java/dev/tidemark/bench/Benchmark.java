@@ -34,7 +34,7 @@ public record Benchmark(
     long budget = plan.budgetBytes();
     progress.accept(
         "starting %d nodes of %s in %s".formatted(shape.nodes(), Summary.bytes(budget), dir));
-    return Testbed.start(shape, budget, dir);
+    return Testbed.start(plan.workload(), budget, dir);
   }
 
   /** Loads whichever collections the record doesn't vouch for. */

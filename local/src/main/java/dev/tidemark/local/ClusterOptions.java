@@ -18,6 +18,7 @@ public final class ClusterOptions {
   long memoryBytes = 256L << 20;
   String store;
   boolean faultHooks;
+  boolean eventLogs;
   final Map<String, String> environment = new TreeMap<>();
   private final Map<Role, List<String>> arguments = new EnumMap<>(Role.class);
   private final Map<Role, List<String>> jvmFlags = new EnumMap<>(Role.class);
@@ -76,6 +77,12 @@ public final class ClusterOptions {
   /** Starts every process with its fault hooks on, and every node with an event log. */
   public ClusterOptions faultHooks(boolean on) {
     this.faultHooks = on;
+    return eventLogs(on);
+  }
+
+  /** Has every node record its loads and frees, which costs a write to disk for each. */
+  public ClusterOptions eventLogs(boolean on) {
+    this.eventLogs = on;
     return this;
   }
 

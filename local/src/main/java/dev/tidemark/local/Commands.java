@@ -59,9 +59,9 @@ final class Commands {
     command.addAll(argumentsOf(member, memoryBytes));
     if (options.faultHooks) {
       command.add("--faults-file=" + options.faultsFile(member.id()));
-      if (role == Role.NODE) {
-        command.add("--event-log=" + options.eventLog(member.id()));
-      }
+    }
+    if (options.eventLogs && role == Role.NODE) {
+      command.add("--event-log=" + options.eventLog(member.id()));
     }
     command.addAll(options.argumentsOf(role));
     return List.copyOf(command);

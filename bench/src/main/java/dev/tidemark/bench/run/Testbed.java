@@ -58,20 +58,20 @@ public final class Testbed implements AutoCloseable {
         cluster);
   }
 
-  /** Starts the cluster that a workload asks for, with fault hooks on. */
-  public static Testbed start(Workload.Cluster shape, long budgetBytes, Path dir) {
+  /** Starts the cluster that a workload asks for. Fault hooks poll a file, so only if need be. */
+  public static Testbed start(Workload workload, long budgetBytes, Path dir) {
+    Workload.Cluster shape = workload.cluster();
     ClusterOptions options =
         LocalCluster.in(dir)
             .cells(shape.cells())
             .nodes(shape.nodes() / shape.cells())
             .workers(Math.ceilDiv(shape.workers(), shape.cells()))
             .memory(budgetBytes)
-            .faultHooks(true);
+            .faultHooks(workload.drill() != null || !shape.store().isEmpty())
+.eventLogs(false);
     shape.arguments().forEach((role, more) -> options.arguments(role, more.toArray(String[]::new)));
     shape.jvmFlags().forEach((role, more) -> options.jvmFlags(role, more.toArray(String[]::new)));
-    Testbed testbed = of(options.start());
-    testbed.setFaults(FaultPlan.NONE, testbed.local().processes());
-    return testbed;
+    return of(options.start());
   }
 
   public TidemarkClient client() {
