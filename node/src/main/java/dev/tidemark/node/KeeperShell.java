@@ -44,7 +44,7 @@ final class KeeperShell implements ViewKeeper.Io<Slice>, AutoCloseable {
   private final Loader loader;
   private final EventLog events;
   private final Entry entry;
-  private final ControlThread control = new ControlThread(this::advance);
+  private final ControlLoop control;
   private final ExecutorService opens =
       Executors.newFixedThreadPool(
           OPENING_THREADS, Thread.ofPlatform().daemon().name("open-", 0).factory());
@@ -66,6 +66,7 @@ final class KeeperShell implements ViewKeeper.Io<Slice>, AutoCloseable {
     this.loader = loader;
     this.events = events;
     this.entry = entry;
+    this.control = new ControlLoop(wire.linkLoop(), this::advance);
     var self =
         new NodeInfo(
             config.id(),

@@ -81,7 +81,7 @@ public final class Wire implements AutoCloseable {
   }
 
   /** A loop apart for the coordinators' link, so that a flood of searches cannot silence a node. */
-  EventLoop linkLoop() {
+  public EventLoop linkLoop() {
     return linkLoops.next();
   }
 

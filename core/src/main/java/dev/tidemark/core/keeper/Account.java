@@ -19,6 +19,7 @@ final class Account {
   long residentBytes;
   long missingBytes;
   int objects;
+  private int freeing;
   private int failedFrees;
   private long failedFreeBytes;
 
@@ -30,6 +31,7 @@ final class Account {
   void count(Resident resident, int sign) {
     long charge = sign * resident.object.charge();
     objects += sign;
+    freeing += resident.state == Resident.State.FREEING ? sign : 0;
     if (resident.state.charged()) {
       residentBytes += charge;
       switch (resident.state.leaving() ? Purpose.SUPERSEDED : resident.purpose) {
@@ -46,6 +48,11 @@ final class Account {
       failedFrees += sign;
       failedFreeBytes += charge;
     }
+  }
+
+  /** Whether it has loads or frees to see through, and no trouble with them. */
+  boolean isBusy() {
+    return (missingBytes > 0 || freeing > 0) && troubles.isEmpty();
   }
 
   Memory memory() {

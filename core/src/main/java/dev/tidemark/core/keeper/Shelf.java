@@ -43,15 +43,33 @@ final class Shelf<S> {
   /** Dropped slices that searches still hold, or that the engine is still opening. */
   private int draining;
 
+  private int opening;
+
+  /** Whether something that the planner may be waiting for has happened since the last report. */
+  private boolean milestone;
+
   Shelf(String name, ViewKeeper<S> keeper, ResidentLedger ledger, Entry entry) {
     this.name = name;
     this.keeper = keeper;
     this.ledger = ledger;
-    this.gate = entry.addGate(name, () -> keeper.io.post(this::changed));
+    this.gate = entry.addGate(name, () -> keeper.io.post(this::reachedMilestone));
   }
 
   void changed() {
     keeper.changed(this);
+  }
+
+  private void reachedMilestone() {
+    milestone = true;
+    changed();
+  }
+
+  /**
+   * Whether its changes call for a report now. Each step of a load, an open or a free does not: it
+   * goes with the report of their end, or with the next heartbeat.
+   */
+  boolean hasNews() {
+    return milestone || !(account.isBusy() || opening > 0);
   }
 
   /** Takes the references of a new assignment, and only then drops those of the old. */
@@ -79,6 +97,7 @@ final class Shelf<S> {
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, nowMs);
     }
+    milestone |= assignment.offer() != null || !assignment.entry();
     gate.endCursorsBelow(assignment.endCursorsBelow());
     keepOnly(keptSlices, keptStaged);
   }
@@ -124,8 +143,9 @@ final class Shelf<S> {
     if (old != null && old.objects.stream().map(r -> r.object).toList().equals(change.objects())) {
       return old;
     }
-    var claim = new Claim(Purpose.STAGED, this::changed);
+    var claim = new Claim(Purpose.STAGED, this::reachedMilestone);
     ledger.take(claim, of, account, change.objects());
+    milestone |= claim.missing == 0;
     return claim;
   }
 
@@ -178,6 +198,7 @@ final class Shelf<S> {
       boolean failed = slice.state == HeldSlice.State.FAILED;
       if (failed ? nowMs >= slice.retryAtMs : isLoaded(slice)) {
         slice.state = HeldSlice.State.OPENING;
+        opening++;
         keeper.io.open(slice);
       } else {
         waiting |= failed;
@@ -191,6 +212,7 @@ final class Shelf<S> {
   }
 
   void opened(HeldSlice<S> slice, S opened, List<Holding.Waste> hidden) {
+    opening--;
     slice.opened = opened;
     if (slice.dropped) {
       dispose(slice);
@@ -200,10 +222,11 @@ final class Shelf<S> {
     slice.trouble = null;
     slice.waste = hidden;
     publish();
-    changed();
+    reachedMilestone();
   }
 
   void openFailed(HeldSlice<S> slice, @Nullable StoredObject culprit, String detail, long nowMs) {
+    opening--;
     if (slice.dropped) {
       dispose(slice);
       return;
@@ -215,7 +238,7 @@ final class Shelf<S> {
     } else if (!slice.pieces().isEmpty()) {
       slice.trouble = new Holding.Trouble(slice.pieces().getLast().content().rows(), false, detail);
     }
-    changed();
+    reachedMilestone();
   }
 
   private void publish() {
@@ -258,6 +281,7 @@ final class Shelf<S> {
 
   /** What to report. The waste in it counts as given. */
   Holding report() {
+    milestone = false;
     var open = new ArrayList<SliceId>();
     var loading = new ArrayList<SliceId>();
     var troubles = new ArrayList<>(account.troubles.values());

@@ -208,9 +208,13 @@ public final class ViewKeeper<S> {
     if (hello != null) {
       io.send(leader, hello);
     }
-    if (conversation.reportDue(!toReport.isEmpty() || !neverHeld.isEmpty(), nowMs)) {
+    if (conversation.reportDue(hasNews(), nowMs)) {
       io.send(leader, report());
     }
+  }
+
+  private boolean hasNews() {
+    return !neverHeld.isEmpty() || toReport.stream().anyMatch(Shelf::hasNews);
   }
 
   void changed(Shelf<S> shelf) {

@@ -51,7 +51,7 @@ final class DiskCache {
 
   /** Whether an earlier run left this object. If so it is no longer trimmed. */
   synchronized boolean adopt(StoredObject object) {
-    return leftovers.remove(fileOf(object));
+    return !leftovers.isEmpty() && leftovers.remove(fileOf(object));
   }
 
   Path newPartial() {
