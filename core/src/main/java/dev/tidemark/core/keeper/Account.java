@@ -50,9 +50,9 @@ final class Account {
     }
   }
 
-  /** Whether it has loads or frees to see through, and no trouble with them. */
+  /** Whether it has loads or frees to see through. */
   boolean isBusy() {
-    return (missingBytes > 0 || freeing > 0) && troubles.isEmpty();
+    return missingBytes > 0 || freeing > 0;
   }
 
   Memory memory() {

@@ -44,6 +44,7 @@ final class Shelf<S> {
   private int draining;
 
   private int opening;
+  private boolean reportedTrouble;
 
   /** Whether something that the planner may be waiting for has happened since the last report. */
   private boolean milestone;
@@ -69,7 +70,8 @@ final class Shelf<S> {
    * goes with the report of their end, or with the next heartbeat.
    */
   boolean hasNews() {
-    return milestone || !(account.isBusy() || opening > 0);
+    boolean troubled = reportedTrouble || !account.troubles.isEmpty();
+    return milestone || troubled || !(account.isBusy() || opening > 0);
   }
 
   /** Takes the references of a new assignment, and only then drops those of the old. */
@@ -92,12 +94,13 @@ final class Shelf<S> {
     for (Assignment.Staged change : assignment.staged()) {
       keptStaged.computeIfAbsent(change.change(), _ -> stage(given, change));
     }
+    Holding.Pin admitted = gate.admitting();
     if (!assignment.entry()) {
       gate.stop(nowMs);
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, nowMs);
     }
-    milestone |= assignment.offer() != null || !assignment.entry();
+    milestone |= !Objects.equals(admitted, gate.admitting());
     gate.endCursorsBelow(assignment.endCursorsBelow());
     keepOnly(keptSlices, keptStaged);
   }
@@ -298,6 +301,7 @@ final class Shelf<S> {
             stagedReady.add(change);
           }
         });
+    reportedTrouble = !troubles.isEmpty();
     Memory memory = account.memory();
     return new Holding(
         name,

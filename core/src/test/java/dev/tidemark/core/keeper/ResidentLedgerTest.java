@@ -31,6 +31,7 @@ class ResidentLedgerTest {
     assertThat(tight.decided()).isEqualTo("close 1, free a");
 
     tight.freeFailed("a");
+    tight.pass(Timing.HEARTBEAT_MS);
     assertThat(tight.report().memory()).isEqualTo(new Memory(UNIT, 0, 0, 0, UNIT, 1, UNIT));
     tight.pass(2 * Timing.STALL_MS);
     assertThat(tight.decided()).isEqualTo("free a");
@@ -39,7 +40,21 @@ class ResidentLedgerTest {
 
     tight.freed("a");
     assertThat(tight.decided()).isEqualTo("load b");
+    tight.pass(Timing.HEARTBEAT_MS);
     assertThat(tight.report().memory()).isEqualTo(new Memory(UNIT, UNIT, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void aLoadIsReportedWhenItsSliceIsOpenAndNotAtEachStep() {
+    node.serve(version(1));
+    node.assign(version(1), version(2, "a", "b"));
+    long before = node.report().sequence();
+    node.loaded("a");
+    node.loaded("b");
+    assertThat(node.report().sequence()).isEqualTo(before);
+    node.opened();
+    assertThat(node.report().sequence()).isEqualTo(before + 1);
+    assertThat(node.holding().loading()).isEmpty();
   }
 
   @Test
@@ -59,6 +74,7 @@ class ResidentLedgerTest {
     node.freed("a");
     node.loaded("a");
     assertThat(node.decided()).isEqualTo("free a, load a, open 3");
+    node.pass(Timing.HEARTBEAT_MS);
     assertThat(node.report().memory()).isEqualTo(new Memory(UNIT, 0, UNIT, 0, 0, 0, 0));
   }
 
