@@ -41,11 +41,21 @@ On real processes, with epochs of a second, we sent a write to a stopped node, s
 | Stamp a write with the newest epoch that its node has heard | A waking node may hear the news before it reads the request that waited in its socket. |
 | **Stamp it with the epoch that the node knew ten seconds of running earlier** | Chosen. |
 
-The stamp is no later than the epoch in which any twin is saved, so it closes no later than that twin's receipt goes. The coordinators' count of epochs is the witness of the pause, and the node's own clock only has to run while the node does. A pause of under nine minutes now costs nothing, where the guard refused writes after any of a minute.
+The coordinators' count of epochs is the witness of the pause, and the node's own clock only has to run while the node does. A pause of under nine minutes now costs nothing, where the guard refused writes after any of a minute.
 
 For another cell, asking for its epoch when a write is in hand has the flaw of the fourth row. Passing epochs along with the list of cells would stop writes ten minutes into an outage of the first cell. So every node greets each other cell once an epoch: at 1,000 nodes in four cells, that is 50 calls a second in all.
 
-What is left is the window of any idempotency key: a client's request that spends ten minutes on its way to a node is a new write.
+Wrong guess: that a stamp is never later than the epoch in which its twin is saved. An independent check of the first version (087ce16) found three ways to make a row go back, on real processes.
+
+| hole | change |
+| --- | --- |
+| A retry arrives four epochs after its twin was saved, and waits eight more. The old guard had caught this one. | Receipts last twenty epochs: ten for a retry to arrive, and ten for its stamp. That doubles their memory. A shorter stamp would cost less, but would stop a node's writes sooner when it loses its coordinators. |
+| The request's last byte comes after the ten seconds. | The stamp goes by when its first bytes were read. |
+| The collection is dropped and made again while a copy waits. A second's pause is enough. | The stamp also names the newest collection that the node has written to. |
+
+For that last one, receipts by name would drop, or refuse, the rows of someone who makes a collection again and loads it with the same keys. Binding a write to the id in the node's directory would refuse the first write after each create, since the news trails the answer. Instead the worker turns the write back with the new id, and the node sends it again if it still has a client. That is one more round trip for each node and new collection, at most.
+
+What is left is the window of any idempotency key. A client's own duplicate is a new write if it takes twenty minutes to reach a node, or if the client still waits for it after the collection has been made again.
 
 ## Two clusters in one store
 

@@ -43,7 +43,8 @@ final class CoordinatorCommand extends ServerCommand {
   @Option(
       names = "--epoch-ms",
       paramLabel = "MS",
-      description = "Uploads and idempotency keys last ten of these. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Uploads last ten of these, and idempotency keys twenty. Default: ${DEFAULT-VALUE}.")
   long epochMs = DEFAULTS.epochMs();
 
   @Option(

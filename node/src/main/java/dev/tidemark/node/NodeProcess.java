@@ -11,6 +11,7 @@ import dev.tidemark.node.http.HttpServer;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.relay.Forwarder;
+import dev.tidemark.node.relay.Stamper;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.SearchPool;
 import dev.tidemark.node.search.SearchService;
@@ -79,7 +80,8 @@ public final class NodeProcess implements AutoCloseable {
     var searches = new SearchService(wire, entry, directory, shards, pool, forwarder);
 
     var writes = new WriteRelay(wire, directory);
-    var local = new NodeService(config, shell, entry, searches, writes);
+    var local =
+        new NodeService(config, shell, entry, searches, writes, new Stamper(shell.link.epoch()));
     String bound =
         wire.listen(
             config.listen(),

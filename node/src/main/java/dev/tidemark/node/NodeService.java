@@ -9,6 +9,8 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
+import dev.tidemark.node.relay.Arrival;
+import dev.tidemark.node.relay.Stamper;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.SearchService;
 import dev.tidemark.node.search.Waiter;
@@ -20,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Directs the HTTP server's calls to the parts of the node that answer them. */
 record NodeService(
-    NodeConfig config, KeeperShell shell, Entry entry, SearchService searches, WriteRelay writes)
+    NodeConfig config,
+    KeeperShell shell,
+    Entry entry,
+    SearchService searches,
+    WriteRelay writes,
+    Stamper stamper)
     implements HttpService {
 
   @Override
@@ -35,8 +42,9 @@ record NodeService(
   }
 
   @Override
-  public CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows) {
-    return writes.seal(collection, key, rows, shell.link.epoch().stamp());
+  public CompletableFuture<Long> write(
+      String collection, String key, byte[] rows, Arrival arrival) {
+    return stamper.save(arrival, stamp -> writes.seal(collection, key, rows, stamp));
   }
 
   @Override
@@ -66,7 +74,7 @@ record NodeService(
   /** Losing the coordinators leaves it ready, since searches that carry a version go on. */
   @Override
   public Optional<String> whyNotReady() {
-    if (shell.keeper.caughtUp()) {
+    if (shell.keeper.caughtUp() && stamper.isReady()) {
       return Optional.empty();
     }
     return Optional.of(

@@ -12,6 +12,7 @@ import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.core.protocol.UploadEpoch;
 import dev.tidemark.core.protocol.VersionDelta;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.SegmentBuilder;
@@ -239,7 +240,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
 
   @Override
   public void connected(String peer) {
-    peers.send(peer, new ToPeer.Leading(1, null));
+    peers.send(peer, new ToPeer.Leading(1, new UploadEpoch(0, 60_000)));
   }
 
   @Override

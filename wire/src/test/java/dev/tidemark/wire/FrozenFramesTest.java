@@ -111,7 +111,7 @@ class FrozenFramesTest {
     print(
         Frame.REQUEST,
         WorkerProtocol.SEAL.id(),
-        new WorkerProtocol.Seal("c", "k", new byte[] {'{', '}'}, 7L));
+        new WorkerProtocol.Seal("c", "k", new byte[] {'{', '}'}, new WorkerProtocol.Stamp(7, 8)));
     samples(Change.class)
         .forEach(
             change ->

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.UploadEpoch;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,33 +21,56 @@ class KnownEpochTest {
   }
 
   @Test
-  void theFirstNewsIsUsedAtOnceAndOldNewsNever() {
-    assertThat(epoch.stamp()).isNull();
-    hear(5);
-    assertThat(epoch.stamp()).isEqualTo(5);
+  void theFirstNewsIsUsedSoonAndOldNewsNever() {
+    assertThat(stamp()).isEmpty();
+    hearFirst(5);
+    assertThat(stamp()).contains(5L);
     hear(4);
     pass(HALF_MS);
     pass(HALF_MS);
-    assertThat(epoch.stamp()).isEqualTo(5);
+    assertThat(stamp()).contains(5L);
   }
 
   @Test
   void whatIsReadOnWakingBearsTheEpochFromBeforeThePause() {
-    hear(5);
+    hearFirst(5);
     hear(20);
     pass(HALF_MS);
     assertThat(epoch.latest().number()).isEqualTo(20);
-    assertThat(epoch.stamp()).isEqualTo(5);
+    assertThat(stamp()).contains(5L);
     pass(HALF_MS);
-    assertThat(epoch.stamp()).isEqualTo(20);
+    assertThat(stamp()).contains(20L);
   }
 
   @Test
   void aSecondPauseDoesNotCountAsTimeToRead() {
-    hear(5);
+    hearFirst(5);
     hear(20);
     pass(100 * HALF_MS);
-    assertThat(epoch.stamp()).isEqualTo(5);
+    assertThat(stamp()).contains(5L);
+  }
+
+  @Test
+  void aRequestKeepsTheEpochOfItsFirstBytes() {
+    long early = System.nanoTime() - 1;
+    hearFirst(5);
+    long read = System.nanoTime();
+    hear(20);
+    pass(HALF_MS);
+    pass(HALF_MS);
+    assertThat(epoch.before(read)).contains(5L);
+    assertThat(epoch.before(early)).isEmpty();
+  }
+
+  private Optional<Long> stamp() {
+    return epoch.before(System.nanoTime());
+  }
+
+  private void hearFirst(long number) {
+    hear(number);
+    assertThat(stamp()).isEmpty();
+    pass(KnownEpoch.FIRST_DRAIN_MS / 2);
+    pass(KnownEpoch.FIRST_DRAIN_MS / 2);
   }
 
   private void hear(long number) {

@@ -11,6 +11,8 @@ import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.WorkerProtocol;
+import dev.tidemark.wire.WorkerProtocol.Sealed;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
 import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
 import java.util.List;
@@ -21,12 +23,12 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Saves a batch of rows: parse, build, upload, submit.
  *
- * <p>Another worker may have saved the same batch, and the catalog knows its key for only so many
- * upload epochs. A copy that was held up for longer must not be saved over later writes. So a seal
- * stays in the epoch in which its node took it, and is dropped once its caller has hung up.
+ * <p>Another worker may have saved the same batch. So a seal keeps to its {@link Stamp} however
+ * often it is built, and is dropped once its caller has hung up.
  */
 final class Sealer {
   private static final int MAX_TRIES = 3;
+  private static final Stamp UNSTAMPED = new Stamp(Long.MAX_VALUE, Long.MAX_VALUE);
 
   private final CatalogClient catalog;
   private final Courier courier;
@@ -39,18 +41,20 @@ final class Sealer {
     this.builder = builder;
   }
 
-  Call.Saved seal(WorkerProtocol.Seal request, Connection caller, Laps laps) throws IOException {
+  Sealed seal(WorkerProtocol.Seal request, Connection caller, Laps laps) throws IOException {
     laps.ended(Stage.WAIT);
     // With a key, a further try below cannot save the batch twice.
     String key = Objects.requireNonNullElseGet(request.key(), () -> UUID.randomUUID().toString());
-    BuildRules rules = catalog.rules.recent(request.collection());
-    if (request.epoch() != null) {
-      rules = noLaterThan(request.epoch(), rules);
-    }
+    Stamp stamp = Objects.requireNonNullElse(request.stamp(), UNSTAMPED);
+    BuildRules rules = noLaterThan(stamp.epoch(), catalog.rules.recent(request.collection()));
     for (int tries = 1; ; tries++) {
       laps.ended(Stage.RULES);
+      if (rules.spec().id() > stamp.newestCollection()) {
+        return new Sealed(0, false, rules.spec().id());
+      }
       try {
-        return sharing.save(parse(rules, key, request.body(), caller, laps));
+        Call.Saved saved = sharing.save(parse(rules, key, request.body(), caller, laps));
+        return new Sealed(saved.change(), saved.repeated(), 0);
       } catch (TidemarkException refusal) {
         if (refusal.code().retryable()) {
           throw refusal;

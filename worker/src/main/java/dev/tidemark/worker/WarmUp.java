@@ -43,7 +43,9 @@ final class WarmUp {
     var rules = Cbor.read(Cbor.write(new BuildRules(spec, 0, Long.MAX_VALUE, 0)), BuildRules.class);
     byte[] body =
         Cbor.read(
-                Cbor.write(new WorkerProtocol.Seal(spec.name(), null, ROWS.getBytes(UTF_8), 0L)),
+                Cbor.write(
+                    new WorkerProtocol.Seal(
+                        spec.name(), null, ROWS.getBytes(UTF_8), new WorkerProtocol.Stamp(0, 0))),
                 WorkerProtocol.Seal.class)
             .body();
     List<BuiltSegment> built =

@@ -1,6 +1,5 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.core.protocol.Call;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.WorkerProtocol;
@@ -44,12 +43,13 @@ final class WriteService implements AutoCloseable {
             (_, request) -> run(external.weigh(request.change()), () -> external.submit(request)));
   }
 
-  private CompletableFuture<Call.Saved> seal(Connection caller, WorkerProtocol.Seal request) {
+  private CompletableFuture<WorkerProtocol.Sealed> seal(
+      Connection caller, WorkerProtocol.Seal request) {
     Laps laps = metrics.sealBegan(request.body().length);
     return run(request.body().length, () -> sealer.seal(request, caller, laps));
   }
 
-  private CompletableFuture<Call.Saved> run(long bytes, BuildMemory.Work<Call.Saved> write) {
+  private <T> CompletableFuture<T> run(long bytes, BuildMemory.Work<T> write) {
     long start = System.nanoTime();
     return (bytes <= SMALL_BYTES ? small : large)
         .run(bytes, write)

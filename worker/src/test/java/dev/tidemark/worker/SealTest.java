@@ -14,6 +14,7 @@ import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.WorkerProtocol;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -128,15 +129,23 @@ class SealTest extends WorkerFixture {
   @Test
   void aSealIsSavedInTheEpochInWhichItsNodeTookIt() {
     coordinator.rules = FakeCoordinator.rules(1, 7);
-    seal("k", rows(0, 3), 4L);
+    seal("k", rows(0, 3), new Stamp(4, 1));
     assertThat(coordinator.files()).singleElement().asString().startsWith("1/4-");
   }
 
   @Test
   void aSealThatWaitedInANodeUntilItsEpochClosedIsRefused() {
     coordinator.rules = FakeCoordinator.rules(1, 5 + Catalog.OPEN_EPOCHS);
-    assertRefused(() -> seal("k", rows(0, 3), 4L), ErrorCode.UNAVAILABLE, "too long");
+    assertRefused(() -> seal("k", rows(0, 3), new Stamp(4, 1)), ErrorCode.UNAVAILABLE, "too long");
     assertThat(coordinator.saved).isEmpty();
+  }
+
+  @Test
+  void aSealIsNotSavedInACollectionThatIsNewerThanItsStamp() {
+    seal("a", rows(0, 3));
+    coordinator.rules = FakeCoordinator.rules(2, 1);
+    assertThat(seal("b", rows(0, 3), new Stamp(1, 1)).newerCollection()).isEqualTo(2);
+    assertThat(coordinator.saved).hasSize(1);
   }
 
   @Test

@@ -89,15 +89,16 @@ abstract class WorkerFixture {
   }
 
   Call.Saved seal(String key, byte[] body) {
-    return seal(key, body, null);
+    WorkerProtocol.Sealed reply = seal(key, body, null);
+    return new Call.Saved(reply.change(), reply.repeated());
   }
 
-  Call.Saved seal(String key, byte[] body, Long epoch) {
+  WorkerProtocol.Sealed seal(String key, byte[] body, WorkerProtocol.Stamp stamp) {
     return Failures.await(
         node.call(
             worker.address(),
             WorkerProtocol.SEAL,
-            new WorkerProtocol.Seal(FakeCoordinator.NAME, key, body, epoch),
+            new WorkerProtocol.Seal(FakeCoordinator.NAME, key, body, stamp),
             PATIENCE_MS));
   }
 

@@ -68,7 +68,7 @@ public final class Testbed implements AutoCloseable {
             .workers(Math.ceilDiv(shape.workers(), shape.cells()))
             .memory(budgetBytes)
             .faultHooks(workload.drill() != null || !shape.store().isEmpty())
-.eventLogs(false);
+            .eventLogs(false);
     shape.arguments().forEach((role, more) -> options.arguments(role, more.toArray(String[]::new)));
     shape.jvmFlags().forEach((role, more) -> options.jvmFlags(role, more.toArray(String[]::new)));
     return of(options.start());

@@ -16,9 +16,7 @@ import java.util.function.Consumer;
  * is not thread-safe.
  */
 public final class Catalog {
-  /**
-   * How many upload epochs before the present one can still be committed, and keep their receipts.
-   */
+  /** How many upload epochs before the present one can still be committed. */
   public static final int OPEN_EPOCHS = 10;
 
   private long position;

@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * share.
  */
 public final class Receipts {
+  /**
+   * A retry may arrive when its twin's epoch is about to close, and then wait in a paused process
+   * until its own is.
+   */
+  public static final int KEPT_EPOCHS = 2 * Catalog.OPEN_EPOCHS;
+
   public record Receipt(long digest, long change) {}
 
   /** One epoch's receipts as (key, digest, change) triples in order of key. Never modified. */
@@ -93,7 +99,7 @@ public final class Receipts {
   void startEpoch() {
     finished.addLast(packOpen());
     open.clear();
-    while (finished.size() > Catalog.OPEN_EPOCHS) {
+    while (finished.size() > KEPT_EPOCHS) {
       finished.removeFirst();
     }
   }

@@ -4,7 +4,7 @@ package dev.tidemark.core.planner;
  * The planner's few choices that depend on the deployment.
  *
  * @param replaceAfterMs how long a node may be down before its copies are made again elsewhere
- * @param epochMs the length of an upload epoch. Uploads and idempotency keys last ten of them.
+ * @param epochMs the length of an upload epoch. Uploads last ten of them, and receipts twenty.
  * @param gatherAt how many small segments a collection collects before they are gathered
  * @param spanBytes compaction puts neighbouring shards into one segment up to this charge
  * @param maxSegmentBytes the largest charge that workers give a segment, however large the nodes

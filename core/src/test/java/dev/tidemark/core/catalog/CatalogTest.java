@@ -107,7 +107,7 @@ class CatalogTest {
   }
 
   @Test
-  void aReceiptLastsAsLongAsItsUploadCouldBeCommitted() {
+  void aReceiptOutlastsItsUploadAndThatOfALateRetry() {
     var seal = new Change.Seal(List.of(content("0")));
     catalog.replay(new CatalogRecord.Saved("shop", seal, List.of(77L), 5));
     for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
@@ -116,8 +116,12 @@ class CatalogTest {
       ChangeRules.check(catalog, state(), seal);
       catalog.replay(new CatalogRecord.EpochStarted());
     }
-    assertThat(catalog.receipts().find(77)).isEmpty();
     assertConflict(seal);
+    for (int epoch = 0; epoch < Catalog.OPEN_EPOCHS; epoch++) {
+      assertThat(new Catalog(catalog.image()).receipts().find(77)).isPresent();
+      catalog.replay(new CatalogRecord.EpochStarted());
+    }
+    assertThat(catalog.receipts().find(77)).isEmpty();
   }
 
   @Test

@@ -15,13 +15,13 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
+import dev.tidemark.node.relay.Arrival;
 import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -68,14 +68,20 @@ public final class CellRouter implements HttpService {
   }
 
   @Override
-  public CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows) {
+  public CompletableFuture<Long> write(
+      String collection, String key, byte[] rows, Arrival arrival) {
     return route(
         collection,
-        () -> afterNews(local.write(collection, key, rows)),
+        () -> afterNews(local.write(collection, key, rows, arrival)),
         home ->
-            others
-                .write(home, collection, key == null ? UUID.randomUUID().toString() : key, rows)
-                .thenApply(reply -> noting(collection, reply.home(), reply.change())));
+            others.stampers.save(
+                home.cell(),
+                arrival,
+                stamp ->
+                    others
+                        .write(home, collection, key, rows, stamp)
+                        .thenApply(
+                            written -> noting(collection, written.home(), written.reply()))));
   }
 
   @Override
@@ -237,7 +243,7 @@ public final class CellRouter implements HttpService {
         .whyNotReady()
         .or(
             () ->
-                others.epochs.askedAll()
+                others.stampers.isReady()
                     ? Optional.empty()
                     : Optional.of("greeting the other cells"));
   }

@@ -69,16 +69,16 @@ public final class Gateway {
         .thenApply(response -> new CellProtocol.Searched(response, home));
   }
 
-  private CompletableFuture<CellProtocol.Saved> write(CellProtocol.Write write) {
+  private CompletableFuture<CellProtocol.Written> write(CellProtocol.Write write) {
     Home home = home(write.cell(), write.collection());
     int bytes = write.rows().length;
     if (!writeBytes.tryAcquire(bytes)) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "too many writes from other cells wait");
     }
     return writes
-        .seal(write.collection(), write.key(), write.rows(), write.epoch())
+        .seal(write.collection(), write.key(), write.rows(), write.stamp())
         .whenComplete((_, _) -> writeBytes.release(bytes))
-        .thenApply(change -> new CellProtocol.Saved(change, home));
+        .thenApply(reply -> new CellProtocol.Written(reply, home));
   }
 
   private CompletableFuture<CellProtocol.Saved> submit(CellProtocol.Submit submit) {

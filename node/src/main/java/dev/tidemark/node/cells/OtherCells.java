@@ -14,6 +14,7 @@ import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -53,12 +54,12 @@ final class OtherCells {
   private final Wire wire;
   private final CoordinatorLink link;
   private final Peers peers = new Peers();
-  final CellEpochs epochs;
+  final CellStampers stampers;
 
   OtherCells(Wire wire, CoordinatorLink link) {
     this.wire = wire;
     this.link = link;
-    this.epochs = new CellEpochs(wire, link, cell -> greet(Home.in(cell)));
+    this.stampers = new CellStampers(wire, link, cell -> greet(Home.in(cell)));
   }
 
   CompletableFuture<Home> find(String cell, String collection) {
@@ -95,7 +96,7 @@ final class OtherCells {
                 link.learn(theirs.cells());
               }
               if (theirs.epoch() != null) {
-                epochs.heard(cell, theirs.epoch());
+                stampers.heard(cell, theirs.epoch());
               }
               return address;
             });
@@ -113,19 +114,14 @@ final class OtherCells {
         request.timeoutMs());
   }
 
-  CompletableFuture<CellProtocol.Saved> write(
-      Home home, String collection, String key, byte[] rows) {
-    long hedgeMs = WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS;
-    return epochs
-        .stamp(home.cell())
-        .thenApply(epoch -> new CellProtocol.Write(home.cell(), collection, key, rows, epoch))
-        .thenCompose(write -> race(home, CellProtocol.WRITE, write, hedgeMs, WRITE_TIMEOUT_MS))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                epochs.doubt(home.cell());
-              }
-            });
+  CompletableFuture<CellProtocol.Written> write(
+      Home home, String collection, String key, byte[] rows, Stamp stamp) {
+    return race(
+        home,
+        CellProtocol.WRITE,
+        new CellProtocol.Write(home.cell(), collection, key, rows, stamp),
+        WRITE_HEDGE_MS + rows.length / WRITE_BYTES_PER_MS,
+        WRITE_TIMEOUT_MS);
   }
 
   CompletableFuture<CellProtocol.Saved> submit(

@@ -23,7 +23,9 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -117,8 +119,11 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> write(Request request) {
+    // A write may reach two workers, so each needs a key.
+    String key =
+        Objects.requireNonNullElseGet(request.idempotencyKey(), () -> UUID.randomUUID().toString());
     return saved(
-        request, service.write(request.collection(), request.idempotencyKey(), request.body()));
+        request, service.write(request.collection(), key, request.body(), request.arrival()));
   }
 
   private CompletableFuture<Reply> submit(Request request) {

@@ -3,6 +3,7 @@ package dev.tidemark.node.http;
 import dev.tidemark.api.Checks;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.relay.Arrival;
 import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.Failures;
 import io.netty.channel.ChannelHandlerContext;
@@ -209,6 +210,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             current.head.headers(),
             admitted.grant(),
             admitted.body().finish(),
+            new Arrival(current.startNanos, () -> !context.channel().isActive()),
             waitedMs);
     CompletableFuture<Reply> outcome;
     try {

@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.node.relay.Arrival;
 import dev.tidemark.node.search.Waiter;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +28,7 @@ public interface HttpService {
   CompletableFuture<SearchResponse> search(String collection, SearchRequest request, long waitedMs);
 
   /** Has a worker seal a body of JSON Lines, and gives the change's number. */
-  CompletableFuture<Long> write(String collection, @Nullable String key, byte[] rows);
+  CompletableFuture<Long> write(String collection, String key, byte[] rows, Arrival arrival);
 
   /** Has a pipeline's objects verified and its change saved, and gives the change's number. */
   CompletableFuture<Long> submit(String collection, @Nullable String key, ChangeRequest change);

@@ -3,6 +3,7 @@ package dev.tidemark.node.http;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
+import dev.tidemark.node.relay.Arrival;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Request(
-    List<String> variables, HttpHeaders headers, Grant grant, byte[] body, long waitedMs) {
+    List<String> variables,
+    HttpHeaders headers,
+    Grant grant,
+    byte[] body,
+    Arrival arrival,
+    long waitedMs) {
   String collection() {
     return variables.getFirst();
   }

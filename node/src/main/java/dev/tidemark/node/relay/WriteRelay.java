@@ -10,9 +10,10 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
+import dev.tidemark.wire.WorkerProtocol.Sealed;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,8 @@ public final class WriteRelay {
     this.directory = directory;
   }
 
-  /** {@code epoch} is as in {@link WorkerProtocol.Seal}. */
-  public CompletableFuture<Long> seal(
-      String collection, @Nullable String key, byte[] rows, @Nullable Long epoch) {
-    var seal = new WorkerProtocol.Seal(collection, key == null ? newKey() : key, rows, epoch);
+  public CompletableFuture<Sealed> seal(String collection, String key, byte[] rows, Stamp stamp) {
+    var seal = new WorkerProtocol.Seal(collection, key, rows, stamp);
     int turn =
         rows.length <= SMALL_BYTES ? collection.hashCode() : ThreadLocalRandom.current().nextInt();
     return save(WorkerProtocol.SEAL, seal, turn, HEDGE_MS + rows.length / BYTES_PER_MS);
@@ -55,14 +54,14 @@ public final class WriteRelay {
     var external = new WorkerProtocol.External(collection, key, request.change());
     long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
     return save(
-        WorkerProtocol.SUBMIT,
-        external,
-        ThreadLocalRandom.current().nextInt(),
-        HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
+            WorkerProtocol.SUBMIT,
+            external,
+            ThreadLocalRandom.current().nextInt(),
+            HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS))
+        .thenApply(Call.Saved::change);
   }
 
-  private <Q> CompletableFuture<Long> save(
-      Method<Q, Call.Saved> method, Q request, int turn, long hedgeMs) {
+  private <Q, R> CompletableFuture<R> save(Method<Q, R> method, Q request, int turn, long hedgeMs) {
     var order = new ArrayList<>(directory.workers());
     if (order.isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -70,7 +69,7 @@ public final class WriteRelay {
     }
     Collections.rotate(order, turn);
     var rules =
-        new Race.Rules<>(
+        new Race.Rules<R>(
             worker -> wire.call(worker, method, request, TIMEOUT_MS),
             hedgeMs,
             hedgeMs,
@@ -78,10 +77,6 @@ public final class WriteRelay {
                 code == ErrorCode.UNAVAILABLE
                     || code == ErrorCode.OVERLOADED
                     || code == ErrorCode.INTERNAL);
-    return Race.run(wire, workers, order, rules).thenApply(Call.Saved::change);
-  }
-
-  private static String newKey() {
-    return UUID.randomUUID().toString();
+    return Race.run(wire, workers, order, rules);
   }
 }

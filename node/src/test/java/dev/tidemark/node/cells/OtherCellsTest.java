@@ -11,10 +11,14 @@ import dev.tidemark.core.protocol.UploadEpoch;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.cells.CellProtocol.Written;
+import dev.tidemark.node.relay.Arrival;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
+import dev.tidemark.wire.WorkerProtocol.Sealed;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,10 +30,11 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class OtherCellsTest {
   private static final Home EAST = Home.in("east");
+  private static final long SHOP = 7;
 
   private final Wire wire = new Wire("n1", 1, WireOptions.DEFAULT);
   private final CoordinatorLink link = new CoordinatorLink(wire, List.of(), _ -> {});
-  private final List<Long> stamps = new CopyOnWriteArrayList<>();
+  private final List<Stamp> stamps = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> awake = new CompletableFuture<>();
   private volatile long epoch = 3;
   private OtherCells others;
@@ -51,19 +56,48 @@ class OtherCellsTest {
 
   @Test
   void aWriteIsRefusedUntilItsCellHasAnswered() {
-    assertThatThrownBy(others.write(EAST, "shop", "k", new byte[0])::join)
+    assertThatThrownBy(write(false)::join)
         .cause()
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     assertThat(stamps).isEmpty();
-    assertThat(others.epochs.askedAll()).isFalse();
+    assertThat(others.stampers.isReady()).isFalse();
   }
 
   @Test
-  void aSpareCopyOfAWriteBearsTheEpochOfTheFirst() {
+  void everyCopyOfAWriteBearsTheEpochOfTheFirst() throws InterruptedException {
+    awaitReady();
+    assertThat(write(false).join()).isEqualTo(3);
+    assertThat(stamps).containsExactly(new Stamp(3, 0), new Stamp(3, 0), new Stamp(3, SHOP));
+  }
+
+  @Test
+  void anAbandonedWriteIsNotSentAgainForANewerCollection() throws InterruptedException {
+    awaitReady();
+    assertThatThrownBy(write(true)::join).hasMessageContaining("hung up");
+    assertThat(stamps).containsOnly(new Stamp(3, 0));
+  }
+
+  private void awaitReady() throws InterruptedException {
     awake.complete(null);
-    greet().join();
-    assertThat(others.write(EAST, "shop", "k", new byte[0]).join().change()).isEqualTo(2);
-    assertThat(stamps).containsExactly(3L, 3L);
+    do {
+      greet().join();
+      Thread.sleep(50);
+    } while (!others
+        .stampers
+        .save(EAST.cell(), arrival(false), _ -> completedFuture(new Sealed(1, false, 0)))
+        .handle((_, failure) -> failure == null)
+        .join());
+  }
+
+  private CompletableFuture<Long> write(boolean abandoned) {
+    return others.stampers.save(
+        EAST.cell(),
+        arrival(abandoned),
+        stamp -> others.write(EAST, "shop", "k", new byte[0], stamp).thenApply(Written::reply));
+  }
+
+  private static Arrival arrival(boolean abandoned) {
+    return new Arrival(System.nanoTime(), () -> abandoned);
   }
 
   private CompletableFuture<?> greet() {
@@ -83,10 +117,11 @@ class OtherCellsTest {
   }
 
   /** The sender is paused for many epochs during the first copy, and hears of them on waking. */
-  private CompletableFuture<CellProtocol.Saved> save(CellProtocol.Write write) {
-    stamps.add(write.epoch());
+  private CompletableFuture<Written> save(CellProtocol.Write write) {
+    stamps.add(write.stamp());
     if (stamps.size() > 1) {
-      return completedFuture(new CellProtocol.Saved(stamps.size(), EAST));
+      long newer = write.stamp().newestCollection() < SHOP ? SHOP : 0;
+      return completedFuture(new Written(new Sealed(stamps.size(), false, newer), EAST));
     }
     epoch = 40;
     return greet()

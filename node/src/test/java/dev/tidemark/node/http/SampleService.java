@@ -32,6 +32,7 @@ import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
+import dev.tidemark.node.relay.Arrival;
 import dev.tidemark.node.search.Waiter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -119,7 +120,8 @@ class SampleService implements HttpService {
   }
 
   @Override
-  public CompletableFuture<Long> write(String collection, String key, byte[] rows) {
+  public CompletableFuture<Long> write(
+      String collection, String key, byte[] rows, Arrival arrival) {
     asked.add(key + " " + new String(rows, StandardCharsets.UTF_8));
     return CompletableFuture.completedFuture(41L);
   }

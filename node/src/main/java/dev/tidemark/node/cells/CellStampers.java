@@ -3,11 +3,13 @@ package dev.tidemark.node.cells;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.UploadEpoch;
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.relay.Arrival;
+import dev.tidemark.node.relay.Stamper;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.KnownEpoch;
 import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WorkerProtocol.Sealed;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,16 +19,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Keeps up with the other cells' upload epochs, by greeting each cell once an epoch. To ask when a
- * write is in hand would be too late: the write may have waited in this node for many epochs.
+ * A {@link Stamper} for each other cell, which is greeted once an upload epoch to learn that epoch.
+ * To ask when a write is in hand would be too late: the write may have waited in this node for many
+ * epochs.
  */
-final class CellEpochs {
+final class CellStampers {
   private static final long TICK_MS = 1_000;
 
   private final class Other {
     final KnownEpoch epoch = new KnownEpoch(wire.eventLoop());
+    final Stamper stamper = new Stamper(epoch);
     volatile long dueAtMs;
     CompletableFuture<?> greeting = CompletableFuture.completedFuture(null);
+
+    boolean isReadyOrSilent() {
+      return epoch.latest() == null || stamper.isReady();
+    }
   }
 
   private final Wire wire;
@@ -38,11 +46,11 @@ final class CellEpochs {
 
   private volatile boolean askedAll;
 
-  /** A node that has served on its own stays ready when a cell joins. */
-  private volatile boolean wasAlone;
+  /** Once set it stays so, or every node would leave its load balancer when a cell joins. */
+  private volatile boolean ready;
 
   /** {@code greet} greets a node of the named cell, and passes its answer to {@link #heard}. */
-  CellEpochs(Wire wire, CoordinatorLink link, Function<String, CompletableFuture<?>> greet) {
+  CellStampers(Wire wire, CoordinatorLink link, Function<String, CompletableFuture<?>> greet) {
     this.wire = wire;
     this.link = link;
     this.greet = greet;
@@ -52,7 +60,9 @@ final class CellEpochs {
   private void tick() {
     Cells cells = link.cells();
     if (cells == null || cells.all().isEmpty()) {
-      wasAlone |= cells == null && link.epoch().latest() != null;
+      if (cells == null && link.epoch().latest() != null) {
+        ready = true;
+      }
       return;
     }
     List<CellId> ids =
@@ -81,26 +91,27 @@ final class CellEpochs {
             });
   }
 
-  /** A write has failed, perhaps because its stamp was too old. */
-  void doubt(String cell) {
-    find(cell).ifPresent(other -> other.dueAtMs = 0);
+  /** Whether, since this node started, it has been able to stamp for every cell that answers. */
+  boolean isReady() {
+    if (askedAll && others.values().stream().allMatch(Other::isReadyOrSilent)) {
+      ready = true;
+    }
+    return ready || link.cells() == null;
   }
 
-  /** Whether, since this node started, every cell has once answered it or failed to. */
-  boolean askedAll() {
-    return askedAll || wasAlone || link.cells() == null;
-  }
-
-  /** The {@link KnownEpoch#stamp} for a write to that cell. */
-  CompletableFuture<Long> stamp(String cell) {
-    return find(cell)
-        .map(other -> other.epoch.stamp())
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () ->
-                CompletableFuture.failedFuture(
-                    new TidemarkException(
-                        ErrorCode.UNAVAILABLE, "none of its nodes has answered this one yet")));
+  /** As {@link Stamper#save}. A write that fails may have had too old a stamp. */
+  CompletableFuture<Long> save(
+      String cell, Arrival arrival, Function<Stamp, CompletableFuture<Sealed>> send) {
+    Other other = find(cell).orElseGet(Other::new);
+    return other
+        .stamper
+        .save(arrival, send)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                other.dueAtMs = 0;
+              }
+            });
   }
 
   private Optional<Other> find(String cell) {

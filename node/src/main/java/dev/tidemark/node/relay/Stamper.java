@@ -1,0 +1,56 @@
+package dev.tidemark.node.relay;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.KnownEpoch;
+import dev.tidemark.wire.WorkerProtocol.Sealed;
+import dev.tidemark.wire.WorkerProtocol.Stamp;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * Puts a {@link Stamp} on the writes that this node takes from clients for one cell.
+ *
+ * <p>It hears of a new collection only when a worker turns a write back. It then sends the write
+ * again if the client still waits, which nobody does for a spare copy of one that has been
+ * answered.
+ */
+public final class Stamper {
+  private final KnownEpoch epoch;
+  private final AtomicLong newestCollection = new AtomicLong();
+
+  public Stamper(KnownEpoch epoch) {
+    this.epoch = epoch;
+  }
+
+  /** Whether a write that arrived now could be stamped. */
+  public boolean isReady() {
+    return epoch.before(System.nanoTime()).isPresent();
+  }
+
+  /** Gives the write's change. {@code send} may make several copies, all with the one stamp. */
+  public CompletableFuture<Long> save(
+      Arrival arrival, Function<Stamp, CompletableFuture<Sealed>> send) {
+    return epoch
+        .before(arrival.readNanos())
+        .map(known -> send.apply(new Stamp(known, newestCollection.get())))
+        .orElseGet(() -> unavailable("the write came before this node had heard from the cell"))
+        .thenCompose(
+            reply -> {
+              if (reply.newerCollection() == 0) {
+                return completedFuture(reply.change());
+              }
+              newestCollection.accumulateAndGet(reply.newerCollection(), Math::max);
+              return arrival.abandoned().getAsBoolean()
+                  ? unavailable("the client has hung up")
+                  : save(arrival, send);
+            });
+  }
+
+  private static <T> CompletableFuture<T> unavailable(String why) {
+    return CompletableFuture.failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, why));
+  }
+}
