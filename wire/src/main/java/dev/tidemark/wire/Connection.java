@@ -132,6 +132,10 @@ public final class Connection {
     return greeted;
   }
 
+  boolean isCalling() {
+    return calling.get() > 0;
+  }
+
   Set<Integer> ownTopics() {
     return handlers.topics.keySet();
   }

@@ -23,6 +23,16 @@ final class Dialer {
     return known != null && !known.isClosed() ? known : redial();
   }
 
+  /** Closes it unless a call awaits its reply, and says whether it did. */
+  boolean closeIfQuiet() {
+    Connection known = connection;
+    boolean quiet = known == null || !known.isCalling();
+    if (quiet) {
+      close();
+    }
+    return quiet;
+  }
+
   void close() {
     Connection known = connection;
     if (known != null) {

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +46,7 @@ public final class Wire implements AutoCloseable {
   private final Faults faults = new Faults();
   private final EventLoopGroup eventLoops;
   private final EventLoopGroup linkLoops;
-  private final Map<EventLoop, Map<String, Dialer>> pools = new LinkedHashMap<>();
+  private final Map<EventLoop, Pool> pools = new LinkedHashMap<>();
   private final long startNanos = System.nanoTime();
 
   /**
@@ -62,7 +61,11 @@ public final class Wire implements AutoCloseable {
     eventLoops = newLoops(threads, "wire");
     linkLoops = newLoops(1, "link");
     for (EventExecutor loop : eventLoops) {
-      pools.put((EventLoop) loop, new ConcurrentHashMap<>());
+      var pool = new Pool(address -> dialer(address, (EventLoop) loop, NO_HANDLERS));
+      pools.put((EventLoop) loop, pool);
+      var _ =
+          loop.scheduleWithFixedDelay(
+              pool::sweep, Pool.SWEEP_SECONDS, Pool.SWEEP_SECONDS, TimeUnit.SECONDS);
     }
     Path file = options.faultsFile();
     if (file != null) {
@@ -162,13 +165,7 @@ public final class Wire implements AutoCloseable {
 
   /** The pooled connection to {@code address}, which may still be opening. Don't keep it. */
   public Connection connection(String address) {
-    EventLoop loop = loopFor(address);
-    Map<String, Dialer> pool = Objects.requireNonNull(pools.get(loop));
-    Dialer dialer = pool.get(address);
-    if (dialer == null) {
-      dialer = pool.computeIfAbsent(address, _ -> dialer(address, loop, NO_HANDLERS));
-    }
-    return dialer.connection();
+    return Objects.requireNonNull(pools.get(loopFor(address))).connection(address);
   }
 
   /** The caller's own event loop if it is on one, so that scheduling there wakes no thread. */

@@ -1,0 +1,55 @@
+package dev.tidemark.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * One event loop's connections to other processes. Any node may forward to any other, so without an
+ * end to unused connections their keep-alives would grow with the square of the cluster's size.
+ */
+final class Pool {
+  static final long SWEEP_SECONDS = 30;
+  static final int IDLE_SWEEPS = 2;
+
+  private static final class Pooled {
+    final Dialer dialer;
+    volatile int idleSweeps;
+
+    Pooled(Dialer dialer) {
+      this.dialer = dialer;
+    }
+  }
+
+  private final Function<String, Pooled> dial;
+  private final Map<String, Pooled> pooled = new ConcurrentHashMap<>();
+
+  /** Out of the pool, but left open for a sweep in case a caller had just taken one. */
+  private final List<Dialer> retired = new ArrayList<>();
+
+  Pool(Function<String, Dialer> dial) {
+    this.dial = dial.andThen(Pooled::new);
+  }
+
+  Connection connection(String address) {
+    Pooled found = pooled.computeIfAbsent(address, dial);
+    found.idleSweeps = 0;
+    return found.dialer.connection();
+  }
+
+  /** To be called by one thread, every {@link #SWEEP_SECONDS}. */
+  void sweep() {
+    retired.removeIf(Dialer::closeIfQuiet);
+    pooled.forEach(
+        (address, each) -> {
+          int idle = each.idleSweeps + 1;
+          each.idleSweeps = idle;
+          if (idle > IDLE_SWEEPS) {
+            pooled.remove(address);
+            retired.add(each.dialer);
+          }
+        });
+  }
+}
