@@ -1,6 +1,7 @@
 package dev.tidemark.node;
 
 import dev.tidemark.core.entry.Entry;
+import dev.tidemark.core.protocol.Timing;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -29,9 +30,10 @@ final class ControlLoop implements Executor, AutoCloseable {
   /** Set while a burst is due or under way, and before {@link #start}. */
   private final AtomicBoolean claimed = new AtomicBoolean(true);
 
+  private final AtomicBoolean hurried = new AtomicBoolean();
   private volatile boolean closed;
 
-  /** {@code advance} runs after each burst of events, and at least every {@link Entry#TICK_MS}. */
+  /** {@code advance} runs after each burst of events, and at least every {@link Timing#TICK_MS}. */
   ControlLoop(EventLoop loop, Runnable advance) {
     this.loop = loop;
     this.advance = advance;
@@ -41,14 +43,19 @@ final class ControlLoop implements Executor, AutoCloseable {
     loop.execute(this::burst);
     var _ =
         loop.scheduleWithFixedDelay(
-            () -> {
-              if (claimed.compareAndSet(false, true)) {
-                burst();
-              }
-            },
-            Entry.TICK_MS,
-            Entry.TICK_MS,
-            TimeUnit.MILLISECONDS);
+            this::wake, Timing.TICK_MS, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Has {@code advance} run within {@link Entry#TICK_MS}. An idle node is spared those ticks. */
+  void hurry() {
+    if (!hurried.get() && hurried.compareAndSet(false, true)) {
+      Runnable tick =
+          () -> {
+            hurried.set(false);
+            wake();
+          };
+      var _ = loop.schedule(tick, Entry.TICK_MS, TimeUnit.MILLISECONDS);
+    }
   }
 
   @Override

@@ -85,6 +85,11 @@ final class KeeperShell implements ViewKeeper.Io<Slice>, AutoCloseable {
     control.start();
   }
 
+  /** A search has asked another node, and may have to be hedged. */
+  void watchSearches() {
+    control.hurry();
+  }
+
   private void received(ToPeer message) {
     control.offer(() -> keeper.receive(LEADER, message));
   }
@@ -94,6 +99,9 @@ final class KeeperShell implements ViewKeeper.Io<Slice>, AutoCloseable {
     if (nowMs - entryTickMs >= Entry.TICK_MS) {
       entryTickMs = nowMs;
       entry.advance(nowMs);
+    }
+    if (entry.runningSearches() > 0) {
+      control.hurry();
     }
     keeper.advance(nowMs);
     if (!keeper.caughtUp()) {

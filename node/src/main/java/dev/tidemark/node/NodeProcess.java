@@ -77,7 +77,8 @@ public final class NodeProcess implements AutoCloseable {
     Directory directory = shell.keeper.directory();
     var shards = new ShardServer(config.id(), shell.keeper, pool);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
-    var searches = new SearchService(wire, entry, directory, shards, pool, forwarder);
+    var searches =
+        new SearchService(wire, entry, directory, shards, pool, forwarder, shell::watchSearches);
 
     var writes = new WriteRelay(wire, directory);
     var local =

@@ -43,14 +43,17 @@ public final class SearchService {
   private final Directory directory;
   private final ShardServer shards;
   private final Forwarder forwarder;
+  private final Runnable askedAnother;
 
+  /** {@code askedAnother} must see to it that the entry is told the time promptly. */
   public SearchService(
       Wire wire,
       Entry entry,
       Directory directory,
       ShardServer shards,
       SearchPool pool,
-      Forwarder forwarder) {
+      Forwarder forwarder,
+      Runnable askedAnother) {
     wire.eventLoops()
         .forEach(loop -> intakes.put((EventLoop) loop, new Intake((EventLoop) loop, shards)));
     this.pool = pool;
@@ -59,6 +62,7 @@ public final class SearchService {
     this.directory = directory;
     this.shards = shards;
     this.forwarder = forwarder;
+    this.askedAnother = askedAnother;
   }
 
   /** Queues a client's search on the calling event loop. */
@@ -192,6 +196,7 @@ public final class SearchService {
       }
       long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
       var message = new ShardServer.Request(collection, ask.views(), request, leftMs);
+      askedAnother.run();
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 
