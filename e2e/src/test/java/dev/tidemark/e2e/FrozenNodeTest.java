@@ -1,61 +1,59 @@
 package dev.tidemark.e2e;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static dev.tidemark.e2e.Revised.COLLECTIONS;
+import static dev.tidemark.e2e.Revised.assertAllAt;
+import static dev.tidemark.e2e.Revised.path;
+import static dev.tidemark.e2e.Revised.read;
+import static dev.tidemark.e2e.Revised.rows;
+import static dev.tidemark.e2e.Revised.save;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
 /**
- * A write that waits in a frozen node until the catalog has forgotten its key is not saved again
- * over later rows. Epochs are short, so the freeze is too brief for a node's clock to give it away.
+ * A write that waits in a frozen node is not saved again over later rows. Epochs are short, so the
+ * freeze is too brief for a node's clock to give it away.
  *
  * <p>The collections are in the first cell, and {@code n1} is never frozen.
  */
 class FrozenNodeTest {
-  private static final int EPOCH_MS = 500;
+  /**
+   * A freeze must end before the node's connections are given up, after 8 s of silence. That would
+   * discard the copies in them, and the test would pass without a stamp.
+   */
+  private static final int EPOCH_MS = 250;
 
-  /** A name picks the worker of a collection's small writes, and these pick one each. */
-  private static final List<String> COLLECTIONS = List.of("frozen0", "frozen1");
-
-  /** A forwarding node draws a node for each write, so it takes several to reach a given one. */
-  private static final int ROWS_EACH = 6;
+  /** Late, which shortens the freeze, but within the time for which a retry is the same change. */
+  private static final int RETRY_AFTER_EPOCHS = Catalog.OPEN_EPOCHS / 2;
 
   /** Time for a node to pass a write on, and too little for it to hedge. */
   private static final Duration PASSING_ON = Duration.ofMillis(400);
 
-  /** Time for a woken process to do what nobody is waiting for. */
-  private static final int LINGER_EPOCHS = 4;
+  /** Time for a woken process to hear the news, and to do what nobody is waiting for. */
+  private static final int LINGER_EPOCHS = 6;
 
   private static LocalCluster cluster;
   private static Http healthy;
-
-  private record Row(String collection, String id) {
-    Http.Reply write(Http through, int rev) {
-      String body = "{\"id\": \"%s\", \"rev\": %d}".formatted(id, rev);
-      return through.post(path(collection) + "/rows", body, "Idempotency-Key", id + "-" + rev);
-    }
-
-    Row save(Http through, int rev) {
-      Eventually.holds(() -> write(through, rev).ok());
-      return this;
-    }
-  }
 
   @BeforeAll
   static void start() {
@@ -67,10 +65,12 @@ class FrozenNodeTest {
             .arguments(Role.COORDINATOR, "--epoch-ms=" + EPOCH_MS)
             .start();
     healthy = http("n1");
-    for (String name : COLLECTIONS) {
-      String definition = "{\"shards\": 1, \"cell\": \"first\", \"fields\": {\"rev\": \"long\"}}";
-      Eventually.holds(() -> healthy.put(path(name), definition).ok());
-    }
+    Revised.createCollections(healthy);
+  }
+
+  @BeforeEach
+  void recover() {
+    Revised.awaitHealth(cluster);
   }
 
   @AfterEach
@@ -83,91 +83,110 @@ class FrozenNodeTest {
     cluster.close();
   }
 
+  /** Cases share a freeze, and a row's id names its case. */
   @Test
-  void aWriteInTheSocketOfAFrozenNode() {
-    List<Row> rows = rows("socket", "n2");
-    cluster.process("n2").pause();
-    outlive(rows, send(rows, "n2"), "n2");
-  }
+  void writesThatOutliveTheirKeysInAFrozenNode() throws IOException {
+    List<Revised> hedged = rows("hedged-on-waking", http("n2"));
+    List<Revised> unread = rows("in-socket", http("n2"));
+    List<Revised> forwarded = rows("forwarded-to-frozen-node", http("cell2-n1"));
+    var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late");
+    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow));
+    long saved = saveTwins(all);
 
-  @Test
-  void aWriteThatANodeHedgesOnWaking() {
-    List<Row> rows = rows("hedge", "n2");
     cluster.process("w1").pause();
-    var replies = send(rows, "n2");
+    var hedgedReplies = send(hedged, "n2");
     cluster.process("n2").pause();
-    outlive(rows, replies, "n2");
-  }
-
-  @Test
-  void aWriteInTheSocketOfAFrozenNodeOfAnotherCell() {
-    List<Row> rows = rows("far-socket", "cell2-n1");
-    cluster.process("cell2-n1").pause();
-    outlive(rows, send(rows, "cell2-n1"), "cell2-n1");
-  }
-
-  @Test
-  void aWriteThatANodeOfAnotherCellHedgesOnWaking() {
-    List<Row> rows = rows("far-hedge", "cell2-n1");
-    cluster.process("n2").pause();
-    var replies = send(rows, "cell2-n1");
-    cluster.process("cell2-n1").pause();
-    outlive(rows, replies, "cell2-n1");
-  }
-
-  @Test
-  void aWriteThatAnotherCellForwardedToAFrozenNode() {
-    List<Row> rows = rows("forwarded", "cell2-n1");
-    cluster.process("n2").pause();
-    outlive(rows, send(rows, "cell2-n1"), "n2");
-  }
-
-  /** New rows at revision 0. Saving them opens the node's connections. */
-  private static List<Row> rows(String prefix, String node) {
-    Eventually.holds(
-        () -> {
-          JsonNode status = healthy.get("/v1/cluster").ok();
-          assertThat(status.path("nodes_up").asInt()).isEqualTo(cluster.nodes().size());
-          assertThat(status.path("workers").asInt())
-              .isEqualTo(cluster.processes(Role.WORKER).size());
-        });
-    try (var client = Clusters.client(cluster)) {
-      COLLECTIONS.forEach(name -> Eventually.settled(client, name));
+    var replies = concat(hedgedReplies, send(forwarded, "cell2-n1"), send(unread, "n2"));
+    try (Socket unfinished = sendAllButLastByte(slow, "n2")) {
+      outlive(all, saved, "n2", replies);
+      assertThat(finish(unfinished)).matches("HTTP/1.1 (200|503) .*");
     }
-    List<Row> rows =
-        COLLECTIONS.stream()
-            .flatMap(name -> IntStream.range(0, ROWS_EACH).mapToObj(i -> new Row(name, prefix + i)))
-            .toList();
-    save(rows, http(node), 0);
-    return rows;
+    assertAllAt(2, all, healthy);
+  }
+
+  @Test
+  void writesThatOutliveTheirKeysInAFrozenNodeOfAnotherCell() {
+    List<Revised> hedged = rows("far-hedged-on-waking", http("cell2-n1"));
+    List<Revised> unread = rows("far-in-socket", http("cell2-n1"));
+    List<Revised> all = concat(hedged, unread);
+    long saved = saveTwins(all);
+
+    cluster.process("n2").pause();
+    var hedgedReplies = send(hedged, "cell2-n1");
+    cluster.process("cell2-n1").pause();
+    outlive(all, saved, "cell2-n1", concat(hedgedReplies, send(unread, "cell2-n1")));
+    assertAllAt(2, all, healthy);
+  }
+
+  /** The retry's stamp is still open when the epoch in which its twin was saved has closed. */
+  @Test
+  void aRetryThatIsSentLongAfterItsTwinWasSaved() {
+    List<Revised> rows = rows("late-retry", http("n2"));
+    long saved = saveTwins(rows);
+
+    cluster.process("n2").pause();
+    var replies = send(rows, "n2");
+    save(rows, healthy, 2);
+    writeUntilAfter(saved + Catalog.OPEN_EPOCHS + 1, healthy);
+    wake("n2", replies);
+
+    assertAllAt(2, rows, healthy);
+  }
+
+  /** Saves revision 1 and lets its keys age. Gives an epoch by which it was saved. */
+  private static long saveTwins(List<Revised> rows) {
+    save(rows, healthy, 1);
+    long saved = epoch();
+    writeUntilAfter(saved + RETRY_AFTER_EPOCHS, healthy);
+    return saved;
+  }
+
+  /** Saves revision 2, and wakes the node once the keys of revision 1 are gone. */
+  private void outlive(
+      List<Revised> rows, long saved, String frozen, List<CompletableFuture<Http.Reply>> waiting) {
+    long sent = epoch();
+    save(rows, healthy, 2);
+    writeUntilAfter(Math.max(saved + Receipts.KEPT_EPOCHS, sent + Catalog.OPEN_EPOCHS), healthy);
+
+    wake(frozen, waiting);
+    wakeAll();
+    writeUntilAfter(epoch() + LINGER_EPOCHS, http(frozen));
   }
 
   /** Sends revision 1 of each row, once. */
-  private static List<CompletableFuture<Http.Reply>> send(List<Row> rows, String node) {
-    var replies = startEach(rows, row -> row.write(http(node), 1));
+  private static List<CompletableFuture<Http.Reply>> send(List<Revised> rows, String node) {
+    var replies = Revised.startEach(rows, row -> row.write(http(node), 1));
     Clock.sleep(PASSING_ON);
     return replies;
   }
 
-  /** Saves the waiting writes and then later ones, and wakes the node once their keys are gone. */
-  private static void outlive(
-      List<Row> rows, List<CompletableFuture<Http.Reply>> waiting, String frozen) {
-    save(rows, healthy, 1);
-    save(rows, healthy, 2);
-    writeForEpochs(healthy, Catalog.OPEN_EPOCHS + 2);
+  private static Socket sendAllButLastByte(Revised row, String node) throws IOException {
+    URI url = cluster.process(node).url();
+    String body = row.body(1);
+    byte[] request =
+        "POST %s/rows HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(path(row.collection()), url.getAuthority(), row.key(1), body.length(), body)
+            .getBytes(UTF_8);
+    var socket = new Socket(url.getHost(), url.getPort());
+    socket.setSoTimeout(Math.toIntExact(Eventually.LIMIT.toMillis()));
+    socket.getOutputStream().write(request, 0, request.length - 1);
+    return socket;
+  }
 
-    cluster.process(frozen).resume();
+  /** Sends the last byte, and gives the reply's status line. */
+  private static String finish(Socket socket) throws IOException {
+    socket.getOutputStream().write('}');
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+  }
+
+  private static void wake(String node, List<CompletableFuture<Http.Reply>> waiting) {
+    cluster.process(node).resume();
     assertThat(waiting.stream().map(reply -> reply.join().status())).isSubsetOf(200, 503);
-    cluster.processes().forEach(LocalProcess::resume);
-    writeForEpochs(http(frozen), LINGER_EPOCHS);
-
-    assertThat(rows).filteredOn(row -> revision(row) != 2).as("rows that went back").isEmpty();
   }
 
   /** An idle worker's epoch would be closed, which by luck refuses the first write that it gets. */
-  private static void writeForEpochs(Http through, int epochs) {
-    List<Row> others = COLLECTIONS.stream().map(name -> new Row(name, "other")).toList();
-    long last = epoch() + epochs;
+  private static void writeUntilAfter(long last, Http through) {
+    List<Revised> others = COLLECTIONS.stream().map(name -> new Revised(name, "other")).toList();
     for (long now = epoch(); now <= last; now = epoch()) {
       save(others, through, Math.toIntExact(now));
       Clock.sleep(Duration.ofMillis(EPOCH_MS / 2));
@@ -180,34 +199,16 @@ class FrozenNodeTest {
         .asLong();
   }
 
-  private static int revision(Row row) {
-    String path = path(row.collection());
-    JsonNode saved = read(() -> healthy.get(path)).required("saved");
-    String search = "{\"ids\": [\"%s\"], \"min_change\": %s}".formatted(row.id(), saved);
-    return read(() -> healthy.post(path + "/search", search)).requiredAt("/hits/0/row/rev").asInt();
-  }
-
-  private static JsonNode read(Supplier<Http.Reply> call) {
-    var body = new AtomicReference<JsonNode>();
-    Eventually.holds(() -> body.set(call.get().ok()));
-    return body.get();
-  }
-
-  private static void save(List<Row> rows, Http through, int rev) {
-    startEach(rows, row -> row.save(through, rev)).forEach(CompletableFuture::join);
-  }
-
-  private static <T> List<CompletableFuture<T>> startEach(List<Row> rows, Function<Row, T> call) {
-    return rows.stream()
-        .map(row -> supplyAsync(() -> call.apply(row), Thread::startVirtualThread))
-        .toList();
+  @SafeVarargs
+  private static <T> List<T> concat(List<T>... lists) {
+    Stream.Builder<T> all = Stream.builder();
+    for (List<T> list : lists) {
+      list.forEach(all);
+    }
+    return all.build().toList();
   }
 
   private static Http http(String node) {
     return new Http(cluster.process(node).url());
-  }
-
-  private static String path(String collection) {
-    return "/v1/collections/" + collection;
   }
 }
