@@ -17,6 +17,10 @@ failover and two promotions.
 
 **Healing must end in stillness.** Promise 5 alone would pass a planner that compacts for ever. The
 stricter check, that each node holds exactly current and status says settled, found bugs 4 and 6.
+It gives background work a minute whatever its size. At eb6a3aa, seed 4371 was the one of 20,000 that
+missed it, by a second. A client had twice ordered a rewrite of 11.6 GB just before the healing, and
+that went through steadily at the speed of one node's link. Every seal had been in service for a
+minute, so promise 5 held. Neither the check nor the planner was changed, and the seed still fails.
 
 **Mutants, not options.** Rewriting messages can fake some naive policies, but then the test
 re-implements the planner. Recompiling one changed file takes a second or two and tests the real
