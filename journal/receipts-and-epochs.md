@@ -53,9 +53,11 @@ Wrong guess: that a stamp is never later than the epoch in which its twin is sav
 | The request's last byte comes after the ten seconds. | The stamp goes by when its first bytes were read. |
 | The collection is dropped and made again while a copy waits. A second's pause is enough. | The stamp also names the newest collection that the node has written to. |
 
-For that last one, receipts by name would drop, or refuse, the rows of someone who makes a collection again and loads it with the same keys. Binding a write to the id in the node's directory would refuse the first write after each create, since the news trails the answer. Instead the worker turns the write back with the new id, and the node sends it again if it still has a client. That is one more round trip for each node and new collection, at most.
+For that last one, receipts by name would drop, or refuse, the rows of someone who makes a collection again and loads it with the same keys. Binding a write to the id in the node's directory would refuse the first write after each create, since the news trails the answer. Instead the worker turns the write back with the new id, and the node sends it again if it still has a client. That is one more round trip for the writes of a new collection's first ten seconds.
 
-What is left is the window of any idempotency key. A client's own duplicate is a new write if it takes twenty minutes to reach a node, or if the client still waits for it after the collection has been made again.
+A second check found two more. The first write that was turned back taught the node the new id, and the others in its sockets then bore that: 248 of 300 went back. So that number waits ten seconds too, in the same `Hindsight`. And the time was taken when the headers were whole, and not at their first bytes.
+
+What is left is the window of any idempotency key. A client's own duplicate is a new write if it takes twenty minutes to reach a node, or if the node has not seen the client hang up by the time that the collection has been made again.
 
 ## Two clusters in one store
 

@@ -90,16 +90,19 @@ class FrozenNodeTest {
     List<Revised> unread = rows("in-socket", http("n2"));
     List<Revised> forwarded = rows("forwarded-to-frozen-node", http("cell2-n1"));
     var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late");
-    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow));
+    var slower = new Revised(COLLECTIONS.getFirst(), "headers-late");
+    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower));
     long saved = saveTwins(all);
 
     cluster.process("w1").pause();
     var hedgedReplies = send(hedged, "n2");
     cluster.process("n2").pause();
     var replies = concat(hedgedReplies, send(forwarded, "cell2-n1"), send(unread, "n2"));
-    try (Socket unfinished = sendAllButLastByte(slow, "n2")) {
+    try (Unfinished inBody = begin(slow, "n2", 1);
+        Unfinished inHeaders = begin(slower, "n2", slower.body(1).length() + 4)) {
       outlive(all, saved, "n2", replies);
-      assertThat(finish(unfinished)).matches("HTTP/1.1 (200|503) .*");
+      assertThat(List.of(inBody.finish(), inHeaders.finish()))
+          .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
     }
     assertAllAt(2, all, healthy);
   }
@@ -160,7 +163,8 @@ class FrozenNodeTest {
     return replies;
   }
 
-  private static Socket sendAllButLastByte(Revised row, String node) throws IOException {
+  /** Sends a request but for its last bytes. */
+  private static Unfinished begin(Revised row, String node, int heldBack) throws IOException {
     URI url = cluster.process(node).url();
     String body = row.body(1);
     byte[] request =
@@ -169,14 +173,22 @@ class FrozenNodeTest {
             .getBytes(UTF_8);
     var socket = new Socket(url.getHost(), url.getPort());
     socket.setSoTimeout(Math.toIntExact(Eventually.LIMIT.toMillis()));
-    socket.getOutputStream().write(request, 0, request.length - 1);
-    return socket;
+    int sent = request.length - heldBack;
+    socket.getOutputStream().write(request, 0, sent);
+    return new Unfinished(socket, new String(request, sent, heldBack, UTF_8));
   }
 
-  /** Sends the last byte, and gives the reply's status line. */
-  private static String finish(Socket socket) throws IOException {
-    socket.getOutputStream().write('}');
-    return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+  private record Unfinished(Socket socket, String rest) implements AutoCloseable {
+    /** Sends the rest, and gives the reply's status line. */
+    String finish() throws IOException {
+      socket.getOutputStream().write(rest.getBytes(UTF_8));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
   }
 
   private static void wake(String node, List<CompletableFuture<Http.Reply>> waiting) {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -74,7 +73,6 @@ class RecreatedCollectionTest {
 
   /** So many that the node is still reading them when a worker has turned the first one back. */
   @Test
-  @Disabled("fails until finding 12 of journal/chaos.md is fixed")
   void attemptsThatTheJavaClientAbandonedInAPausedNode() {
     List<Revised> rows = rows("abandoned", http("n2"), 40);
     List<String> urls = List.of(http("n2").node().toString(), healthy.node().toString());

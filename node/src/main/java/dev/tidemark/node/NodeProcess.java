@@ -82,7 +82,13 @@ public final class NodeProcess implements AutoCloseable {
 
     var writes = new WriteRelay(wire, directory);
     var local =
-        new NodeService(config, shell, entry, searches, writes, new Stamper(shell.link.epoch()));
+        new NodeService(
+            config,
+            shell,
+            entry,
+            searches,
+            writes,
+            new Stamper(shell.link.epoch(), wire.eventLoop()));
     String bound =
         wire.listen(
             config.listen(),

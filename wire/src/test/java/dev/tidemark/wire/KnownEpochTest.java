@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class KnownEpochTest {
-  private static final long HALF_MS = KnownEpoch.DRAIN_MS / 2;
+  private static final long HALF_MS = Hindsight.DRAIN_MS / 2;
 
   private final EmbeddedChannel time = new EmbeddedChannel();
   private final KnownEpoch epoch = new KnownEpoch(time.eventLoop());

@@ -28,7 +28,7 @@ final class CellStampers {
 
   private final class Other {
     final KnownEpoch epoch = new KnownEpoch(wire.eventLoop());
-    final Stamper stamper = new Stamper(epoch);
+    final Stamper stamper = new Stamper(epoch, wire.eventLoop());
     volatile long dueAtMs;
     CompletableFuture<?> greeting = CompletableFuture.completedFuture(null);
 

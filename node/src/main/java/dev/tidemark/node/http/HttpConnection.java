@@ -49,6 +49,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static final class Exchange {
     final HttpRequest head;
+    final long readNanos;
     final long startNanos = System.nanoTime();
     HttpAdmission.@Nullable Admitted admitted;
     boolean keepAlive;
@@ -57,7 +58,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean refused;
     boolean written;
 
-    Exchange(HttpRequest head) {
+    Exchange(HttpRequest head, long readNanos) {
+      this.readNanos = readNanos;
       this.head = head;
       this.keepAlive = HttpUtil.isKeepAlive(head);
     }
@@ -66,13 +68,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpAdmission admission;
   private final HttpService service;
   private final Metrics metrics;
+  private final FirstBytes firstBytes;
   private final Deque<HttpObject> waiting = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> deadlineCheck;
   private long deadline = System.nanoTime() + CLIENT_NANOS;
   private boolean consuming;
 
-  HttpConnection(HttpAdmission admission, HttpService service, Metrics metrics) {
+  HttpConnection(
+      HttpAdmission admission, HttpService service, Metrics metrics, FirstBytes firstBytes) {
+    this.firstBytes = firstBytes;
     this.service = service;
     this.admission = admission;
     this.metrics = metrics;
@@ -95,6 +100,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof LastHttpContent) {
+      firstBytes.requestEnded();
+    }
     waiting.add((HttpObject) message);
     consume(context);
   }
@@ -125,7 +133,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
-    var started = new Exchange(head);
+    var started = new Exchange(head, firstBytes.readNanos());
     exchange = started;
     deadline = started.startNanos + CLIENT_NANOS;
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
@@ -210,7 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             current.head.headers(),
             admitted.grant(),
             admitted.body().finish(),
-            new Arrival(current.startNanos, () -> !context.channel().isActive()),
+            new Arrival(current.readNanos, () -> !context.channel().isActive()),
             waitedMs);
     CompletableFuture<Reply> outcome;
     try {

@@ -92,6 +92,8 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     connections.add(channel);
+    var firstBytes = new FirstBytes();
+    channel.pipeline().addLast(firstBytes);
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }
@@ -102,7 +104,9 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(64 << 10);
     channel
         .pipeline()
-        .addLast(new HttpServerCodec(limits), new HttpConnection(admission, service, metrics));
+        .addLast(
+            new HttpServerCodec(limits),
+            new HttpConnection(admission, service, metrics, firstBytes));
   }
 
   public int port() {

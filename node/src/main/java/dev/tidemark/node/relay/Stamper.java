@@ -4,11 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Hindsight;
 import dev.tidemark.wire.KnownEpoch;
 import dev.tidemark.wire.WorkerProtocol.Sealed;
 import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 
 /**
@@ -20,10 +21,11 @@ import java.util.function.Function;
  */
 public final class Stamper {
   private final KnownEpoch epoch;
-  private final AtomicLong newestCollection = new AtomicLong();
+  private final Hindsight newestCollection;
 
-  public Stamper(KnownEpoch epoch) {
+  public Stamper(KnownEpoch epoch, ScheduledExecutorService timer) {
     this.epoch = epoch;
+    this.newestCollection = new Hindsight(timer);
   }
 
   /** Whether a write that arrived now could be stamped. */
@@ -34,19 +36,24 @@ public final class Stamper {
   /** Gives the write's change. {@code send} may make several copies, all with the one stamp. */
   public CompletableFuture<Long> save(
       Arrival arrival, Function<Stamp, CompletableFuture<Sealed>> send) {
+    return save(arrival, newestCollection.before(arrival.readNanos()).orElse(0L), send);
+  }
+
+  private CompletableFuture<Long> save(
+      Arrival arrival, long collection, Function<Stamp, CompletableFuture<Sealed>> send) {
     return epoch
         .before(arrival.readNanos())
-        .map(known -> send.apply(new Stamp(known, newestCollection.get())))
+        .map(known -> send.apply(new Stamp(known, collection)))
         .orElseGet(() -> unavailable("the write came before this node had heard from the cell"))
         .thenCompose(
             reply -> {
               if (reply.newerCollection() == 0) {
                 return completedFuture(reply.change());
               }
-              newestCollection.accumulateAndGet(reply.newerCollection(), Math::max);
+              newestCollection.heard(reply.newerCollection(), Hindsight.DRAIN_MS);
               return arrival.abandoned().getAsBoolean()
                   ? unavailable("the client has hung up")
-                  : save(arrival, send);
+                  : save(arrival, reply.newerCollection(), send);
             });
   }
 
