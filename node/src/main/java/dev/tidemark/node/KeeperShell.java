@@ -85,7 +85,7 @@ final class KeeperShell implements ViewKeeper.Io<Slice>, AutoCloseable {
     control.start();
   }
 
-  /** A search has asked another node, and may have to be hedged. */
+  /** A search could not be answered at once, and may have to be hedged or timed out. */
   void watchSearches() {
     control.hurry();
   }

@@ -1,7 +1,6 @@
 package dev.tidemark.node.search;
 
 import io.netty.util.concurrent.FastThreadLocal;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,23 +15,22 @@ final class LoopTime {
 
   private static final long MAX_SAVED_NANOS = 2 * TURN_NANOS;
 
-  private static final FastThreadLocal<LoopTime> OF_THREAD =
-      new FastThreadLocal<>() {
-        @Override
-        protected LoopTime initialValue() {
-          return new LoopTime();
-        }
-      };
+  private static final FastThreadLocal<LoopTime> OF_THREAD = new FastThreadLocal<>();
 
   private long savedNanos;
   private long earnedUntilNanos = System.nanoTime();
 
-  /** The calling thread's, if it is an event loop that has time left. */
+  /** Lets the calling event loop search. That of the coordinators' link never does. */
+  static void grant() {
+    OF_THREAD.set(new LoopTime());
+  }
+
+  /** The calling thread's, if it may search and has time left. */
   static @Nullable LoopTime available(long nowNanos) {
-    if (!FastThreadLocalThread.currentThreadHasFastThreadLocal()) {
+    LoopTime time = OF_THREAD.getIfExists();
+    if (time == null) {
       return null;
     }
-    LoopTime time = OF_THREAD.get();
     time.savedNanos =
         Math.min(time.savedNanos + (nowNanos - time.earnedUntilNanos) / 2, MAX_SAVED_NANOS);
     time.earnedUntilNanos = nowNanos;

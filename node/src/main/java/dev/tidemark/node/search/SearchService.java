@@ -43,9 +43,9 @@ public final class SearchService {
   private final Directory directory;
   private final ShardServer shards;
   private final Forwarder forwarder;
-  private final Runnable askedAnother;
+  private final Runnable watch;
 
-  /** {@code askedAnother} must see to it that the entry is told the time promptly. */
+  /** {@code watch} must see to it that the entry is told the time promptly. */
   public SearchService(
       Wire wire,
       Entry entry,
@@ -53,16 +53,17 @@ public final class SearchService {
       ShardServer shards,
       SearchPool pool,
       Forwarder forwarder,
-      Runnable askedAnother) {
+      Runnable watch) {
     wire.eventLoops()
         .forEach(loop -> intakes.put((EventLoop) loop, new Intake((EventLoop) loop, shards)));
+    wire.eventLoops().forEach(loop -> loop.execute(LoopTime::grant));
     this.pool = pool;
     this.wire = wire;
     this.entry = entry;
     this.directory = directory;
     this.shards = shards;
     this.forwarder = forwarder;
-    this.askedAnother = askedAnother;
+    this.watch = watch;
   }
 
   /** Queues a client's search on the calling event loop. */
@@ -144,6 +145,9 @@ public final class SearchService {
 
     CompletableFuture<SearchResponse> start() {
       entry.search(collection, read, request.timeoutMs(), this, wire.nowMs());
+      if (!result.isDone()) {
+        watch.run();
+      }
       return result;
     }
 
@@ -196,7 +200,6 @@ public final class SearchService {
       }
       long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
       var message = new ShardServer.Request(collection, ask.views(), request, leftMs);
-      askedAnother.run();
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 
