@@ -17,15 +17,15 @@ Three things need a bounded memory of the past. A retry with the same key must b
 
 The catalog closes an epoch before the sweep may touch its files, so a slow clock only delays the sweep. Files that the catalog itself releases are deleted within seconds.
 
-Receipts are kept by epoch and go with it. Every file gets a receipt, and by the time that goes the file's epoch is closed, so there is no moment at which it could be committed twice. At first only a pipeline's files did, to halve the receipts. The layout review showed that a pipeline could then submit a worker's file again just as it was being deleted.
+Receipts are kept by epoch, at first for ten and [now for twenty](#a-stamp-on-every-write). Every file gets a receipt, and by the time that goes the file's epoch is closed, so there is no moment at which it could be committed twice. At first only a pipeline's files did, to halve the receipts. The layout review showed that a pipeline could then submit a worker's file again just as it was being deleted.
 
-At 4,000 seals a second, ten minutes are 2.4 million receipts. As objects in a hash map that is some 240 MB by estimate, copied for every snapshot. A closed epoch is instead one sorted array at 24 bytes a receipt, shared by the snapshots and both catalogs. Keys are hashed to 64 bits. A collision meets another digest and is refused as a conflict, so it loses nothing.
+At 4,000 seals a second, twenty minutes are 4.8 million receipts. As objects in a hash map that is some 480 MB by estimate, copied for every snapshot. A closed epoch is instead one sorted array at 24 bytes a receipt, shared by the snapshots and both catalogs. Keys are hashed to 64 bits. A collision meets another digest and is refused as a conflict, so it loses nothing.
 
 ## A seal that outlived its receipt
 
 Workers first named a seal's files with the epoch at the time of upload, and built again if that epoch had closed. Reading the write path showed what follows from it. A node hedges a write to a second worker, which saves it. The first is paused for over ten epochs, wakes, uploads under the new epoch and finds no receipt, so the old batch is saved again over later writes. No fault test had paused anything for that long.
 
-A seal now keeps the epoch in which it began, so its files close when its receipt goes. A request that waited in the paused worker's socket would begin late, but by then the node has dropped the silent connection, and a worker submits nothing for a caller that has hung up. What remains is the window of any idempotency key: a client's request that itself arrives over ten minutes after its twin was saved is a new write.
+A seal now keeps the epoch in which it began, so its files close before its receipt goes. A request that waited in the paused worker's socket would begin late, but by then the node has dropped the silent connection, and a worker submits nothing for a caller that has hung up. What remains is the window of any idempotency key: a client's request that itself arrives over ten minutes after its twin was saved is a new write.
 
 Cells made that window the system's own. A node hedges a write to a second node of the collection's cell, so a spare copy can wait in a paused node although the client sent the write once. That node wakes, dials a worker afresh, and no caller has hung up. The first fix (`PauseGuard`, last in 5f35c56) had a node that found a minute missing refuse writes for ten seconds, which empties its sockets. It missed a frozen machine whose monotonic clock stops with it.
 
@@ -57,7 +57,14 @@ For that last one, receipts by name would drop, or refuse, the rows of someone w
 
 A second check found two more. The first write that was turned back taught the node the new id, and the others in its sockets then bore that: 248 of 300 went back. So that number waits ten seconds too, in the same `Hindsight`. And the time was taken when the headers were whole, and not at their first bytes.
 
-What is left is the window of any idempotency key. A client's own duplicate is a new write if it takes twenty minutes to reach a node, or if the node has not seen the client hang up by the time that the collection has been made again.
+A third check, by reading, found two more. Neither was reproduced on processes, and each has a unit test.
+
+| hole | change |
+| --- | --- |
+| A write lies unread behind pipelined requests, one of which takes over ten seconds. | It dates from when its socket was last empty. Keeping the connection's first date instead would refuse a steady pipeliner after ten minutes. |
+| The first news of a cell was used after 100 ms, even by an old node that had just woken. | That wait is a tenth of the node's uptime, up to the ten seconds. The full wait for all would add ten seconds to every start. |
+
+What is left is the window of any idempotency key. A client's own duplicate is a new write if it takes twenty minutes to reach a node whole, or if the node has not seen the client hang up by the time that the collection has been made again. And the wait is an assumption about time: a machine that freezes with its clocks in a node's first second, before any news, has only 100 ms to read its sockets once it has woken and found the leader.
 
 ## Two clusters in one store
 

@@ -62,7 +62,7 @@ public final class CoordinatorLink implements AutoCloseable {
     this.loop = wire.linkLoop();
     this.receiver = receiver;
     this.wire = wire;
-    this.epoch = new KnownEpoch(loop);
+    this.epoch = new KnownEpoch(loop, wire::nowMs);
     coordinators.forEach(this::dial);
     redialling =
         loop.scheduleWithFixedDelay(

@@ -13,7 +13,8 @@ class KnownEpochTest {
   private static final long HALF_MS = Hindsight.DRAIN_MS / 2;
 
   private final EmbeddedChannel time = new EmbeddedChannel();
-  private final KnownEpoch epoch = new KnownEpoch(time.eventLoop());
+  private long uptimeMs;
+  private final KnownEpoch epoch = new KnownEpoch(time.eventLoop(), () -> uptimeMs);
 
   @BeforeEach
   void stopTheClock() {
@@ -29,6 +30,17 @@ class KnownEpochTest {
     pass(HALF_MS);
     pass(HALF_MS);
     assertThat(stamp()).contains(5L);
+  }
+
+  @Test
+  void anOldProcessReadsItsSocketsBeforeItUsesItsFirstNews() {
+    uptimeMs = TimeUnit.MINUTES.toMillis(20);
+    hear(20);
+    pass(HALF_MS);
+    pass(HALF_MS - 1);
+    assertThat(stamp()).isEmpty();
+    pass(1);
+    assertThat(stamp()).contains(20L);
   }
 
   @Test
@@ -69,8 +81,8 @@ class KnownEpochTest {
   private void hearFirst(long number) {
     hear(number);
     assertThat(stamp()).isEmpty();
-    pass(KnownEpoch.FIRST_DRAIN_MS / 2);
-    pass(KnownEpoch.FIRST_DRAIN_MS / 2);
+    pass(KnownEpoch.MIN_DRAIN_MS / 2);
+    pass(KnownEpoch.MIN_DRAIN_MS / 2);
   }
 
   private void hear(long number) {

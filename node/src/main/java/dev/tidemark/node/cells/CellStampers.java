@@ -27,7 +27,7 @@ final class CellStampers {
   private static final long TICK_MS = 1_000;
 
   private final class Other {
-    final KnownEpoch epoch = new KnownEpoch(wire.eventLoop());
+    final KnownEpoch epoch = new KnownEpoch(wire.eventLoop(), wire::nowMs);
     final Stamper stamper = new Stamper(epoch, wire.eventLoop());
     volatile long dueAtMs;
     CompletableFuture<?> greeting = CompletableFuture.completedFuture(null);

@@ -129,6 +129,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } finally {
       consuming = false;
     }
+    if (!waiting.isEmpty()) {
+      firstBytes.readingStopped();
+    }
     context.channel().config().setAutoRead(waiting.isEmpty());
   }
 
