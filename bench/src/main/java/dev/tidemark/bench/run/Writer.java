@@ -73,7 +73,7 @@ public final class Writer {
 
   /** Hands a batch over at {@code due}, and returns whether every entry came to serve it. */
   public boolean write(Subject subject, Write write, long due) {
-    Optional<WriteRecord.Batch> begun = subject.checker().writes().begin(write);
+    Optional<WriteRecord.Batch> begun = begin(subject, write);
     if (begun.isEmpty()) {
       shed(subject, due);
       return false;
@@ -91,6 +91,17 @@ public final class Writer {
       freshness.neverFinished(subject.name(), kind, due);
     }
     return served;
+  }
+
+  /** Waits for a free row, since unsaved batches can hold every row of a small collection. */
+  private Optional<WriteRecord.Batch> begin(Subject subject, Write write) {
+    while (true) {
+      Optional<WriteRecord.Batch> begun = subject.checker().writes().begin(write);
+      if (begun.isPresent() || run.schedule().isGraceOver()) {
+        return begun;
+      }
+      Clock.sleep(RETRY_PAUSE);
+    }
   }
 
   /** Counts a batch for which the generator had no room. */
