@@ -10,6 +10,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  *     seal number of every row; the rows of any other segment carry their own.
  */
 public record Segment(long id, long change, Origin origin, Content content) {
+  /** A gather takes any segment of up to this many rows. */
+  public static final int TINY_ROWS = 512;
+
   /** The kind of change that made a segment. */
   public enum Origin {
     @JsonProperty("seal")

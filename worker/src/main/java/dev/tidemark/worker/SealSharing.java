@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
@@ -35,9 +36,6 @@ final class SealSharing {
   static final int MAX_WRITES = 64;
   private static final long MAX_BYTES = 256 << 10;
 
-  /** A gather takes any segment of up to this many rows. */
-  private static final int MAX_ROWS = 512;
-
   /** Waits, as {@link Thread#sleep(Duration)} does. */
   interface Sleeper {
     void sleep(Duration duration) throws InterruptedException;
@@ -65,7 +63,7 @@ final class SealSharing {
   Call.Saved save(Write write) throws IOException {
     // A full node takes a seal of nothing but deletes, which other rows would spoil.
     if (write.bytes() > maxBytes(write.rules()) / 2
-        || write.rows().size() > MAX_ROWS / 2
+        || write.rows().size() > Segment.TINY_ROWS / 2
         || write.rows().stream().allMatch(Row::delete)) {
       return seal.apply(List.of(write));
     }
@@ -155,7 +153,7 @@ final class SealSharing {
 
     boolean fits(Write write) {
       return writes.size() < MAX_WRITES
-          && ids.size() + write.rows().size() <= MAX_ROWS
+          && ids.size() + write.rows().size() <= Segment.TINY_ROWS
           && bytes + write.bytes() <= maxBytes(first.rules())
           && write.rules().inEpoch(first.rules().uploadEpoch()).equals(first.rules())
           && writes.stream().noneMatch(other -> other.key().equals(write.key()))

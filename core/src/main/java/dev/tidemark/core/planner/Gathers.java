@@ -14,10 +14,7 @@ import java.util.Optional;
  * few hundred rows and a row is gathered only a few times.
  */
 final class Gathers {
-  /** A gather takes any segment of up to this many rows. */
-  private static final int TINY_ROWS = 512;
-
-  /** It takes a larger one only if that is at most this many times the rest. */
+  /** A gather takes a segment that is not tiny only if it is at most this many times the rest. */
   private static final int RATIO = 4;
 
   /** A backlog is cut into jobs of this many segments, so that all workers share it. */
@@ -47,13 +44,13 @@ final class Gathers {
 
   private static boolean isTinySeal(Piece piece) {
     return piece.segment().origin() == Segment.Origin.SEAL
-        && piece.content().rowCount() <= TINY_ROWS;
+        && piece.content().rowCount() <= Segment.TINY_ROWS;
   }
 
   /** Whether so many tiny segments wait that a gather would soon make them one. */
   static boolean areBehind(List<Piece> fresh, BuildRules rules) {
     return fresh.stream()
-            .filter(piece -> Tiers.rows(piece) <= TINY_ROWS)
+            .filter(piece -> Tiers.rows(piece) <= Segment.TINY_ROWS)
             .filter(piece -> Tiers.length(piece) <= rules.maxSpanningBytes() / MAX_INPUTS)
             .count()
         > MAX_INPUTS / 4;
@@ -94,7 +91,7 @@ final class Gathers {
     for (Piece piece : smallestFirst) {
       if (inputs.size() < most
           && bytes + Tiers.length(piece) <= tiers.rules.maxSpanningBytes()
-          && (tiers.starved || Tiers.rows(piece) <= Math.max(TINY_ROWS, RATIO * rows))) {
+          && (tiers.starved || Tiers.rows(piece) <= Math.max(Segment.TINY_ROWS, RATIO * rows))) {
         inputs.add(piece);
         rows += Tiers.rows(piece);
         bytes += Tiers.length(piece);
