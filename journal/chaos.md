@@ -104,6 +104,30 @@ Probes on real processes put a row back in three more ways on 087ce16, and in tw
 
 A rolling upgrade from 0.1.0 to fe774f9 (three coordinators, two workers, three nodes, in that order) kept all 1,430 acknowledged writes of three plain HTTP writers. Only a node that was itself restarting failed any, and the slowest took 1.3 s with its retries. A key from before the upgrade gave its old change through every node after every step.
 
+## Pipelined writes and a joining cell
+
+All on 77a2b91. Each run had 8 cores of its own.
+
+| seed | settings | minutes | faults | answers | batches | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7101 |  | 6.4 | 65 | 69,917 | 2,804 | clean |
+| 7102 |  | 6.8 | 53 | 73,802 | 1,757 | clean |
+| 7103 | --cells 2 | 7.8 | 48 | 83,435 | 5,176 | clean |
+| 200,000 to 219,999 | simulator | 1.0 | | | | clean |
+
+They took at most 38.0 s from healing to the newest version, and 30.2 s more to free the rest.
+
+One-off probes, which are not in the repository, ran on real processes with one coordinator a cell. One pipelined a write behind a search of 14 s, in 14 arrangements of three rows each. It stopped the node for 22 epochs of 250 ms, and meanwhile saved the twin and changed the row. On 602cf75, 21 of the 42 rows went back, and on 77a2b91 none did. Two things failed.
+
+14. **A client that keeps its socket full is refused on a healthy cluster.** One connection kept eight writes of 40 KB in flight (a row padded with spaces). With default epochs, 2,506 writes got the retryable `unavailable` in one burst after 656 s, and 280,342 were saved in 720 s. They said that they "took too long", and the first were 50 ms old. With epochs of 250 ms, a burst came every 2.6 s and 2,641 of 6,349 were refused, against none of 4,270 on 602cf75. By the code, every read fills its buffer, so `FirstBytes` never sees the socket empty and its date stands still. Eight tiny writes in flight were never refused at either length of epoch, nor eight of 4 KB at the short one. Open.
+15. **Finding 13 remains for a request that begins in the same read as the end of another.** A search or `GET /healthz` and a write's first 40 bytes were sent together. The node was stopped for 22 epochs, and the rest was sent 3 s after it woke. All six rows went back, and none of three with the same split and no request before it. The write is dated by its next read. That is within the [known limit](receipts-and-epochs.md#a-stamp-on-every-write) of a duplicate that takes twenty minutes to arrive whole, but docs/query-node.md dates a stamp from when the request began. Open.
+
+A cell joined nodes that had been up for 110 s. They refused writes to it until 10.0 and 10.4 s after one of them first listed its nodes, always with a retryable 503 and `Retry-After`. The Java client and two imports got through with their defaults, and writes to the first cell and `/readyz` never failed. After a restore, writes were refused in the same way for 10.1 s, and a key from before the backup gave its old change.
+
+The benchmark's wait for a free row (77a2b91) was only read. It hides no time, since freshness runs from when a batch was due and a batch that never gets a row is still shed. The drills' limits are unchanged. But "every batch saved and served" no longer fails when saves stall on a tiny collection and then recover, and no general guard limits freshness. The wait also counts in `save` and `batches made late`, and a batch that waited may shrink to one row under its old kind, as others already could.
+
+Not checked: S3, TLS, power cuts, zones, upgrades, a backup under load, restoring one of several cells or forgetting one, a machine frozen with its clocks, and the times in docs/failures.md.
+
 ## Every seeded run up to 0.1.0
 
 131 runs took 15.5 hours, counting filling and healing. 112 of them, and 13.3 hours, were clean at 85%. On the last commit, df89a8e, all 30 were clean (224 minutes, 2,045 faults and 2,133,832 answers). They took at most 54.3 s from healing to the newest version, and 30.4 s more to free the rest. The first run (finding 1) and the suite's short run are not listed.
