@@ -119,8 +119,8 @@ They took at most 38.0 s from healing to the newest version, and 30.2 s more to 
 
 One-off probes, which are not in the repository, ran on real processes with one coordinator a cell. One pipelined a write behind a search of 14 s, in 14 arrangements of three rows each. It stopped the node for 22 epochs of 250 ms, and meanwhile saved the twin and changed the row. On 602cf75, 21 of the 42 rows went back, and on 77a2b91 none did. Two things failed.
 
-14. **A client that keeps its socket full is refused on a healthy cluster.** One connection kept eight writes of 40 KB in flight (a row padded with spaces). With default epochs, 2,506 writes got the retryable `unavailable` in one burst after 656 s, and 280,342 were saved in 720 s. They said that they "took too long", and the first were 50 ms old. With epochs of 250 ms, a burst came every 2.6 s and 2,641 of 6,349 were refused, against none of 4,270 on 602cf75. By the code, every read fills its buffer, so `FirstBytes` never sees the socket empty and its date stands still. Eight tiny writes in flight were never refused at either length of epoch, nor eight of 4 KB at the short one. Open.
-15. **Finding 13 remains for a request that begins in the same read as the end of another.** A search or `GET /healthz` and a write's first 40 bytes were sent together. The node was stopped for 22 epochs, and the rest was sent 3 s after it woke. All six rows went back, and none of three with the same split and no request before it. The write is dated by its next read. That is within the [known limit](receipts-and-epochs.md#a-stamp-on-every-write) of a duplicate that takes twenty minutes to arrive whole, but docs/query-node.md dates a stamp from when the request began. Open.
+14. **A client that keeps its socket full is refused on a healthy cluster.** One connection kept eight writes of 40 KB in flight (a row padded with spaces). With default epochs, 2,506 writes got the retryable `unavailable` in one burst after 656 s, and 280,342 were saved in 720 s. They said that they "took too long", and the first were 50 ms old. With epochs of 250 ms, a burst came every 2.6 s and 2,641 of 6,349 were refused, against none of 4,270 on 602cf75. By the code, every read fills its buffer, so `FirstBytes` never sees the socket empty and its date stands still. Eight tiny writes in flight were never refused at either length of epoch, nor eight of 4 KB at the short one. Fixed with 15.
+15. **Finding 13 remains for a request that begins in the same read as the end of another.** A search or `GET /healthz` and a write's first 40 bytes were sent together. The node was stopped for 22 epochs, and the rest was sent 3 s after it woke. All six rows went back, and none of three with the same split and no request before it. The write is dated by its next read. That is within the [known limit](receipts-and-epochs.md#a-stamp-on-every-write) of a duplicate that takes twenty minutes to arrive whole, but docs/query-node.md dates a stamp from when the request began. Both are [fixed](receipts-and-epochs.md#a-stamp-on-every-write) by suspecting whole connections, and `FrozenNodeTest` has this case.
 
 A cell joined nodes that had been up for 110 s. They refused writes to it until 10.0 and 10.4 s after one of them first listed its nodes, always with a retryable 503 and `Retry-After`. The Java client and two imports got through with their defaults, and writes to the first cell and `/readyz` never failed. After a restore, writes were refused in the same way for 10.1 s, and a key from before the backup gave its old change.
 

@@ -57,14 +57,16 @@ For that last one, receipts by name would drop, or refuse, the rows of someone w
 
 A second check found two more. The first write that was turned back taught the node the new id, and the others in its sockets then bore that: 248 of 300 went back. So that number waits ten seconds too, in the same `Hindsight`. And the time was taken when the headers were whole, and not at their first bytes.
 
-A third check, by reading, found two more. Neither was reproduced on processes, and each has a unit test.
+A third check, by reading, found two more.
 
 | hole | change |
 | --- | --- |
-| A write lies unread behind pipelined requests, one of which takes over ten seconds. | It dates from when its socket was last empty. Keeping the connection's first date instead would refuse a steady pipeliner after ten minutes. |
+| A write lies unread behind pipelined requests, one of which takes over ten seconds. | After the node has missed three epochs, a write on an older connection dates from when that was accepted, and ends it. |
 | The first news of a cell was used after 100 ms, even by an old node that had just woken. | That wait is a tenth of the node's uptime, up to the ten seconds. The full wait for all would add ten seconds to every start. |
 
-What is left is the window of any idempotency key. A client's own duplicate is a new write if it takes twenty minutes to reach a node whole, or if the node has not seen the client hang up by the time that the collection has been made again. And the wait is an assumption about time: a machine that freezes with its clocks in a node's first second, before any news, has only 100 ms to read its sockets once it has woken and found the leader.
+Our first answer to pipelining (934c50c) dated such a write from when its socket was last empty. A fourth check broke that both ways ([14 and 15](chaos.md#pipelined-writes-and-a-joining-cell)): a busy client's socket is never empty, and a request can begin unseen in the read that ends another. We had been trying to know when each byte arrived, which TCP does not say, least of all for bytes in the client's own buffer. It is enough to know which connections lived through the pause. Retiring every connection after a minute would do as well, at the price of a handshake a minute for all.
+
+What is left is the window of any idempotency key. A client's own duplicate can be a new write if it takes over ten minutes to reach a node, counting time behind its own pipelined requests while the node misses no epochs, or if the node has not seen the client hang up by the time that the collection has been made again. And the wait is an assumption about time: a machine that freezes with its clocks in a node's first second, before any news, has only 100 ms to read its sockets once it has woken and found the leader.
 
 ## Two clusters in one store
 

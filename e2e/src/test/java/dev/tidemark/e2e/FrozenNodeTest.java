@@ -15,9 +15,7 @@ import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
@@ -51,6 +49,8 @@ class FrozenNodeTest {
 
   /** Time for a woken process to hear the news, and to do what nobody is waiting for. */
   private static final int LINGER_EPOCHS = 6;
+
+  private static final String PROBE = "GET /healthz HTTP/1.1\r\n\r\n";
 
   private static LocalCluster cluster;
   private static Http healthy;
@@ -91,18 +91,20 @@ class FrozenNodeTest {
     List<Revised> forwarded = rows("forwarded-to-frozen-node", http("cell2-n1"));
     var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late");
     var slower = new Revised(COLLECTIONS.getFirst(), "headers-late");
-    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower));
+    var piped = new Revised(COLLECTIONS.getFirst(), "pipelined");
+    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower, piped));
     long saved = saveTwins(all);
 
     cluster.process("w1").pause();
     var hedgedReplies = send(hedged, "n2");
     cluster.process("n2").pause();
     var replies = concat(hedgedReplies, send(forwarded, "cell2-n1"), send(unread, "n2"));
-    try (Unfinished inBody = begin(slow, "n2", 1);
-        Unfinished inHeaders = begin(slower, "n2", slower.body(1).length() + 4)) {
+    try (Unfinished inBody = begin("", slow, "n2", 1);
+        Unfinished inHeaders = begin("", slower, "n2", slower.body(1).length() + 4);
+        Unfinished behind = begin(PROBE, piped, "n2", piped.body(1).length() + 4)) {
       outlive(all, saved, "n2", replies);
-      assertThat(List.of(inBody.finish(), inHeaders.finish()))
-          .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
+      assertThat(List.of(inBody.finish(), inHeaders.finish(), behind.finish()))
+          .allMatch(reply -> reply.matches("(?s)HTTP/1.1 (200|503) .*"));
     }
     assertAllAt(2, all, healthy);
   }
@@ -163,13 +165,15 @@ class FrozenNodeTest {
     return replies;
   }
 
-  /** Sends a request but for its last bytes. */
-  private static Unfinished begin(Revised row, String node, int heldBack) throws IOException {
+  /** Sends a request but for its last bytes, behind what comes {@code first}. */
+  private static Unfinished begin(String first, Revised row, String node, int heldBack)
+      throws IOException {
     URI url = cluster.process(node).url();
     String body = row.body(1);
     byte[] request =
-        "POST %s/rows HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(path(row.collection()), url.getAuthority(), row.key(1), body.length(), body)
+        "%sPOST %s/rows HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(
+                first, path(row.collection()), url.getAuthority(), row.key(1), body.length(), body)
             .getBytes(UTF_8);
     var socket = new Socket(url.getHost(), url.getPort());
     socket.setSoTimeout(Math.toIntExact(Eventually.LIMIT.toMillis()));
@@ -179,10 +183,11 @@ class FrozenNodeTest {
   }
 
   private record Unfinished(Socket socket, String rest) implements AutoCloseable {
-    /** Sends the rest, and gives the reply's status line. */
+    /** Sends the rest, and gives the last reply from its status line on. */
     String finish() throws IOException {
       socket.getOutputStream().write(rest.getBytes(UTF_8));
-      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
+      String replies = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      return replies.substring(replies.lastIndexOf("HTTP/1.1 "));
     }
 
     @Override

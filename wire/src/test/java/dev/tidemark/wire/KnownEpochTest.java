@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.UploadEpoch;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,22 @@ class KnownEpochTest {
     pass(HALF_MS);
     assertThat(epoch.before(read)).contains(5L);
     assertThat(epoch.before(early)).isEmpty();
+  }
+
+  @Test
+  void anAbsenceShowsUntilTheNewsThatEndedItIsInUse() {
+    BooleanSupplier fromTheStart = epoch.watchForAbsence();
+    hearFirst(5);
+    hear(6);
+    hear(7);
+    assertThat(fromTheStart.getAsBoolean()).isFalse();
+    hear(8);
+    BooleanSupplier fromWaking = epoch.watchForAbsence();
+    pass(HALF_MS);
+    pass(HALF_MS);
+    assertThat(fromTheStart.getAsBoolean()).isTrue();
+    assertThat(fromWaking.getAsBoolean()).isTrue();
+    assertThat(epoch.watchForAbsence().getAsBoolean()).isFalse();
   }
 
   private Optional<Long> stamp() {

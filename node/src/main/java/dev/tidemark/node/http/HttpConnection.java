@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpService service;
   private final Metrics metrics;
   private final FirstBytes firstBytes;
+  private final long acceptedNanos = System.nanoTime();
+  private final BooleanSupplier nodeWasAway;
   private final Deque<HttpObject> waiting = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> deadlineCheck;
@@ -79,6 +82,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpAdmission admission, HttpService service, Metrics metrics, FirstBytes firstBytes) {
     this.firstBytes = firstBytes;
     this.service = service;
+    this.nodeWasAway = service.watchForAbsence();
     this.admission = admission;
     this.metrics = metrics;
   }
@@ -128,9 +132,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
     } finally {
       consuming = false;
-    }
-    if (!waiting.isEmpty()) {
-      firstBytes.readingStopped();
     }
     context.channel().config().setAutoRead(waiting.isEmpty());
   }
@@ -215,13 +216,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Exchange current,
       HttpAdmission.Admitted admitted,
       long waitedMs) {
+    // Any request on a connection from before an absence may be that old, so this is its last.
+    boolean maybeOld = admitted.endpoint().access() == Access.WRITE && nodeWasAway.getAsBoolean();
+    current.keepAlive &= !maybeOld;
+    long readNanos = maybeOld ? acceptedNanos : current.readNanos;
     var request =
         new Request(
             admitted.variables(),
             current.head.headers(),
             admitted.grant(),
             admitted.body().finish(),
-            new Arrival(current.readNanos, () -> !context.channel().isActive()),
+            new Arrival(readNanos, () -> !context.channel().isActive()),
             waitedMs);
     CompletableFuture<Reply> outcome;
     try {

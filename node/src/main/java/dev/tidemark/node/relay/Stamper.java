@@ -44,7 +44,8 @@ public final class Stamper {
     return epoch
         .before(arrival.readNanos())
         .map(known -> send.apply(new Stamp(known, collection)))
-        .orElseGet(() -> unavailable("the write came before this node had heard from the cell"))
+        .orElseGet(
+            () -> unavailable("the write may be older than what this node knows of the cell"))
         .thenCompose(
             reply -> {
               if (reply.newerCollection() == 0) {

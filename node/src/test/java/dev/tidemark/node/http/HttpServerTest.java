@@ -13,7 +13,6 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.http.TestServer.Response;
-import dev.tidemark.node.relay.Arrival;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -68,35 +66,6 @@ class HttpServerTest {
     assertThat(first.body())
         .matches("(?s)(.*?\"hits\".*?not_found){30}.*\\{\"change\":41}")
         .doesNotContain("alive");
-  }
-
-  @Test
-  void aWriteThatLayUnreadBehindOthersIsNotTakenForNew() throws Exception {
-    var saved = new CompletableFuture<Long>();
-    var arrivals = new CopyOnWriteArrayList<Arrival>();
-    var slow =
-        new SampleService() {
-          @Override
-          public CompletableFuture<Long> write(
-              String collection, String key, byte[] rows, Arrival arrival) {
-            arrivals.add(arrival);
-            return saved;
-          }
-        };
-    String write = ROWS + " HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
-    try (var stalled = new TestServer(slow);
-        Socket socket = stalled.open(write + write)) {
-      TestServer.await(() -> !arrivals.isEmpty());
-      // The server has one loop, so by this answer it has read both writes and stopped reading.
-      stalled.send("GET /healthz", "");
-      socket
-          .getOutputStream()
-          .write(TestServer.request(ROWS, "{}").getBytes(StandardCharsets.UTF_8));
-      long sentNanos = System.nanoTime();
-      saved.complete(41L);
-      TestServer.read(socket);
-      assertThat(arrivals).hasSize(3).allMatch(arrival -> arrival.readNanos() - sentNanos < 0);
-    }
   }
 
   @Test
