@@ -128,6 +128,29 @@ The benchmark's wait for a free row (77a2b91) was only read. It hides no time, s
 
 Not checked: S3, TLS, power cuts, zones, upgrades, a backup under load, restoring one of several cells or forgetting one, a machine frozen with its clocks, and the times in docs/failures.md.
 
+## Connections that lived through an absence
+
+All on 628f887. Each chaos run had 8 cores of its own.
+
+| seed | settings | minutes | faults | answers | batches | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8101 |  | 7.5 | 70 | 79,954 | 2,712 | clean |
+| 8102 |  | 6.7 | 75 | 65,382 | 1,927 | clean |
+| 8103 | --cells 2 | 8.3 | 82 | 88,719 | 5,220 | clean |
+| 300,000 to 319,999 | simulator | 1.7 | | | | clean |
+
+They took at most 41.7 s from healing to the newest version, and 30.1 s more to free the rest.
+
+The probes of findings 14 and 15 ran again with epochs of 250 ms, changed only to accept a closed connection. None of 57 rows went back: 51 writes got a 503, and six lay behind another write whose reply closed the connection. Four steady pipeliners saved all 18,514 writes in 30 s, and none was closed. The Java client saved all 3,341 writes of eight threads through a node that was stopped for 1.3, 3 and 6 s, and each row ended at its last write. New probes found three things.
+
+16. **A pipelined write to another cell still goes back, if the node wakes without its own coordinators.** A node and its cell's one coordinator were stopped for 22 epochs, and only the node was woken. It held three writes to the first cell behind a search of 14 s, and three split as in finding 15. All six got 200 and replaced later rows. With only the node stopped, none did. `CellRouter.watchForAbsence` watches the node's own cell alone, while `CellStampers` hears the other cell's epoch without it. On c170146 the three behind the search were refused, so that half is a regression. Open.
+17. **A connection that waits three epochs for a node's first news has its first write refused.** A client polled `/readyz` from the node's start and wrote on that connection, after a fresh connection had saved a write. With default epochs and a coordinator that started 185 s late, it got one retryable 503 and was closed. So it did after an ordinary start with epochs of 250 ms, but not with default ones. `KnownEpoch` counts that wait as an absence, so this is the rule's price, and a retry was saved. Open.
+18. **`FrozenNodeTest` no longer guards the fixes of findings 10 and 13.** Its earlier cases assert as much as before, and with `maybeOld` forced to false the `pipelined` row alone goes back. But all their connections are now suspect. With every other write dated when it is whole, that test, `RecreatedCollectionTest` and `HttpServerTest` pass. Its raw requests also send `Connection: close`, so it does not show that the node closes them, and the reply to `/healthz` would pass for a missing reply to the pipelined write. Open.
+
+A keep-alive client on a healthy cluster saved all 518 writes with default epochs, and all 434 steady ones with short epochs. With short epochs, a write after 8 s of idleness was refused 7 times of 8, on new connections too, and 4 of 4 on c170146. By the code, a worker keeps its epoch for 10 s, which outlasts ten such epochs. With epochs of 15 s, a write after 190 s was saved.
+
+Not checked: the 720 s of finding 14 with default epochs, S3, TLS, power cuts, zones, upgrades, backups, vector searches, a machine frozen with its clocks, and the times in docs/failures.md.
+
 ## Every seeded run up to 0.1.0
 
 131 runs took 15.5 hours, counting filling and healing. 112 of them, and 13.3 hours, were clean at 85%. On the last commit, df89a8e, all 30 were clean (224 minutes, 2,045 faults and 2,133,832 answers). They took at most 54.3 s from healing to the newest version, and 30.4 s more to free the rest. The first run (finding 1) and the suite's short run are not listed.
