@@ -143,9 +143,9 @@ They took at most 41.7 s from healing to the newest version, and 30.1 s more to 
 
 The probes of findings 14 and 15 ran again with epochs of 250 ms, changed only to accept a closed connection. None of 57 rows went back: 51 writes got a 503, and six lay behind another write whose reply closed the connection. Four steady pipeliners saved all 18,514 writes in 30 s, and none was closed. The Java client saved all 3,341 writes of eight threads through a node that was stopped for 1.3, 3 and 6 s, and each row ended at its last write. New probes found three things.
 
-16. **A pipelined write to another cell still goes back, if the node wakes without its own coordinators.** A node and its cell's one coordinator were stopped for 22 epochs, and only the node was woken. It held three writes to the first cell behind a search of 14 s, and three split as in finding 15. All six got 200 and replaced later rows. With only the node stopped, none did. `CellRouter.watchForAbsence` watches the node's own cell alone, while `CellStampers` hears the other cell's epoch without it. On c170146 the three behind the search were refused, so that half is a regression. Open.
-17. **A connection that waits three epochs for a node's first news has its first write refused.** A client polled `/readyz` from the node's start and wrote on that connection, after a fresh connection had saved a write. With default epochs and a coordinator that started 185 s late, it got one retryable 503 and was closed. So it did after an ordinary start with epochs of 250 ms, but not with default ones. `KnownEpoch` counts that wait as an absence, so this is the rule's price, and a retry was saved. Open.
-18. **`FrozenNodeTest` no longer guards the fixes of findings 10 and 13.** Its earlier cases assert as much as before, and with `maybeOld` forced to false the `pipelined` row alone goes back. But all their connections are now suspect. With every other write dated when it is whole, that test, `RecreatedCollectionTest` and `HttpServerTest` pass. Its raw requests also send `Connection: close`, so it does not show that the node closes them, and the reply to `/healthz` would pass for a missing reply to the pipelined write. Open.
+16. **A pipelined write to another cell still goes back, if the node wakes without its own coordinators.** A node and its cell's one coordinator were stopped for 22 epochs, and only the node was woken. It held three writes to the first cell behind a search of 14 s, and three split as in finding 15. All six got 200 and replaced later rows. With only the node stopped, none did. `CellRouter.watchForAbsence` watches the node's own cell alone, while `CellStampers` hears the other cell's epoch without it. On c170146 the three behind the search were refused, so that half is a regression. Fixed: each cell's `Stamper` now judges its own writes.
+17. **A connection that waits three epochs for a node's first news has its first write refused.** A client polled `/readyz` from the node's start and wrote on that connection, after a fresh connection had saved a write. With default epochs and a coordinator that started 185 s late, it got one retryable 503 and was closed. So it did after an ordinary start with epochs of 250 ms, but not with default ones. `KnownEpoch` counts that wait as an absence, so this is the rule's price, and a retry was saved. Kept, and documented.
+18. **`FrozenNodeTest` no longer guards the fixes of findings 10 and 13.** Its earlier cases assert as much as before, and with `maybeOld` forced to false the `pipelined` row alone goes back. But all their connections are now suspect. With every other write dated when it is whole, that test, `RecreatedCollectionTest` and `HttpServerTest` pass. Its raw requests also send `Connection: close`, so it does not show that the node closes them, and the reply to `/healthz` would pass for a missing reply to the pipelined write. Fixed: that test reads the write's own reply and asks for no close, and `HttpServerTest` checks the dating and the close.
 
 A keep-alive client on a healthy cluster saved all 518 writes with default epochs, and all 434 steady ones with short epochs. With short epochs, a write after 8 s of idleness was refused 7 times of 8, on new connections too, and 4 of 4 on c170146. By the code, a worker keeps its epoch for 10 s, which outlasts ten such epochs. With epochs of 15 s, a write after 190 s was saved.
 

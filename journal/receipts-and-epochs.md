@@ -61,10 +61,10 @@ A third check, by reading, found two more.
 
 | hole | change |
 | --- | --- |
-| A write lies unread behind pipelined requests, one of which takes over ten seconds. | After the node has missed three epochs, a write on an older connection dates from when that was accepted, and ends it. |
-| The first news of a cell was used after 100 ms, even by an old node that had just woken. | That wait is a tenth of the node's uptime, up to the ten seconds. The full wait for all would add ten seconds to every start. |
+| A write lies unread behind pipelined requests, one of which takes over ten seconds. | After the node has missed three of the cell's epochs, a write on an older connection dates from when that was accepted, and ends it. |
+| The first news of a cell was used after 100 ms, even by an old node that had just woken. | That wait is a tenth of the node's uptime, up to the ten seconds. The full wait for all would add ten seconds to every start. Refusing writes meanwhile failed `CellsTest`, which writes to a cell that has just joined. They now bear epoch 0, which is never too late, and is open in a new cell. |
 
-Our first answer to pipelining (934c50c) dated such a write from when its socket was last empty. A fourth check broke that both ways ([14 and 15](chaos.md#pipelined-writes-and-a-joining-cell)): a busy client's socket is never empty, and a request can begin unseen in the read that ends another. We had been trying to know when each byte arrived, which TCP does not say, least of all for bytes in the client's own buffer. It is enough to know which connections lived through the pause. Retiring every connection after a minute would do as well, at the price of a handshake a minute for all.
+Our first answer to pipelining (934c50c) dated such a write from when its socket was last empty. A fourth check broke that both ways ([14 and 15](chaos.md#pipelined-writes-and-a-joining-cell)): a busy client's socket is never empty, and a request can begin unseen in the read that ends another. We had been trying to know when each byte arrived, which TCP does not say, least of all for bytes in the client's own buffer. It is enough to know which connections lived through the pause. The witness must be the epoch of the write's own cell: with the node's (628f887), writes to another cell went back when the node woke without its coordinators. Retiring every connection after a minute would do as well, at the price of a handshake a minute for all.
 
 What is left is the window of any idempotency key. A client's own duplicate can be a new write if it takes over ten minutes to reach a node, counting time behind its own pipelined requests while the node misses no epochs, or if the node has not seen the client hang up by the time that the collection has been made again. And the wait is an assumption about time: a machine that freezes with its clocks in a node's first second, before any news, has only 100 ms to read its sockets once it has woken and found the leader.
 

@@ -20,6 +20,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -49,8 +50,6 @@ class FrozenNodeTest {
 
   /** Time for a woken process to hear the news, and to do what nobody is waiting for. */
   private static final int LINGER_EPOCHS = 6;
-
-  private static final String PROBE = "GET /healthz HTTP/1.1\r\n\r\n";
 
   private static LocalCluster cluster;
   private static Http healthy;
@@ -99,12 +98,12 @@ class FrozenNodeTest {
     var hedgedReplies = send(hedged, "n2");
     cluster.process("n2").pause();
     var replies = concat(hedgedReplies, send(forwarded, "cell2-n1"), send(unread, "n2"));
-    try (Unfinished inBody = begin("", slow, "n2", 1);
-        Unfinished inHeaders = begin("", slower, "n2", slower.body(1).length() + 4);
-        Unfinished behind = begin(PROBE, piped, "n2", piped.body(1).length() + 4)) {
+    try (Unfinished inBody = begin(0, slow, "n2", 1);
+        Unfinished inHeaders = begin(0, slower, "n2", slower.body(1).length() + 4);
+        Unfinished behind = begin(1, piped, "n2", piped.body(1).length() + 4)) {
       outlive(all, saved, "n2", replies);
       assertThat(List.of(inBody.finish(), inHeaders.finish(), behind.finish()))
-          .allMatch(reply -> reply.matches("(?s)HTTP/1.1 (200|503) .*"));
+          .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
     }
     assertAllAt(2, all, healthy);
   }
@@ -165,13 +164,14 @@ class FrozenNodeTest {
     return replies;
   }
 
-  /** Sends a request but for its last bytes, behind what comes {@code first}. */
-  private static Unfinished begin(String first, Revised row, String node, int heldBack)
+  /** Sends a request but for its last bytes, pipelined behind some {@code probes}. */
+  private static Unfinished begin(int probes, Revised row, String node, int heldBack)
       throws IOException {
     URI url = cluster.process(node).url();
+    String first = "GET /healthz HTTP/1.1\r\n\r\n".repeat(probes);
     String body = row.body(1);
     byte[] request =
-        "%sPOST %s/rows HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+        "%sPOST %s/rows HTTP/1.1\r\nHost: %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(
                 first, path(row.collection()), url.getAuthority(), row.key(1), body.length(), body)
             .getBytes(UTF_8);
@@ -179,15 +179,20 @@ class FrozenNodeTest {
     socket.setSoTimeout(Math.toIntExact(Eventually.LIMIT.toMillis()));
     int sent = request.length - heldBack;
     socket.getOutputStream().write(request, 0, sent);
-    return new Unfinished(socket, new String(request, sent, heldBack, UTF_8));
+    return new Unfinished(socket, probes, new String(request, sent, heldBack, UTF_8));
   }
 
-  private record Unfinished(Socket socket, String rest) implements AutoCloseable {
-    /** Sends the rest, and gives the last reply from its status line on. */
+  private record Unfinished(Socket socket, int probes, String rest) implements AutoCloseable {
+    /** Sends the rest, and gives the reply's status line. */
     String finish() throws IOException {
       socket.getOutputStream().write(rest.getBytes(UTF_8));
-      String replies = new String(socket.getInputStream().readAllBytes(), UTF_8);
-      return replies.substring(replies.lastIndexOf("HTTP/1.1 "));
+      return new Scanner(socket.getInputStream(), UTF_8)
+          .findAll("HTTP/1.1 \\d{3} [^\r]*\r")
+          .skip(probes)
+          .findFirst()
+          .orElseThrow()
+          .group()
+          .strip();
     }
 
     @Override

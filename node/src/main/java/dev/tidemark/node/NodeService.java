@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Directs the HTTP server's calls to the parts of the node that answer them. */
@@ -46,11 +45,6 @@ record NodeService(
   public CompletableFuture<Long> write(
       String collection, String key, byte[] rows, Arrival arrival) {
     return stamper.save(arrival, stamp -> writes.seal(collection, key, rows, stamp));
-  }
-
-  @Override
-  public BooleanSupplier watchForAbsence() {
-    return shell.link.epoch().watchForAbsence();
   }
 
   @Override

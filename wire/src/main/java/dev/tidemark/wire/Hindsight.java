@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -26,31 +27,40 @@ public final class Hindsight {
   private final ScheduledExecutorService timer;
   private final Deque<InUse> newestFirst = new ArrayDeque<>();
   private long highest = Long.MIN_VALUE;
+  private CompletableFuture<Long> highestInUse = new CompletableFuture<>();
 
   public Hindsight(ScheduledExecutorService timer) {
     this.timer = timer;
   }
 
-  /** Takes in news, for use after {@code drainMs} of running. Says whether it was news. */
-  public synchronized boolean heard(long number, long drainMs) {
+  /** Takes in news, for use after {@code drainMs} of running. Ignores old news. */
+  public synchronized void heard(long number, long drainMs) {
     if (number <= highest) {
-      return false;
+      return;
     }
+    var inUse = new CompletableFuture<Long>();
     highest = number;
+    highestInUse = inUse;
     // In two halves, so that a second pause cannot use up the whole wait.
-    after(drainMs / 2, () -> after(drainMs / 2, () -> use(number)));
-    return true;
+    after(drainMs / 2, () -> after(drainMs / 2, () -> inUse.complete(use(number))));
+  }
+
+  /** Gives the time at which the latest news came into use. */
+  synchronized CompletableFuture<Long> whenInUse() {
+    return highestInUse;
   }
 
   private void after(long delayMs, Runnable task) {
     var _ = timer.schedule(task, delayMs, TimeUnit.MILLISECONDS);
   }
 
-  private synchronized void use(long number) {
-    newestFirst.addFirst(new InUse(number, System.nanoTime()));
+  private synchronized long use(long number) {
+    long now = System.nanoTime();
+    newestFirst.addFirst(new InUse(number, now));
     if (newestFirst.size() > KEPT) {
       newestFirst.removeLast();
     }
+    return now;
   }
 
   /** {@code readNanos} is when the request's first bytes were read. */

@@ -2,8 +2,8 @@ package dev.tidemark.wire;
 
 import dev.tidemark.core.protocol.UploadEpoch;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class KnownEpoch {
   static final long MIN_DRAIN_MS = 100;
 
-  /** Writes are refused until the first news is in use, so a young process waits less for it. */
+  /** A node is not ready until the first news is in use, so a young one waits less for it. */
   private static final int UPTIME_PER_FIRST_DRAIN = 10;
 
   /** News that is further ahead of the epoch in use shows that this process was away. */
@@ -20,7 +20,9 @@ public final class KnownEpoch {
   private final Hindsight numbers;
   private final LongSupplier uptimeMs;
   private volatile @Nullable UploadEpoch latest;
-  private volatile long returnedIn = Long.MIN_VALUE;
+
+  /** When the news that ended the last absence came into use. */
+  private volatile @Nullable CompletableFuture<Long> backNanos;
 
   public KnownEpoch(ScheduledExecutorService timer, LongSupplier uptimeMs) {
     this.numbers = new Hindsight(timer);
@@ -29,31 +31,29 @@ public final class KnownEpoch {
 
   /** Takes in news, unless it is old. */
   public synchronized void heard(UploadEpoch epoch) {
+    if (latest != null && epoch.number() <= latest.number()) {
+      return;
+    }
     long drainMs = Math.min(Hindsight.DRAIN_MS, epoch.lengthMs());
     if (latest == null) {
       long firstMs = Math.max(MIN_DRAIN_MS, uptimeMs.getAsLong() / UPTIME_PER_FIRST_DRAIN);
       drainMs = Math.min(drainMs, firstMs);
     }
-    if (numbers.heard(epoch.number(), drainMs)) {
-      latest = epoch;
-      long lead =
-          inUse()
-              .map(number -> epoch.number() - number)
-              .orElseGet(() -> uptimeMs.getAsLong() / epoch.lengthMs());
-      if (lead > MAX_USUAL_LEAD) {
-        returnedIn = epoch.number();
-      }
+    long lead =
+        before(System.nanoTime())
+            .map(inUse -> epoch.number() - inUse)
+            .orElseGet(() -> uptimeMs.getAsLong() / epoch.lengthMs());
+    numbers.heard(epoch.number(), drainMs);
+    latest = epoch;
+    if (lead > MAX_USUAL_LEAD) {
+      backNanos = numbers.whenInUse();
     }
   }
 
-  /** Gives a test of whether this process has missed epochs after the one that is now in use. */
-  public BooleanSupplier watchForAbsence() {
-    long known = inUse().orElse(Long.MIN_VALUE);
-    return () -> known < returnedIn;
-  }
-
-  private Optional<Long> inUse() {
-    return before(System.nanoTime());
+  /** Whether this process has missed epochs since then, or had yet to catch up with them. */
+  public boolean wasAwaySince(long nanos) {
+    CompletableFuture<Long> back = backNanos;
+    return back != null && (!back.isDone() || nanos - back.join() < 0);
   }
 
   public @Nullable UploadEpoch latest() {

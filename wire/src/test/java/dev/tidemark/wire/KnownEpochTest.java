@@ -6,7 +6,6 @@ import dev.tidemark.core.protocol.UploadEpoch;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,19 +75,20 @@ class KnownEpochTest {
   }
 
   @Test
-  void anAbsenceShowsUntilTheNewsThatEndedItIsInUse() {
-    BooleanSupplier fromTheStart = epoch.watchForAbsence();
+  void anAbsenceLastsUntilTheNewsThatEndedItIsInUse() {
+    long start = System.nanoTime();
     hearFirst(5);
     hear(6);
     hear(7);
-    assertThat(fromTheStart.getAsBoolean()).isFalse();
+    assertThat(epoch.wasAwaySince(start)).isFalse();
     hear(8);
-    BooleanSupplier fromWaking = epoch.watchForAbsence();
+    long waking = System.nanoTime() - 1;
+    assertThat(epoch.wasAwaySince(waking)).isTrue();
     pass(HALF_MS);
     pass(HALF_MS);
-    assertThat(fromTheStart.getAsBoolean()).isTrue();
-    assertThat(fromWaking.getAsBoolean()).isTrue();
-    assertThat(epoch.watchForAbsence().getAsBoolean()).isFalse();
+    assertThat(epoch.wasAwaySince(start)).isTrue();
+    assertThat(epoch.wasAwaySince(waking)).isTrue();
+    assertThat(epoch.wasAwaySince(System.nanoTime())).isFalse();
   }
 
   private Optional<Long> stamp() {

@@ -79,7 +79,8 @@ final class Sealer {
 
   private static BuildRules noLaterThan(long epoch, BuildRules rules) {
     if (rules.uploadEpoch() - epoch > Catalog.OPEN_EPOCHS) {
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the write took too long to be saved");
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE, "the write may have waited too long to be saved: send it again");
     }
     return rules.inEpoch(Math.min(epoch, rules.uploadEpoch()));
   }

@@ -23,7 +23,6 @@ import dev.tidemark.wire.Wire;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -232,11 +231,6 @@ public final class CellRouter implements HttpService {
     return home == null || home.cell().equals(ownName())
         ? local.entries(collection)
         : home.entries().stream().map(CellProtocol.Entry::url).toList();
-  }
-
-  @Override
-  public BooleanSupplier watchForAbsence() {
-    return local.watchForAbsence();
   }
 
   @Override

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,8 +69,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpService service;
   private final Metrics metrics;
   private final FirstBytes firstBytes;
-  private final long acceptedNanos = System.nanoTime();
-  private final BooleanSupplier nodeWasAway;
+  private final long connectedNanos = System.nanoTime();
   private final Deque<HttpObject> waiting = new ArrayDeque<>(2);
   private @Nullable Exchange exchange;
   private @Nullable ScheduledFuture<?> deadlineCheck;
@@ -82,7 +80,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpAdmission admission, HttpService service, Metrics metrics, FirstBytes firstBytes) {
     this.firstBytes = firstBytes;
     this.service = service;
-    this.nodeWasAway = service.watchForAbsence();
     this.admission = admission;
     this.metrics = metrics;
   }
@@ -216,17 +213,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Exchange current,
       HttpAdmission.Admitted admitted,
       long waitedMs) {
-    // Any request on a connection from before an absence may be that old, so this is its last.
-    boolean maybeOld = admitted.endpoint().access() == Access.WRITE && nodeWasAway.getAsBoolean();
-    current.keepAlive &= !maybeOld;
-    long readNanos = maybeOld ? acceptedNanos : current.readNanos;
     var request =
         new Request(
             admitted.variables(),
             current.head.headers(),
             admitted.grant(),
             admitted.body().finish(),
-            new Arrival(readNanos, () -> !context.channel().isActive()),
+            new Arrival(
+                connectedNanos,
+                current.readNanos,
+                () -> !context.channel().isActive(),
+                () -> current.keepAlive = false),
             waitedMs);
     CompletableFuture<Reply> outcome;
     try {

@@ -13,7 +13,6 @@ import dev.tidemark.node.search.Waiter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +29,6 @@ public interface HttpService {
 
   /** Has a worker seal a body of JSON Lines, and gives the change's number. */
   CompletableFuture<Long> write(String collection, String key, byte[] rows, Arrival arrival);
-
-  /** Gives a test of whether the node has since been paused or cut off for some minutes. */
-  BooleanSupplier watchForAbsence();
 
   /** Has a pipeline's objects verified and its change saved, and gives the change's number. */
   CompletableFuture<Long> submit(String collection, @Nullable String key, ChangeRequest change);

@@ -5,7 +5,10 @@ import java.util.function.BooleanSupplier;
 /**
  * How a client's request came to this node.
  *
- * @param readNanos when its first bytes were read, or earlier if they may have waited
+ * @param connectedNanos when its connection was accepted
+ * @param readNanos when its first bytes were read
  * @param abandoned whether the client has hung up since
+ * @param closeAfterReply makes it the last request on its connection
  */
-public record Arrival(long readNanos, BooleanSupplier abandoned) {}
+public record Arrival(
+    long connectedNanos, long readNanos, BooleanSupplier abandoned, Runnable closeAfterReply) {}

@@ -28,7 +28,7 @@ public final class Stamper {
     this.newestCollection = new Hindsight(timer);
   }
 
-  /** Whether a write that arrived now could be stamped. */
+  /** Whether a write that arrived now would bear an epoch that this node has heard. */
   public boolean isReady() {
     return epoch.before(System.nanoTime()).isPresent();
   }
@@ -36,16 +36,22 @@ public final class Stamper {
   /** Gives the write's change. {@code send} may make several copies, all with the one stamp. */
   public CompletableFuture<Long> save(
       Arrival arrival, Function<Stamp, CompletableFuture<Sealed>> send) {
-    return save(arrival, newestCollection.before(arrival.readNanos()).orElse(0L), send);
+    long sinceNanos = arrival.readNanos();
+    if (epoch.wasAwaySince(arrival.connectedNanos())) {
+      // It may have waited all that time behind pipelined requests, and so may the next.
+      sinceNanos = arrival.connectedNanos();
+      arrival.closeAfterReply().run();
+    }
+    // Too low a stamp is always safe, and a cell takes epoch 0 for its first ten.
+    var stamp =
+        new Stamp(
+            epoch.before(sinceNanos).orElse(0L), newestCollection.before(sinceNanos).orElse(0L));
+    return save(arrival, stamp, send);
   }
 
   private CompletableFuture<Long> save(
-      Arrival arrival, long collection, Function<Stamp, CompletableFuture<Sealed>> send) {
-    return epoch
-        .before(arrival.readNanos())
-        .map(known -> send.apply(new Stamp(known, collection)))
-        .orElseGet(
-            () -> unavailable("the write may be older than what this node knows of the cell"))
+      Arrival arrival, Stamp stamp, Function<Stamp, CompletableFuture<Sealed>> send) {
+    return send.apply(stamp)
         .thenCompose(
             reply -> {
               if (reply.newerCollection() == 0) {
@@ -53,12 +59,9 @@ public final class Stamper {
               }
               newestCollection.heard(reply.newerCollection(), Hindsight.DRAIN_MS);
               return arrival.abandoned().getAsBoolean()
-                  ? unavailable("the client has hung up")
-                  : save(arrival, reply.newerCollection(), send);
+                  ? CompletableFuture.failedFuture(
+                      new TidemarkException(ErrorCode.UNAVAILABLE, "the client has hung up"))
+                  : save(arrival, new Stamp(stamp.epoch(), reply.newerCollection()), send);
             });
-  }
-
-  private static <T> CompletableFuture<T> unavailable(String why) {
-    return CompletableFuture.failedFuture(new TidemarkException(ErrorCode.UNAVAILABLE, why));
   }
 }

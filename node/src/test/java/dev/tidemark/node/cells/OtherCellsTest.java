@@ -55,11 +55,8 @@ class OtherCellsTest {
   }
 
   @Test
-  void aWriteIsRefusedUntilItsCellHasAnswered() {
-    assertThatThrownBy(write(false)::join)
-        .cause()
-        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-    assertThat(stamps).isEmpty();
+  void aWriteBearsTheFirstEpochUntilItsCellHasAnswered() {
+    assertThat(epochOfAWrite()).isZero();
     assertThat(others.stampers.isReady()).isFalse();
   }
 
@@ -82,11 +79,17 @@ class OtherCellsTest {
     do {
       greet().join();
       Thread.sleep(50);
-    } while (!others
+    } while (epochOfAWrite() == 0);
+  }
+
+  private long epochOfAWrite() {
+    return others
         .stampers
-        .save(EAST.cell(), arrival(false), _ -> completedFuture(new Sealed(1, false, 0)))
-        .handle((_, failure) -> failure == null)
-        .join());
+        .save(
+            EAST.cell(),
+            arrival(false),
+            stamp -> completedFuture(new Sealed(stamp.epoch(), false, 0)))
+        .join();
   }
 
   private CompletableFuture<Long> write(boolean abandoned) {
@@ -97,7 +100,8 @@ class OtherCellsTest {
   }
 
   private static Arrival arrival(boolean abandoned) {
-    return new Arrival(System.nanoTime(), () -> abandoned);
+    long now = System.nanoTime();
+    return new Arrival(now, now, () -> abandoned, () -> {});
   }
 
   private CompletableFuture<?> greet() {

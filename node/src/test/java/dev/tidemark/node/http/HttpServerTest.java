@@ -13,6 +13,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.http.TestServer.Response;
+import dev.tidemark.node.relay.Arrival;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,31 @@ class HttpServerTest {
     assertThat(first.body())
         .matches("(?s)(.*?\"hits\".*?not_found){30}.*\\{\"change\":41}")
         .doesNotContain("alive");
+  }
+
+  @Test
+  void aWriteIsDatedByItsFirstBytesAndCanEndItsConnection() throws IOException {
+    var arrivals = new CopyOnWriteArrayList<Arrival>();
+    var closing =
+        new SampleService() {
+          @Override
+          public CompletableFuture<Long> write(
+              String collection, String key, byte[] rows, Arrival arrival) {
+            arrivals.add(arrival);
+            arrival.closeAfterReply().run();
+            return super.write(collection, key, rows, arrival);
+          }
+        };
+    String rest = " HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}";
+    try (var node = new TestServer(closing);
+        Socket socket = node.open(ROWS)) {
+      // The server has one loop, so by this answer it has read the first bytes.
+      node.send("GET /healthz", "");
+      long restNanos = System.nanoTime();
+      socket.getOutputStream().write((rest + ROWS + rest).getBytes(StandardCharsets.UTF_8));
+      assertThat(TestServer.read(socket).head()).containsIgnoringCase("connection: close");
+      assertThat(arrivals).hasSize(1).allMatch(arrival -> arrival.readNanos() - restNanos < 0);
+    }
   }
 
   @Test

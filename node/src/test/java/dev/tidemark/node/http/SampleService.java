@@ -40,7 +40,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 
 /** A node that answers every call with a sample in which every optional part is present. */
 class SampleService implements HttpService {
@@ -125,11 +124,6 @@ class SampleService implements HttpService {
       String collection, String key, byte[] rows, Arrival arrival) {
     asked.add(key + " " + new String(rows, StandardCharsets.UTF_8));
     return CompletableFuture.completedFuture(41L);
-  }
-
-  @Override
-  public BooleanSupplier watchForAbsence() {
-    return () -> false;
   }
 
   @Override
