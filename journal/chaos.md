@@ -151,6 +151,30 @@ A keep-alive client on a healthy cluster saved all 518 writes with default epoch
 
 Not checked: the 720 s of finding 14 with default epochs, S3, TLS, power cuts, zones, upgrades, backups, vector searches, a machine frozen with its clocks, and the times in docs/failures.md.
 
+## Each cell's own absence, and epoch 0
+
+All on 46e3b74. Each chaos run had 8 cores of its own.
+
+| seed | settings | minutes | faults | answers | batches | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9101 |  | 7.4 | 85 | 76,269 | 2,332 | clean |
+| 9102 |  | 7.3 | 70 | 74,946 | 1,960 | clean |
+| 9103 | --cells 2 | 8.5 | 45 | 84,168 | 4,428 | clean |
+| 400,000 to 419,999 | simulator | 2.0 | | | | clean |
+
+They took at most 45.0 s from healing to the newest version, and 30.1 s more to free the rest.
+
+The probes of findings 14 to 16 ran again unchanged. None of 75 rows went back: 69 writes got a 503, and six lay behind another write whose reply closed the connection. That of 16 also kept all 18 rows with epochs of 1.5 s, where finding 19 cannot hide a failure. Four steady pipeliners to the node's own cell saved all 9,370 writes in 30 s, on cores shared with other probes, and none was closed.
+
+By the code, epoch 0 cannot save a write twice: a catalog takes it through epoch 10, and keeps every receipt through epoch 20. The exception is a 0.1.0 worker, which ignores all stamps. In a probe with epochs of 1.5 s, connections from before a cell joined repeated one write in each of its epochs 1 to 27. They got the first change through epoch 12 and a retryable 503 after that, and the row never went back.
+
+19. **With short epochs, a healthy node closes connections that write to another cell.** With epochs of 250 ms, four steady pipeliners of four were closed within 0.6 s, after 1 to 16 replies. On 628f887 they saved all 6,541 writes, so this is a regression. By the code, `CellStampers` greets at most once a second, so each greeting is four epochs ahead and counts as an absence. None was refused or closed with epochs of 1.5 s (11,996 writes) or default ones (34,522 in 270 s). Open.
+20. **Neither the fix of 16 nor `Stamper`'s use of the first bytes has a test.** In one mutant `CellStampers` ignored a connection's age. In another `Stamper` dated a write on an unsuspected connection when it was whole, which is the first half of 18. `FrozenNodeTest` passes on each. With both, `HttpServerTest`, `OtherCellsTest`, `KnownEpochTest`, `CellsTest` and `RecreatedCollectionTest` pass too. `HttpServerTest` checks the `Arrival`, but not the stamp that is made of it. Open.
+
+`FrozenNodeTest` passes unmutated. It and `HttpServerTest` keep every assertion and limit of 602cf75, and add some. `OtherCellsTest` requires exactly epoch 0 where it required a refusal, which it now leaves to the worker. With both mutations and no close after the reply, `FrozenNodeTest` stalled on writes through the woken node and was stopped after four minutes, while new connections saved theirs.
+
+Not checked: the 720 s of finding 14, S3, TLS, power cuts, zones, upgrades, backups, forgetting a cell, vector searches, a machine frozen with its clocks, and the times in docs/failures.md.
+
 ## Every seeded run up to 0.1.0
 
 131 runs took 15.5 hours, counting filling and healing. 112 of them, and 13.3 hours, were clean at 85%. On the last commit, df89a8e, all 30 were clean (224 minutes, 2,045 faults and 2,133,832 answers). They took at most 54.3 s from healing to the newest version, and 30.4 s more to free the rest. The first run (finding 1) and the suite's short run are not listed.
