@@ -168,8 +168,8 @@ The probes of findings 14 to 16 ran again unchanged. None of 75 rows went back: 
 
 By the code, epoch 0 cannot save a write twice: a catalog takes it through epoch 10, and keeps every receipt through epoch 20. The exception is a 0.1.0 worker, which ignores all stamps. In a probe with epochs of 1.5 s, connections from before a cell joined repeated one write in each of its epochs 1 to 27. They got the first change through epoch 12 and a retryable 503 after that, and the row never went back.
 
-19. **With short epochs, a healthy node closes connections that write to another cell.** With epochs of 250 ms, four steady pipeliners of four were closed within 0.6 s, after 1 to 16 replies. On 628f887 they saved all 6,541 writes, so this is a regression. By the code, `CellStampers` greets at most once a second, so each greeting is four epochs ahead and counts as an absence. None was refused or closed with epochs of 1.5 s (11,996 writes) or default ones (34,522 in 270 s). Open.
-20. **Neither the fix of 16 nor `Stamper`'s use of the first bytes has a test.** In one mutant `CellStampers` ignored a connection's age. In another `Stamper` dated a write on an unsuspected connection when it was whole, which is the first half of 18. `FrozenNodeTest` passes on each. With both, `HttpServerTest`, `OtherCellsTest`, `KnownEpochTest`, `CellsTest` and `RecreatedCollectionTest` pass too. `HttpServerTest` checks the `Arrival`, but not the stamp that is made of it. Open.
+19. **With short epochs, a healthy node closes connections that write to another cell.** With epochs of 250 ms, four steady pipeliners of four were closed within 0.6 s, after 1 to 16 replies. On 628f887 they saved all 6,541 writes, so this is a regression. By the code, `CellStampers` greets at most once a second, so each greeting is four epochs ahead and counts as an absence. None was refused or closed with epochs of 1.5 s (11,996 writes) or default ones (34,522 in 270 s). Fixed: it looks eight times an epoch for a greeting that is due.
+20. **Neither the fix of 16 nor `Stamper`'s use of the first bytes has a test.** In one mutant `CellStampers` ignored a connection's age. In another `Stamper` dated a write on an unsuspected connection when it was whole, which is the first half of 18. `FrozenNodeTest` passes on each. With both, `HttpServerTest`, `OtherCellsTest`, `KnownEpochTest`, `CellsTest` and `RecreatedCollectionTest` pass too. `HttpServerTest` checks the `Arrival`, but not the stamp that is made of it. Fixed: `OtherCellsTest` checks both stamps.
 
 `FrozenNodeTest` passes unmutated. It and `HttpServerTest` keep every assertion and limit of 602cf75, and add some. `OtherCellsTest` requires exactly epoch 0 where it required a refusal, which it now leaves to the worker. With both mutations and no close after the reply, `FrozenNodeTest` stalled on writes through the woken node and was stopped after four minutes, while new connections saved theirs.
 

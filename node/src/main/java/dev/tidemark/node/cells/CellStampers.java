@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A {@link Stamper} for each other cell, which is greeted once an upload epoch to learn that epoch.
@@ -24,7 +25,11 @@ import java.util.function.Function;
  * epochs.
  */
 final class CellStampers {
-  private static final long TICK_MS = 1_000;
+  private static final long MIN_TICK_MS = 10;
+  private static final long MAX_TICK_MS = 1_000;
+
+  /** A greeting that came several epochs late would be taken for an absence. */
+  private static final int TICKS_PER_EPOCH = 8;
 
   private final class Other {
     final KnownEpoch epoch = new KnownEpoch(wire.eventLoop(), wire::nowMs);
@@ -54,10 +59,17 @@ final class CellStampers {
     this.wire = wire;
     this.link = link;
     this.greet = greet;
-    var _ = wire.eventLoop().scheduleWithFixedDelay(this::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
+    wire.eventLoop().execute(this::tick);
   }
 
   private void tick() {
+    long shortestMs =
+        others.values().stream()
+            .flatMap(other -> Stream.ofNullable(other.epoch.latest()))
+            .mapToLong(UploadEpoch::lengthMs)
+            .reduce(Long.MAX_VALUE, Math::min);
+    long delayMs = Math.clamp(shortestMs / TICKS_PER_EPOCH, MIN_TICK_MS, MAX_TICK_MS);
+    var _ = wire.eventLoop().schedule(this::tick, delayMs, TimeUnit.MILLISECONDS);
     Cells cells = link.cells();
     if (cells == null || cells.all().isEmpty()) {
       if (cells == null && link.epoch().latest() != null) {

@@ -22,6 +22,8 @@ import dev.tidemark.wire.WorkerProtocol.Stamp;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,7 +58,7 @@ class OtherCellsTest {
 
   @Test
   void aWriteBearsTheFirstEpochUntilItsCellHasAnswered() {
-    assertThat(epochOfAWrite()).isZero();
+    assertThat(epochOf(arrival(false))).isZero();
     assertThat(others.stampers.isReady()).isFalse();
   }
 
@@ -74,21 +76,38 @@ class OtherCellsTest {
     assertThat(stamps).containsOnly(new Stamp(3, 0));
   }
 
+  @Test
+  void aWriteGoesByItsFirstBytesOrAfterAnAbsenceByItsConnection() throws InterruptedException {
+    awaitReady();
+    long early = System.nanoTime();
+    var closed = new AtomicBoolean();
+    LongFunction<Arrival> readAt =
+        nanos -> new Arrival(early, nanos, () -> false, () -> closed.set(true));
+
+    epoch = 4;
+    awaitReady();
+    assertThat(epochOf(readAt.apply(early))).isEqualTo(3);
+    assertThat(epochOf(readAt.apply(System.nanoTime()))).isEqualTo(4);
+    assertThat(closed).isFalse();
+
+    epoch = 40;
+    awaitReady();
+    assertThat(epochOf(readAt.apply(System.nanoTime()))).isEqualTo(3);
+    assertThat(closed).isTrue();
+  }
+
   private void awaitReady() throws InterruptedException {
     awake.complete(null);
     do {
       greet().join();
       Thread.sleep(50);
-    } while (epochOfAWrite() == 0);
+    } while (epochOf(arrival(false)) != epoch);
   }
 
-  private long epochOfAWrite() {
+  private long epochOf(Arrival arrival) {
     return others
         .stampers
-        .save(
-            EAST.cell(),
-            arrival(false),
-            stamp -> completedFuture(new Sealed(stamp.epoch(), false, 0)))
+        .save(EAST.cell(), arrival, stamp -> completedFuture(new Sealed(stamp.epoch(), false, 0)))
         .join();
   }
 
