@@ -9,8 +9,10 @@ import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -167,16 +169,18 @@ final class Barrier {
       slices.put(holder.sliceOf(state.newest(), copy.shards()), state.newest());
     }
     // An older slice is kept, but never loaded again: a node that has lost it refuses instead.
-    for (SliceId slice : holder.slices()) {
-      if (!slices.containsKey(slice)) {
-        for (Pin pin : pins) {
-          Route route = holder.plan.routes.get(pin.route());
-          if (route == null
-              || route.copies().contains(new Copy(holder.node.id(), slice.shards()))) {
-            state
-                .retained(pin.version())
-                .filter(version -> slice.equals(holder.sliceOf(version, slice.shards())))
-                .ifPresent(version -> slices.put(slice, version));
+    var older = new HashSet<>(holder.slices());
+    older.removeAll(slices.keySet());
+    // Cursors can pin hundreds of versions, so each pin is looked up once and not for each slice.
+    for (ShardSet shards : older.stream().map(SliceId::shards).distinct().toList()) {
+      var copy = new Copy(holder.node.id(), shards);
+      for (Pin pin : pins) {
+        Route route = holder.plan.routes.get(pin.route());
+        Version version = state.retained(pin.version()).orElse(null);
+        if (version != null && (route == null || route.copies().contains(copy))) {
+          SliceId slice = holder.sliceOf(version, shards);
+          if (older.contains(slice)) {
+            slices.put(slice, version);
           }
         }
       }
