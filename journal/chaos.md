@@ -175,6 +175,36 @@ By the code, epoch 0 cannot save a write twice: a catalog takes it through epoch
 
 Not checked: the 720 s of finding 14, S3, TLS, power cuts, zones, upgrades, backups, forgetting a cell, vector searches, a machine frozen with its clocks, and the times in docs/failures.md.
 
+## Greetings, retained slices and the soak's warm-up
+
+All on 3c64a6d. Each chaos run had 8 cores, which it shared with the probes for its first minutes.
+
+| seed | settings | minutes | faults | answers | batches | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9401 |  | 7.0 | 77 | 71,013 | 2,733 | clean |
+| 9402 | --cells 2 | 8.9 | 65 | 85,432 | 4,555 | clean |
+| 500,000 to 509,999 | simulator | 1.2 | | | | clean |
+
+They took at most 34.8 s from healing to the newest version, and 30.1 s more to free the rest.
+
+The probe of finding 16 ran again unchanged, with epochs of 250 ms and 1.5 s. All 36 writes got a 503, and no row went back.
+
+By the code, `Barrier.retainedSlices` gives the same slices and versions as before 00ecbff. Only the order of the older ones differs, and `Holder.hold` passes over those, since it already has them.
+
+21. **Finding 19 is rarer, but remains.** Its probe ran once, unchanged, on a busy machine. The first pipeliner saved 758 writes, and after 13.2 s got a retryable 503 for a write 0.1 s old and was reset. The next three connected at once, and each was closed after one reply, which fits a single absence. A pipeliner to the node's own cell saved all 902. The likely cause, by the code: greetings are a little over an epoch apart, so some skip an epoch, and news takes a whole short epoch to come into use. If a timer is late just then, the lead is three. Default epochs use news after 10 s of 60. Open.
+22. **The soak's longer warm-up (3c64a6d) also stretches its ramp.** `OpenLoop` raises the load through two thirds of the warm-up, now 560 s instead of 40. When the second quarter begins, at 1,290 s, receipts are at 84% of their bound. They reach it at 1,760 s, in the third quarter, so part of the limit still goes to them. A ramp of 40 s would do what the commit intends. Open.
+
+The soak was only read. A longer warm-up is fair, since twenty minutes of receipts are not a leak, but the test is somewhat weaker:
+
+- A steady leak has longer to raise the second quarter's figure. To fail, it must be 15% faster if it follows the load, and 24% if it follows time.
+- Growth that ends by 1,290 s cannot show, where that was 510 s.
+- The nodes' allowance, unanswered searches and the search p99 are no longer judged from 60 to 840 s. Answers and batches still are.
+- Receipts fit the catalog's failure (4.40, 5.69, 7.00 and 7.07 MiB by quarter). They are not shown to explain that of the heap left alone (52, 70, 100 and 88 MiB): at 32 seals a second and 24 bytes each, they come to a megabyte or two. That growth could now pass unexplained.
+
+It does run 780 s longer, so it sees growth that starts later.
+
+The histories cover promises 1 to 5. Not checked: promise 5's report when room is short, dropped collections, a lost majority's replacement, S3, TLS, power cuts, zones, upgrades, backups, vector searches, a machine frozen with its clocks, and the times in docs/failures.md.
+
 ## Every seeded run up to 0.1.0
 
 131 runs took 15.5 hours, counting filling and healing. 112 of them, and 13.3 hours, were clean at 85%. On the last commit, df89a8e, all 30 were clean (224 minutes, 2,045 faults and 2,133,832 answers). They took at most 54.3 s from healing to the newest version, and 30.4 s more to free the rest. The first run (finding 1) and the suite's short run are not listed.
