@@ -89,3 +89,11 @@ Run 1 also sent every batch of deletes to all twelve store servers, since the pr
 In run 2 one spell of 10 s, just after the hot spot moved, made the whole miss. Each of that collection's nodes loaded and freed 800 objects a second, which takes 1.3 cores without the optimizing compiler, on a machine shared with 24 others. `shared-seals.md` is the answer to that.
 
 A third run, with shared seals, measured nothing. We gave the generators a start only 8 s ahead, they refused it as past, and the machines' hours were used up before we noticed. So the fix is unproven at this size.
+
+## A quarter on one machine
+
+With no machines left, we [cut what a seal costs a node](what-a-seal-costs-a-node.md) and ran the hottest collection's cell alone, at its share of the load. The whole cluster would take some 65 cores and 140 GB.
+
+Wrong guess: that 6db396a would fall behind there, so that the runs could stand in for the real one. Both versions [held under 100 ms](../docs/performance.md#one-cell-of-the-four). So one collection at 400 seals a second is not too much by itself. That fits a lack of CPU on the shared machines of run 2, where the fault hooks were also on, but does not prove it.
+
+The runs did show a fault of the generator. It shed a few batches while the cluster was healthy, because the checker lets a row be in only one unsaved batch, and the hottest collection has only a few hundred rows. Some of run 2's 137 may have gone that way, once saves had slowed. Such a batch now waits for a row, and is timed from when it was due (77a2b91). The same rule means that concurrent writes never share an id, which flatters shared seals.
