@@ -191,8 +191,8 @@ The probe of finding 16 ran again unchanged, with epochs of 250 ms and 1.5 s. Al
 
 By the code, `Barrier.retainedSlices` gives the same slices and versions as before 00ecbff. Only the order of the older ones differs, and `Holder.hold` passes over those, since it already has them.
 
-21. **Finding 19 is rarer, but remains.** Its probe ran once, unchanged, on a busy machine. The first pipeliner saved 758 writes, and after 13.2 s got a retryable 503 for a write 0.1 s old and was reset. The next three connected at once, and each was closed after one reply, which fits a single absence. A pipeliner to the node's own cell saved all 902. The likely cause, by the code: greetings are a little over an epoch apart, so some skip an epoch, and news takes a whole short epoch to come into use. If a timer is late just then, the lead is three. Default epochs use news after 10 s of 60. Open.
-22. **The soak's longer warm-up (3c64a6d) also stretches its ramp.** `OpenLoop` raises the load through two thirds of the warm-up, now 560 s instead of 40. When the second quarter begins, at 1,290 s, receipts are at 84% of their bound. They reach it at 1,760 s, in the third quarter, so part of the limit still goes to them. A ramp of 40 s would do what the commit intends. Open.
+21. **Finding 19 is rarer, but remains.** Its probe ran once, unchanged, on a busy machine. The first pipeliner saved 758 writes, and after 13.2 s got a retryable 503 for a write 0.1 s old and was reset. The next three connected at once, and each was closed after one reply, which fits a single absence. A pipeliner to the node's own cell saved all 902. The likely cause, by the code: greetings are a little over an epoch apart, so some skip an epoch, and news takes a whole short epoch to come into use. If a timer is late just then, the lead is three. Default epochs use news after 10 s of 60. Open: it costs a retry, and was seen only with epochs under a second.
+22. **The soak's longer warm-up (3c64a6d) also stretches its ramp.** `OpenLoop` raises the load through two thirds of the warm-up, now 560 s instead of 40. When the second quarter begins, at 1,290 s, receipts are at 84% of their bound. They reach it at 1,760 s, in the third quarter, so part of the limit still goes to them. A ramp of 40 s would do what the commit intends. The commit was reverted.
 
 The soak was only read. A longer warm-up is fair, since twenty minutes of receipts are not a leak, but the test is somewhat weaker:
 

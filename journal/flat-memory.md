@@ -69,7 +69,16 @@ Forced collections would have hidden the very fault that we had found. So every 
 
 The second soak passed, with a freshness p99 of 457 ms. A usual minute's median was 15 to 23 ms throughout, so nothing crept. The tail came from spells around seconds 432 to 520, 778 to 837, 1,245 to 1,265, and in the last minute. In the two worst stretches the median was over 500 ms, while the coordinators' CPU fell from 1.9 cores to 1.3 and the workers' from 2.5 to 0.6. Searches kept a p99.9 of 12 ms, and no process logged a warning. So something waited, and the nodes' search path did not. We guess that it was the one disk, which the store, the logs, the caches and unrelated builds shared, but that run did not sample it.
 
-A run of 9 minutes (seed 278934839124761, at c18902c) did, and settled nothing. Its freshness p99 was 655 ms, on a machine that small clusters also used. One spell of 4 s matched a burst of 715 MB/s on the disk. A longer one, in its first 40 s, came with an idle disk and slow searches, so it looks like a lack of CPU. The next step is a soak on a machine of its own, with the time of each log commit recorded.
+A run of 9 minutes (seed 278934839124761, at c18902c) did, and settled nothing. Its freshness p99 was 655 ms, on a machine that small clusters also used. One spell of 4 s matched a burst of 715 MB/s on the disk. A longer one, in its first 40 s, came with an idle disk and slow searches, so it looks like a lack of CPU.
+Wrong guess: the disk. A soak on a machine of its own (ed8a821) had a freshness p99 of 590 ms, with batches over 150 ms in 147 of its seconds. In those spells the disk was quieter than usual, and a commit took 2 to 3 ms. The coordinators' 1.2 cores were the clue that we had misread: it was one thread at its limit, with everything else waiting for it.
+
+A profile of a spell put 93% of the planner's samples in `Barrier.retainedSlices`. For each of a node's slices it went through every pin, and for each pin it copied and searched the list of versions. Pinned cursors on a collection that promotes many times a second make all three long, so the cost was cubic. Only the soak pins cursors at that rate, which is why no shorter benchmark showed it.
+
+Each pin is now looked up once (00ecbff), and 16 simulator traces are the same before and after. With the same seed, p99 went from 590 to [69 and 83 ms](../docs/performance.md#soak). The lists are still searched, so the cost is quadratic in one collection's pinned versions. The guard on the coordinator's uncollected heap had failed in the slow run (70 to 88 MiB), and passed in both after it. We did not find out whether the fix is why.
+
+## The catalog's guard
+
+Receipts now last twenty minutes, so the catalog still grows in the soak's second quarter, and that guard fails. We lengthened the warm-up to 840 s (3c64a6d). An independent check found that [less strict](chaos.md#greetings-retained-slices-and-the-soaks-warm-up), so we took it back, and the guard still fails. A file's receipt needs only ten epochs, and keeping those apart would shrink the catalog. That changes the snapshot's format, and was not built.
 
 ## Settled too early
 
