@@ -97,3 +97,5 @@ With no machines left, we [cut what a seal costs a node](what-a-seal-costs-a-nod
 Wrong guess: that 6db396a would fall behind there, so that the runs could stand in for the real one. Both versions [held under 100 ms](../docs/performance.md#one-cell-of-the-four). So one collection at 400 seals a second is not too much by itself. That fits a lack of CPU on the shared machines of run 2, where the fault hooks were also on, but does not prove it.
 
 The runs did show a fault of the generator. It shed a few batches while the cluster was healthy, because the checker lets a row be in only one unsaved batch, and the hottest collection has only a few hundred rows. Some of run 2's 137 may have gone that way, once saves had slowed. Such a batch now waits for a row, and is timed from when it was due (77a2b91). The same rule means that concurrent writes never share an id, which flatters shared seals.
+
+Then one of two runs at 00ecbff collapsed, while the host was taking CPU from the machine. Saving kept a p99 of 237 ms, but batches waited seconds to be served, and the generator sent nine probes a batch where it usually sends two. So shared seals do not end the collapse, and the probes, which retry until a batch is served, may keep it going. We did not profile it, nor run the older code under the same conditions. That is the place to start: hold the cell to fewer cores until it falls behind, and see why it does not recover.
