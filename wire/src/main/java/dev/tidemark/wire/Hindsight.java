@@ -27,27 +27,24 @@ public final class Hindsight {
   private final ScheduledExecutorService timer;
   private final Deque<InUse> newestFirst = new ArrayDeque<>();
   private long highest = Long.MIN_VALUE;
-  private CompletableFuture<Long> highestInUse = new CompletableFuture<>();
 
   public Hindsight(ScheduledExecutorService timer) {
     this.timer = timer;
   }
 
-  /** Takes in news, for use after {@code drainMs} of running. Ignores old news. */
-  public synchronized void heard(long number, long drainMs) {
+  /**
+   * Takes in news, for use after {@code drainMs} of running. Gives the time at which it comes into
+   * use, or nothing for old news.
+   */
+  public synchronized Optional<CompletableFuture<Long>> heard(long number, long drainMs) {
     if (number <= highest) {
-      return;
+      return Optional.empty();
     }
     var inUse = new CompletableFuture<Long>();
     highest = number;
-    highestInUse = inUse;
     // In two halves, so that a second pause cannot use up the whole wait.
     after(drainMs / 2, () -> after(drainMs / 2, () -> inUse.complete(use(number))));
-  }
-
-  /** Gives the time at which the latest news came into use. */
-  synchronized CompletableFuture<Long> whenInUse() {
-    return highestInUse;
+    return Optional.of(inUse);
   }
 
   private void after(long delayMs, Runnable task) {

@@ -31,9 +31,6 @@ public final class KnownEpoch {
 
   /** Takes in news, unless it is old. */
   public synchronized void heard(UploadEpoch epoch) {
-    if (latest != null && epoch.number() <= latest.number()) {
-      return;
-    }
     long drainMs = Math.min(Hindsight.DRAIN_MS, epoch.lengthMs());
     if (latest == null) {
       long firstMs = Math.max(MIN_DRAIN_MS, uptimeMs.getAsLong() / UPTIME_PER_FIRST_DRAIN);
@@ -43,10 +40,12 @@ public final class KnownEpoch {
         before(System.nanoTime())
             .map(inUse -> epoch.number() - inUse)
             .orElseGet(() -> uptimeMs.getAsLong() / epoch.lengthMs());
-    numbers.heard(epoch.number(), drainMs);
-    latest = epoch;
-    if (lead > MAX_USUAL_LEAD) {
-      backNanos = numbers.whenInUse();
+    Optional<CompletableFuture<Long>> inUseNanos = numbers.heard(epoch.number(), drainMs);
+    if (inUseNanos.isPresent()) {
+      latest = epoch;
+      if (lead > MAX_USUAL_LEAD) {
+        backNanos = inUseNanos.get();
+      }
     }
   }
 

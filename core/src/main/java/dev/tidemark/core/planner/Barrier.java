@@ -171,7 +171,7 @@ final class Barrier {
     // An older slice is kept, but never loaded again: a node that has lost it refuses instead.
     var older = new HashSet<>(holder.slices());
     older.removeAll(slices.keySet());
-    // Cursors can pin hundreds of versions, so each pin is looked up once and not for each slice.
+    // Cursors can pin many versions, so each pin is looked up once and not for each slice.
     for (ShardSet shards : older.stream().map(SliceId::shards).distinct().toList()) {
       var copy = new Copy(holder.node.id(), shards);
       for (Pin pin : pins) {
