@@ -33,7 +33,7 @@ public final class OutputBuffer {
   }
 
   /** Past this many, records gather and then share one batch. */
-  public static final int MAX_IN_FLIGHT = 2;
+  public static final int MAX_IN_FLIGHT = 8;
 
   /** Answers that also need the batches before {@code position}. */
   private record Round(long position, List<Runnable> answers) {}
