@@ -49,12 +49,16 @@ final class Account {
         case SUPERSEDED -> supersededBytes += charge;
       }
     }
-    if (resident.state != Resident.State.LOADED && resident.purpose != Purpose.SUPERSEDED) {
-      missingBytes += charge;
-    }
     if (resident.state.leaving() && resident.failures > 0) {
       failedFrees += sign;
       failedFreeBytes += charge;
+    }
+  }
+
+  /** The same for what it lacks of an object that it claims, whoever pays for that. */
+  void countMissing(Resident resident, int sign) {
+    if (resident.state != Resident.State.LOADED && resident.purpose != Purpose.SUPERSEDED) {
+      missingBytes += sign * resident.object.charge();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
@@ -36,8 +37,19 @@ final class Resident {
   final CollectionSpec spec;
   final StoredObject object;
 
-  /** That of its latest claim, as a draft and its collection share objects. */
+  /**
+   * Where its bytes are counted: with its latest claim, as collections and drafts share objects.
+   */
   Account account;
+
+  /**
+   * The accounts of all its claims. Each lacks it, has its trouble and hears of its every change.
+   * With only one of them told, a collection that shared a load with its draft never opened ({@code
+   * SharedObjectTest}).
+   */
+  List<Account> claimants = List.of();
+
+  ReplicaReport.@Nullable Trouble trouble;
 
   /** Orders the objects by when they were first wanted. */
   final long serial;
@@ -62,6 +74,11 @@ final class Resident {
     this.spec = spec;
     this.object = object;
     this.account = account;
+  }
+
+  void tellAll() {
+    account.changed.run();
+    claimants.forEach(claimant -> claimant.changed.run());
   }
 
   Purpose strongestClaim() {

@@ -250,45 +250,52 @@ final class ResidentLedger {
     } else if (to == State.GONE) {
       residents.remove(resident.object);
     }
-    resident.account.changed.run();
+    resident.tellAll();
   }
 
-  /** A draft that has been published must not be left owning the collection's objects. */
+  /**
+   * Brings the accounts into line with an object's claims. Its bytes go to the latest claimant, so
+   * that a draft that has been published is not left owning the collection's objects.
+   */
   private void rebook(Resident resident) {
-    Account from = resident.account;
-    Account to =
-        resident.claims.isEmpty()
-            ? from
-            : Objects.requireNonNull(resident.claims.getLast().account);
-    if (from != to && resident.load == null) {
-      ReplicaReport.Trouble trouble = from.troubles.get(resident.object);
-      setTrouble(resident, null);
-      lanes.remove(resident);
-      count(resident, -1);
-      resident.account = to;
-      count(resident, 1);
-      if (resident.state == State.QUEUED) {
-        lanes.add(resident);
-      }
-      setTrouble(resident, trouble);
-      from.changed.run();
-      to.changed.run();
+    List<Account> claimants =
+        resident.claims.stream()
+            .map(claim -> Objects.requireNonNull(claim.account))
+            .distinct()
+            .toList();
+    Account owner =
+        claimants.isEmpty() || resident.load != null ? resident.account : claimants.getLast();
+    if (owner == resident.account && claimants.equals(resident.claimants)) {
+      return;
     }
+    ReplicaReport.Trouble trouble = resident.trouble;
+    setTrouble(resident, null);
+    resident.tellAll();
+    lanes.remove(resident);
+    count(resident, -1);
+    resident.account = owner;
+    resident.claimants = claimants;
+    count(resident, 1);
+    if (resident.state == State.QUEUED) {
+      lanes.add(resident);
+    }
+    setTrouble(resident, trouble);
+    resident.tellAll();
   }
 
   private void count(Resident resident, int sign) {
     if (resident.state != State.GONE) {
       total.count(resident, sign);
       resident.account.count(resident, sign);
+      resident.claimants.forEach(claimant -> claimant.countMissing(resident, sign));
     }
   }
 
   private static void setTrouble(Resident resident, ReplicaReport.@Nullable Trouble trouble) {
-    Map<StoredObject, ReplicaReport.Trouble> troubles = resident.account.troubles;
-    ReplicaReport.Trouble before =
-        trouble == null ? troubles.remove(resident.object) : troubles.put(resident.object, trouble);
-    if (!Objects.equals(before, trouble)) {
-      resident.account.changed.run();
+    if (!Objects.equals(resident.trouble, trouble)) {
+      resident.trouble = trouble;
+      resident.claimants.forEach(each -> each.troubles.compute(resident.object, (_, _) -> trouble));
+      resident.tellAll();
     }
   }
 

@@ -227,8 +227,13 @@ final class Script implements ViewKeeper.Io<String> {
   }
 
   ReplicaReport holding() {
+    return holding(spec.name());
+  }
+
+  ReplicaReport holding(String collection) {
     return sent(FromPeer.Report.class).stream()
         .flatMap(report -> report.holdings().stream())
+        .filter(holding -> holding.collection().equals(collection))
         .toList()
         .getLast();
   }
