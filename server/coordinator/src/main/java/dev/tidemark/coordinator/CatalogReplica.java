@@ -31,15 +31,15 @@ final class CatalogReplica implements Replica {
   public boolean apply(byte[] entry) {
     LogEntry decoded = Format.decode(entry, LogEntry.class);
     synchronized (this) {
-      boolean accepted = apply(decoded);
+      boolean accepted = apply(decoded, Format.of(entry));
       announceCells();
       return accepted;
     }
   }
 
-  private boolean apply(LogEntry entry) {
+  private boolean apply(LogEntry entry, int format) {
     return switch (entry) {
-      case LogEntry.Planned(Batch batch) -> catalog.apply(batch);
+      case LogEntry.Planned(Batch batch) -> catalog.apply(batch, format);
       case LogEntry.Restored(CatalogImage backup, long base) -> {
         CatalogImage live = catalog.image();
         boolean possible = Restore.obstacle(live, backup, base).isEmpty();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.coordinator.backup.Backup;
+import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
@@ -13,11 +14,14 @@ import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
@@ -36,8 +40,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Opens a data directory and a backup that format 1 wrote. Never change those samples: a change of
- * format adds a folder of its own, written by running this with {@code -Dsamples=FOLDER}.
+ * Opens the data directories and backups of earlier formats. Never change those samples: a change
+ * of format adds a folder of its own. Format 1's were written by running this with {@code
+ * -Dsamples=FOLDER}, and format 2's by a cluster of 0.3.0, as {@code UpgradeTest} describes.
  */
 class StoredFormatsTest implements ReplicatedLog.Listener {
   private static final Path SAMPLES = Path.of("src/test/samples/format-1");
@@ -91,7 +96,43 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
 
   @Test
   void opensADataDirectory() throws IOException {
-    Path from = SAMPLES.resolve("coordinator");
+    assertThat(imageIn(SAMPLES.resolve("coordinator"))).isEqualTo(shop.image());
+  }
+
+  /** The backup was taken last, so it says what 0.3.0 made of the same snapshot and log. */
+  @Test
+  void replaysFormat2WithItsOldMeaning() throws IOException {
+    Path samples = SAMPLES.resolveSibling("format-2");
+    CatalogImage replayed = imageIn(samples.resolve("coordinator"));
+    CatalogImage backedUp =
+        Format.unpack(Files.newInputStream(samples.resolve("backup/manifest")), Manifest.class)
+            .catalog();
+
+    assertThat(replayed.collections()).hasSize(12);
+    assertThat(replayed.collections().stream().map(StoredFormatsTest::rowsOf))
+        .containsExactlyInAnyOrderElementsOf(
+            backedUp.collections().stream().map(StoredFormatsTest::rowsOf).toList());
+    for (String name : List.of("first-opaque", "second-opaque")) {
+      assertThat(new Catalog(replayed).collection(name).orElseThrow().waiting())
+          .hasExactlyElementsOfTypes(Waiting.Compaction.class, Waiting.Swap.class);
+    }
+  }
+
+  private static List<Object> rowsOf(CollectionState state) {
+    return List.of(
+        state.spec().name(),
+        state.spec().id(),
+        state.spec().fields(),
+        state.current().pieces(),
+        state.counters().change(),
+        state.counters().segment(),
+        state.sources(),
+        state.checkpoints().stream()
+            .map(kept -> List.of(kept.name(), kept.rows().pieces(), kept.rows().sources()))
+            .toList());
+  }
+
+  private CatalogImage imageIn(Path from) throws IOException {
     Path copy = dir.resolve("coordinator");
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
@@ -101,7 +142,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
     try (var directory = new DataDirectory(copy, "c1", List.of("c1"));
         ReplicatedLog log = open(directory, 1_000)) {
       assertThat(log.snapshotIndex()).isPositive();
-      assertThat(replica.image()).isEqualTo(shop.image());
+      return replica.image();
     }
   }
 
@@ -117,7 +158,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   void refusesALaterFormat() {
     byte[] entry = Format.encode(new LogEntry.Planned(shop.batches.getFirst()));
     entry[0]++;
-    assertThatThrownBy(() -> replica.apply(entry)).hasMessageContaining("found format 3");
+    assertThatThrownBy(() -> replica.apply(entry)).hasMessageContaining("found format 4");
   }
 
   @Test

@@ -26,6 +26,9 @@ public final class Catalog {
   /** How many upload epochs before the present one can still be committed. */
   public static final int OPEN_EPOCHS = 10;
 
+  /** The format of the log, snapshots and backups that this release writes. */
+  public static final int FORMAT = 3;
+
   private long position;
   private long term;
   private long uploadEpoch;
@@ -87,10 +90,15 @@ public final class Catalog {
    * @return whether the batch was accepted
    */
   public boolean apply(Batch batch) {
+    return apply(batch, FORMAT);
+  }
+
+  /** Applies a batch that was logged in {@code format}, with the meaning that it had then. */
+  public boolean apply(Batch batch, int format) {
     if (batch.position() != position || (batch.term() != Batch.ANY_TERM && batch.term() != term)) {
       return false;
     }
-    batch.records().forEach(this::replay);
+    batch.records().forEach(record -> replay(record, format));
     position++;
     return true;
   }
@@ -102,6 +110,10 @@ public final class Catalog {
 
   /** Applies one record. The planner calls this on its own copy, ahead of the log. */
   public void replay(CatalogRecord record) {
+    replay(record, FORMAT);
+  }
+
+  private void replay(CatalogRecord record, int format) {
     switch (record) {
       case CatalogRecord.TermStarted _ -> term++;
       case CatalogRecord.VersionsSkipped _ ->
@@ -121,7 +133,7 @@ public final class Catalog {
       case CatalogRecord.FloorRaised raised -> floor = raised.floor();
       case CatalogRecord.OfCells r -> directory.replay(r);
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec, floor, null);
-      case CatalogRecord.Drafted r -> draft(r);
+      case CatalogRecord.Drafted r -> draft(r, format);
       case CatalogRecord.Followed r -> {
         CollectionState owner = get(DraftName.owner(r.collection()));
         edit(
@@ -132,7 +144,7 @@ public final class Catalog {
       }
       case CatalogRecord.Published r -> {
         CollectionState draft = get(r.draft());
-        edit(r, edit -> edit.openEdition(SavedRows.of(draft), draft.counters().change()));
+        edit(r, edit -> edit.openEdition(SavedRows.of(draft, format), draft.counters().change()));
       }
       case CatalogRecord.RolledBack r -> {
         SavedRows rows = get(r.collection()).checkpoint(r.checkpoint()).orElseThrow().rows();
@@ -143,7 +155,8 @@ public final class Catalog {
               r,
               edit ->
                   edit.keep(
-                      new Checkpoint(r.name(), SavedRows.of(get(r.collection())), r.expiresAt())));
+                      new Checkpoint(
+                          r.name(), SavedRows.of(get(r.collection()), format), r.expiresAt())));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
       case CatalogRecord.Dropped(String name) -> drop(name);
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
@@ -159,7 +172,7 @@ public final class Catalog {
   }
 
   /** Its changes are numbered above the collection's, so they come after any row that it copies. */
-  private void draft(CatalogRecord.Drafted record) {
+  private void draft(CatalogRecord.Drafted record, int format) {
     String name = record.spec().name();
     CollectionState owner = get(DraftName.owner(name));
     create(
@@ -173,7 +186,7 @@ public final class Catalog {
             owner.newestSpec().fieldsNotIn(record.spec())));
     if (record.fromCurrent()) {
       var edit = new CollectionEdit(get(name));
-      edit.copy(SavedRows.of(owner));
+      edit.copy(SavedRows.of(owner, format));
       collections.put(name, edit.result());
       loggedBytes += get(name).loggedBytes();
     }

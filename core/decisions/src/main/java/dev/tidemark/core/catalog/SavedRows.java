@@ -16,8 +16,16 @@ public record SavedRows(
     CollectionSpec spec, long through, List<Piece> pieces, Map<String, Long> sources) {
   /** Of a collection, or of a draft that has nothing left to convert. */
   public static SavedRows of(CollectionState state) {
-    List<Waiting> seals = state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList();
-    Version all = Step.from(state.current(), 0, seals).version();
+    return of(state, Catalog.FORMAT);
+  }
+
+  /** Up to format 2 a cut had only the seals, and later records count on its segments' ids. */
+  static SavedRows of(CollectionState state, int format) {
+    List<Waiting> kept =
+        state.waiting().stream()
+            .filter(change -> format < 3 ? change instanceof Waiting.Seal : !state.isOwn(change))
+            .toList();
+    Version all = Step.from(state.current(), 0, kept).version();
     return new SavedRows(state.newestSpec(), all.through(), all.pieces(), state.sources());
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.disk;
 
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.wire.Cbor;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -22,7 +23,7 @@ import tools.jackson.databind.ObjectMapper;
  * then CBOR. Large values, which are snapshots and backups, are also gzipped, and so checksummed.
  */
 public final class Format {
-  private static final int VERSION = 2;
+  private static final int VERSION = Catalog.FORMAT;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final ObjectMapper CBOR =
       Cbor.MAPPER
@@ -46,6 +47,11 @@ public final class Format {
     out.write(VERSION);
     CBOR.writeValue(out, value);
     return out.toByteArray();
+  }
+
+  /** The format in which a value was {@link #encode encoded}. */
+  public static int of(byte[] encoded) {
+    return encoded[0];
   }
 
   public static <T> T decode(byte[] bytes, Class<T> type) {
