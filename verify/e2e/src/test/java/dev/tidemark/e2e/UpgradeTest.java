@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -42,6 +43,9 @@ class UpgradeTest {
 
   private static void check(TidemarkClient client, String name) {
     Admin admin = client.admin();
+    // A restore returns before the nodes have loaded anything.
+    Stream.of("", "/wider", "/copy", "/empty")
+        .forEach(draft -> Eventually.holds(() -> rows(client, name + draft, 0)));
     Map<String, Long> latest = Map.of("a", 10L, "c", 30L, "d", 4L);
     assertThat(rows(client, name, 0)).isEqualTo(latest);
     assertThat(rows(client, name + "/wider", 0)).isEqualTo(latest);
