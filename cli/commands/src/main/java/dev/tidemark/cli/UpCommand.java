@@ -9,13 +9,16 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "up", description = "Run a whole cluster on this machine, until it is stopped.")
+@Command(
+    name = "up",
+    description = "Run a whole cluster, or this machine's share of one, until it is stopped.")
 final class UpCommand implements Callable<Integer> {
   private static final Duration WATCH = Duration.ofSeconds(1);
 
@@ -63,18 +66,28 @@ final class UpCommand implements Callable<Integer> {
 
   @Mixin EngineOptions engines;
 
+  @ArgGroup(exclusive = false)
+  @Nullable TopologyOptions topology;
+
   @Override
   public Integer call() throws InterruptedException {
     ClusterOptions options =
-        LocalCluster.in(dir)
-            .port(port)
-            .cells(cells)
-            .nodes(nodes)
-            .memory(memory)
-            .workers(workers)
-            .coordinators(coordinators)
-            .faultHooks(faultHooks)
-            .arguments(Role.NODE, engines.arguments());
+        LocalCluster.in(dir).faultHooks(faultHooks).arguments(Role.NODE, engines.arguments());
+    if (topology != null) {
+      options.share(
+          topology.share(
+              spec,
+              "--port",
+              "--cells",
+              "--nodes",
+              "--memory",
+              "--workers",
+              "--coordinators",
+              "--store"));
+    } else {
+      options.port(port).cells(cells).nodes(nodes).memory(memory);
+      options.workers(workers).coordinators(coordinators);
+    }
     if (store != null) {
       options.store(store.contains("://") ? store : Path.of(store).toAbsolutePath().toString());
     }

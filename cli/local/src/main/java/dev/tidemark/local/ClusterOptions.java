@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The shape of a local cluster. Set what differs from the defaults, then {@link #start} it. */
 public final class ClusterOptions {
@@ -17,6 +18,7 @@ public final class ClusterOptions {
   int nodes = 3;
   long memoryBytes = 256L << 20;
   String store;
+  @Nullable Share share;
   boolean faultHooks;
   boolean eventLogs;
   final Map<String, Integer> wirePorts = new TreeMap<>();
@@ -79,6 +81,19 @@ public final class ClusterOptions {
   public ClusterOptions store(String location) {
     this.store = location;
     return this;
+  }
+
+  /** Runs one machine's share of a larger cluster, in place of a whole one. */
+  public ClusterOptions share(Share share) {
+    this.share = share;
+    Topology topology = share.topology();
+    topology.arguments().forEach((role, more) -> arguments(role, more.toArray(String[]::new)));
+    topology.jvmFlags().forEach((role, more) -> jvmFlags(role, more.toArray(String[]::new)));
+    if (topology.store() == null) {
+      // The stand-in checks no signature, but the client wants something to sign with.
+      environment("AWS_ACCESS_KEY_ID", "none").environment("AWS_SECRET_ACCESS_KEY", "none");
+    }
+    return memory(topology.memoryBytes());
   }
 
   /** Starts every process with its fault hooks on, and every node with an event log. */

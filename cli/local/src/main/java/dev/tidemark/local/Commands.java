@@ -47,14 +47,30 @@ final class Commands {
   }
 
   /** The first JVM argument of the process that keeps its data in {@code dir}, and of no other. */
-  static String marker(Path dir) {
+  private static String marker(Path dir) {
     return "-Dtidemark.process=" + dir;
+  }
+
+  static boolean runsIn(ProcessHandle process, Path dir) {
+    return Os.firstArgument(process).filter(marker(dir)::equals).isPresent();
   }
 
   /** An operator's command. */
   List<String> tool(String... arguments) {
     var command = new ArrayList<>(List.of(JAVA, "@" + classPathFile, MAIN_CLASS));
     command.addAll(List.of(arguments));
+    return command;
+  }
+
+  /** The stand-in for S3 is one of the tools. */
+  List<String> standIn(Share share) {
+    var command = new ArrayList<>(List.of(JAVA));
+    command.addAll(flagsIn("common"));
+    command.addAll(flagsIn("stand-in"));
+    command.addAll(
+        List.of("-cp", System.getProperty("java.class.path"), MAIN_CLASS, "s3-stand-in"));
+    command.addAll(
+        share.topology().standInArguments(share.machine(), options.dir.resolve("store")));
     return command;
   }
 
@@ -86,6 +102,9 @@ final class Commands {
   }
 
   private List<String> argumentsOf(Member member, long memoryBytes) {
+    if (options.share != null) {
+      return options.share.topology().argumentsOf(options.share.machine(), member.role());
+    }
     String group = "--coordinators=" + join(member.cell(), Member::address);
     String store = "--store=" + options.storeOf(member.cell());
     return switch (member.role()) {
@@ -109,13 +128,17 @@ final class Commands {
   /** A JVM sizes its heap and thread pools for the whole machine, which here it shares. */
   private List<String> shareOfMachine(Role role, long memoryBytes) {
     int cores = Runtime.getRuntime().availableProcessors();
+    Share share = options.share;
+    if (share != null && role != Role.NODE) {
+      Topology.Machine machine = share.machine();
+      int heaps = machine.processes() - machine.nodes() + Math.min(1, machine.nodes());
+      return List.of("-XX:MaxRAMPercentage=" + 50.0 / heaps);
+    }
+    int nodes = share == null ? options.nodes * options.cells : share.machine().nodes();
     return switch (role) {
       case COORDINATOR -> limits(Math.min(cores, 4), 1L << 30);
       case WORKER -> limits(Math.min(cores, 8), 2L << 30);
-      case NODE ->
-          limits(
-              Math.max(2, cores / (options.nodes * options.cells)),
-              NODE_HEAP_ALLOWANCE + memoryBytes);
+      case NODE -> limits(Math.max(2, cores / nodes), NODE_HEAP_ALLOWANCE + memoryBytes);
     };
   }
 

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,8 +24,18 @@ final class JsonFiles {
   private JsonFiles() {}
 
   static <T> T read(Path file, Class<T> type) {
+    return read(file, MAPPER.readerFor(type));
+  }
+
+  /** For a file that a person wrote, in which an unknown key is a mistake. */
+  static <T> T readStrictly(Path file, Class<T> type) {
+    return read(
+        file, MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+  }
+
+  private static <T> T read(Path file, ObjectReader reader) {
     try {
-      return MAPPER.readValue(file, type);
+      return reader.readValue(file);
     } catch (JacksonException e) {
       throw new LocalClusterException("cannot read " + file + ": " + e.getOriginalMessage(), e);
     }

@@ -42,7 +42,7 @@ final class Layout {
         members.values().stream()
             .filter(m -> m.role() == Role.COORDINATOR && m.cell().equals(Member.FIRST_CELL))
             .count();
-    if (group != 0 && group != options.coordinators) {
+    if (options.share == null && group != 0 && group != options.coordinators) {
       throw new LocalClusterException(
           "%s holds a group of %d coordinators, not %d"
               .formatted(options.dir, group, options.coordinators));
@@ -73,6 +73,11 @@ final class Layout {
     }
     members.put(id, member);
     return member;
+  }
+
+  /** Records a member whose ports are given. */
+  void keep(Member member) {
+    members.put(member.id(), member);
   }
 
   List<Member> coordinators(String cell) {

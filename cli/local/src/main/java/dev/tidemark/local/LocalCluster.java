@@ -12,7 +12,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster of real processes on loopback. Nothing restarts a process that dies.
+ * A cluster of real processes on loopback, or this machine's {@link Share} of a larger one. Nothing
+ * restarts a process that dies.
  *
  * {@snippet :
  * try (LocalCluster cluster = LocalCluster.in(dir).nodes(4).memory(64 << 20).start()) {
@@ -31,6 +32,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
   private final Thread onExit = new Thread(this::stop, "stop-cluster");
   private @Nullable ClusterFile published;
+  private @Nullable StandInProcess standIn;
   private volatile boolean stopped;
 
   /** The options for a cluster that keeps its data in {@code dir}. */
@@ -73,8 +75,25 @@ public final class LocalCluster implements AutoCloseable {
     }
     layout = new Layout(options);
     commands = new Commands(options, layout);
-    for (int number = 1; number <= options.cells; number++) {
-      enlistCell(Member.cellName(number));
+    if (options.share != null) {
+      enlistShare(options.share);
+    } else {
+      for (int number = 1; number <= options.cells; number++) {
+        enlistCell(Member.cellName(number));
+      }
+    }
+  }
+
+  private void enlistShare(Share share) {
+    for (Member member : share.topology().members(share.machine())) {
+      layout.keep(member);
+      enlist(member, options.memoryBytes);
+    }
+    layout.save();
+    if (share.topology().runsStandIn(share.machine())) {
+      Path log = options.dir.resolve("logs").resolve("store.log");
+      standIn =
+          new StandInProcess(commands.standIn(share), share.machine().storePort(), log, probe);
     }
   }
 
@@ -105,7 +124,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The first node's URL. */
   public URI url() {
-    return nodes().getFirst().url();
+    return options.share == null
+        ? nodes().getFirst().url()
+        : URI.create(options.share.topology().urls(1).getFirst());
   }
 
   /** Every node's URL. */
@@ -261,6 +282,9 @@ public final class LocalCluster implements AutoCloseable {
     try (lock;
         probe) {
       LocalProcess.stop(processes());
+      if (standIn != null) {
+        standIn.stop();
+      }
       Trees.delete(options.dir.resolve(ClusterFile.NAME));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -266,7 +266,7 @@ public final class LocalProcess {
   }
 
   private boolean isThisProcess(ProcessHandle process) {
-    return Os.firstArgument(process).filter(Commands.marker(dir())::equals).isPresent();
+    return Commands.runsIn(process, dir());
   }
 
   private boolean awaitExit(long deadline) {

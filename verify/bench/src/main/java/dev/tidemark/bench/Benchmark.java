@@ -61,8 +61,17 @@ public record Benchmark(
     }
     var run = new Run(testbed, plan, subjects, start, progress);
     preparation.figures().forEach(run.tally()::figure);
+    return execute(run, drill);
+  }
+
+  /** Offers the load, from {@code start}, to collections that {@link #load} returned. */
+  public Report offer(Testbed testbed, List<Subject> subjects, Instant start) {
+    return execute(new Run(testbed, plan, subjects, start, progress), null);
+  }
+
+  private Report execute(Run run, @Nullable Drill drill) {
     Report report = run.execute(drill);
-    saveRecord(subjects);
+    saveRecord(run.subjects());
     return report;
   }
 

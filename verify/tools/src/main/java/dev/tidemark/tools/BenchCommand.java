@@ -2,6 +2,7 @@ package dev.tidemark.tools;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.bench.Benchmark;
+import dev.tidemark.bench.machines.MachineRun;
 import dev.tidemark.bench.opensearch.OpenSearch;
 import dev.tidemark.bench.opensearch.PeerRun;
 import dev.tidemark.bench.report.Plot;
@@ -14,15 +15,20 @@ import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.cli.Connection;
 import dev.tidemark.cli.Output;
+import dev.tidemark.cli.TopologyOptions;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.Share;
 import dev.tidemark.local.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +38,7 @@ import picocli.CommandLine.Parameters;
     name = "bench",
     description = {
       "Measure freshness, latency and cost under load, and check the answers.",
-      "It starts a cluster of its own unless --url names one, where it replaces any collections"
+      "It starts a cluster of its own unless --url or --topology names one, where it replaces any collections"
           + " named bench-WORKLOAD-N. It exits with 1 if a guard fails."
     },
     subcommands = {
@@ -56,15 +62,25 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--dir",
-      description = "Keep its own cluster's data and logs here. Default: a temporary directory.")
+      description =
+          "Keep its own cluster's data and logs here. Default: a temporary directory. With"
+              + " --topology, the --dir of 'up'.")
   @Nullable Path dir;
 
   @Option(names = "--load-only", description = "Stop once the rows are loaded. Use with --record.")
   boolean loadOnly;
 
+  @ArgGroup(exclusive = false)
+  @Nullable TopologyOptions topology;
+
   @Override
   public Integer call() throws IOException {
     Output output = result.output;
+    if (topology != null) {
+      return runShare(
+          topology.share(
+              output.spec, "--url", "--part", "--start-at", "--pid", "--record", "--slow-store"));
+    }
     Benchmark benchmark = options.benchmark(output);
     output.note("seed " + benchmark.plan().seed());
     if (output.spec.commandLine().getParseResult().hasMatchedOption("--url")) {
@@ -78,6 +94,13 @@ final class BenchCommand implements Callable<Integer> {
         Trees.delete(home);
       }
     }
+  }
+
+  private int runShare(Share share) throws IOException {
+    Path home = Objects.requireNonNullElse(dir, Path.of("data"));
+    var run = new MachineRun(share, home, options.workload(), result.output::note);
+    Optional<Report> merged = run.execute(options.seed, loadOnly);
+    return merged.isPresent() ? result.print(merged.get()) : 0;
   }
 
   private int run(Benchmark benchmark, Testbed testbed) throws IOException {

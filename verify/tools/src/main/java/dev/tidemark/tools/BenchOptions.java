@@ -84,6 +84,12 @@ final class BenchOptions {
   List<Long> pids = new ArrayList<>();
 
   Benchmark benchmark(Output output) {
+    Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
+    return new Benchmark(
+        new Plan(workload(), seed(), Part.parse(part)), record, start, output::note);
+  }
+
+  Workload workload() {
     var all = new LinkedHashMap<String, String>();
     if (seconds != null) {
       all.put("seconds", seconds.toString());
@@ -98,9 +104,7 @@ final class BenchOptions {
       all.put("cluster.store", "slow");
     }
     all.putAll(settings);
-    Workload workload = Workloads.of(name, scale, all);
-    Instant start = startAt == null ? null : Instant.ofEpochSecond(startAt);
-    return new Benchmark(new Plan(workload, seed(), Part.parse(part)), record, start, output::note);
+    return Workloads.of(name, scale, all);
   }
 
   private long seed() {

@@ -68,6 +68,13 @@ public record Report(
         List.of());
   }
 
+  /** The same, with other resources. */
+  public Report using(Resources other) {
+    return new Report(
+        format, seed, workload, parts, seconds, healthy, searches, freshness, saves, freeing,
+        lateness, audit, other, counts, figures, findings);
+  }
+
   public static Report read(Path file) {
     Report report = Json.REPLIES.readValue(file, Report.class);
     if (report.format != FORMAT) {

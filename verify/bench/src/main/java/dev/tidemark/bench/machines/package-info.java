@@ -1,0 +1,2 @@
+/** One benchmark from many machines. */
+package dev.tidemark.bench.machines;
