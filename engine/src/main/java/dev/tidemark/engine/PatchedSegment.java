@@ -20,8 +20,6 @@ public record PatchedSegment(Patcher.Opened opened, CollectionSpec spec, Set<Lon
   }
 
   boolean suits(@Nullable Patcher patcher) {
-    return patcher != null
-        && patcher.spec().fields().equals(spec.fields())
-        && patcher.spec().indexes().equals(spec.indexes());
+    return patcher != null && patcher.spec().hasLayoutOf(spec);
   }
 }

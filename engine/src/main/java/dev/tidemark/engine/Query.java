@@ -46,7 +46,7 @@ public final class Query {
       keys.add(Ordering.Key.SCORE);
     }
     ordering = new Ordering(keys);
-    after = request.cursor() == null ? null : CursorText.read(ordering, request.cursor());
+    after = request.cursor() == null ? null : CursorText.read(spec, ordering, request.cursor());
     facets = fields("facets", request.facets());
     stats = fields("stats", request.stats());
     shards = shardsOf(spec, request.ids());

@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Edit;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A write with a revision is ignored unless that is above the last one. A write without one
  *       leaves the last one as it is, and so does a delete.
- *   <li>A patch is ignored if there is no row, and so is a write whose condition the row fails.
+ *   <li>A patch is ignored if there is no row, or if it would take the row past its limit. So is a
+ *       write whose condition the row fails.
  *   <li>The revision of a deleted row does not count against writes from over {@link #KEPT_EPOCHS}
  *       later. Both times are in the data, so no clock decides what a version holds.
  * </ul>
@@ -162,7 +164,11 @@ final class RowHistory {
       if (edit.patch()) {
         values.putAll(line.values());
         edit.removed().forEach(values::remove);
-        outcome = parser.row(line.id(), values).values();
+        Row patched = parser.row(line.id(), values);
+        if (patched.line().length > Limits.MAX_ROW_BYTES) {
+          return false;
+        }
+        outcome = patched.values();
       }
     }
     stored = null;

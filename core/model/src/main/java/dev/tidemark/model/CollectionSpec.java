@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     of format 1, until a node has shown which engine reads them.
  * @param lost the change numbers that restores have skipped
  * @param settings of an {@link #opaque} collection: any JSON value, which only its engine reads
- * @param synonyms groups of phrases that mean the same, which reach searches in its summary
+ * @param synonyms groups of phrases that mean the same
  * @param edition the change that last replaced all its rows, by a publish or a rollback, or 0. What
  *     was built or worked out for one edition says nothing of another.
  */
@@ -76,6 +76,29 @@ public record CollectionSpec(
     }
   }
 
+  public Definition definition() {
+    return new Definition(fields, indexes, synonyms);
+  }
+
+  /** This collection as one of its versions defines it. */
+  public CollectionSpec at(Version version) {
+    Definition its = version.definition();
+    return its == null || its.equals(definition())
+        ? this
+        : new CollectionSpec(
+            name,
+            id,
+            shards,
+            copies,
+            its.fields(),
+            its.indexes(),
+            engine,
+            lost,
+            settings,
+            its.synonyms(),
+            edition);
+  }
+
   public ShardSet allShards() {
     return ShardSet.all(shards);
   }
@@ -110,7 +133,7 @@ public record CollectionSpec(
   /** Whether its engine searches it better with a {@link Content#isSummary summary}. */
   public boolean wantsSummary() {
     return BUILT_IN_ENGINE.equals(engine)
-        && (!synonyms.isEmpty() || fields.stream().anyMatch(f -> f.type() == FieldType.TEXT));
+        && fields.stream().anyMatch(f -> f.type() == FieldType.TEXT);
   }
 
   /** With one more field, after the others, and its index's settings if it has one. */

@@ -27,9 +27,9 @@ public record Content(
   /**
    * What a summary was made from, by which the planner tells when it is out of date.
    *
-   * @param settings a checksum of the settings that went into it
+   * @param settings the {@link Definition#indexesDigest} that went into it
    */
-  public record Basis(long rows, long through, int settings) {}
+  public record Basis(long rows, long through, long settings) {}
 
   public Content {
     indexes = indexes == null ? List.of() : List.copyOf(indexes); // A pipeline may leave it out.

@@ -1,5 +1,6 @@
 package dev.tidemark.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -8,17 +9,31 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A target: the exact segments and indexes of every shard.
+ * A target: the exact segments and indexes of every shard, and their definition.
  *
  * @param through the newest seal it holds. It has the rows of all seals up to that one, and of none
  *     after.
  * @param views each shard's view, named by the version that last changed that shard
  * @param pieces in order of segment id
+ * @param definition what it is searched by. It is left out where a version only lists pieces.
  */
-public record Version(long number, long through, List<Long> views, List<Piece> pieces) {
+public record Version(
+    long number,
+    long through,
+    List<Long> views,
+    List<Piece> pieces,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition) {
   public Version {
     views = List.copyOf(views);
     pieces = List.copyOf(pieces);
+  }
+
+  public Version(long number, long through, List<Long> views, List<Piece> pieces) {
+    this(number, through, views, pieces, null);
+  }
+
+  public Version naming(@Nullable Definition other) {
+    return new Version(number, through, views, pieces, other);
   }
 
   public static Version empty(long number, int shards) {

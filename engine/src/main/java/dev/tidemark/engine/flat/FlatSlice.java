@@ -9,6 +9,7 @@ import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.PieceRows;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.Slice;
+import dev.tidemark.engine.analysis.Synonyms;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
@@ -37,6 +38,7 @@ final class FlatSlice implements Slice {
   private final List<OpenSegment> segments;
 
   private final TermCounts table;
+  private final Synonyms synonyms;
   private final LiveRows live;
 
   /** The rows of each of {@link #segments} that are not live. */
@@ -51,9 +53,7 @@ final class FlatSlice implements Slice {
     this.spec = patcher.spec();
     this.shards = shards;
     Map<Long, OpenSegment> earlier =
-        previous != null && previous.spec.fields().equals(spec.fields())
-            ? previous.stored
-            : Map.of();
+        previous != null && previous.spec.hasLayoutOf(spec) ? previous.stored : Map.of();
     stored = HashMap.newHashMap(pieces.size());
     segments = new ArrayList<>(pieces.size());
     TermCounts summary = null;
@@ -66,6 +66,10 @@ final class FlatSlice implements Slice {
       stored.put(piece.id(), segments.getLast());
     }
     table = summary == null ? TermCounts.NONE : summary;
+    synonyms =
+        previous != null && previous.spec.synonyms().equals(spec.synonyms())
+            ? previous.synonyms
+            : new Synonyms(spec.synonyms());
     List<PieceRows> rows = segments.stream().map(OpenSegment::rows).toList();
     live = LiveRows.of(rows, previous == null ? null : previous.live, patcher);
     live.patched().forEach(segment -> segments.add((OpenSegment) segment.opened()));
@@ -84,7 +88,8 @@ final class FlatSlice implements Slice {
           ErrorCode.VIEW_NOT_HELD, "this slice lacks shards " + asked.minus(shards));
     }
     ShardSet wanted = asked.intersection(query.shards());
-    List<SegmentSearch> searches = new SearchContext(query, table, deadlineNanos, heap).searches();
+    List<SegmentSearch> searches =
+        new SearchContext(query, table, synonyms, deadlineNanos, heap).searches();
     searches.forEach(search -> search.prefetch(segments));
     var read = new ArrayList<Piece>();
     try {

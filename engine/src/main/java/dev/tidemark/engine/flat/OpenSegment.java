@@ -28,10 +28,14 @@ final class OpenSegment implements Patcher.Opened {
   final Piece piece;
   final RowsObject rows;
 
-  /** The text indexes, in the order of the collection's fields. */
-  final TextIndex[] texts;
+  /** The index of each of the collection's text fields, or null if it is older than the field. */
+  final @Nullable TextIndex[] texts;
 
-  /** The analyzer of each of {@link #texts}, with commas between. */
+  /**
+   * The analyzer of each of {@link #texts}, with commas between. A field without an index has the
+   * definition's, as it will after a compaction. With any other, a stop word was required of older
+   * rows alone ({@code DefinitionTest}).
+   */
   final String analyzers;
 
   /** The same, with each one's field. */
@@ -40,28 +44,34 @@ final class OpenSegment implements Patcher.Opened {
   /** By place: the words of a keyword's values, made when a search first names that field. */
   private final Map<Integer, SoftReference<TextIndex>> keywords = new ConcurrentHashMap<>();
 
+  private final Map<String, IndexSettings> defined;
   private final boolean whole;
   private final List<IndexObject> indexes;
   private final List<FlatObject> objects;
   private final PieceRows pieceRows;
 
   private OpenSegment(
-      Piece piece, RowsObject rows, List<IndexObject> indexes, List<FlatObject> objects) {
+      CollectionSpec spec,
+      Piece piece,
+      RowsObject rows,
+      List<IndexObject> indexes,
+      List<FlatObject> objects) {
     this.piece = piece;
     this.objects = objects;
     this.pieceRows = new PieceRows(piece, rows);
     this.rows = rows;
     this.indexes = indexes;
+    this.defined = spec.indexes();
     whole = piece.shards().equals(piece.content().shards());
-    var found = new ArrayList<TextIndex>();
+    var found = new ArrayList<@Nullable TextIndex>();
     var names = new StringJoiner(",");
     var fields = new StringJoiner(",");
-    for (IndexObject index : indexes) {
-      if (index instanceof TextIndex text
-          && text.label().settings() instanceof IndexSettings.Text settings) {
-        found.add(text);
-        names.add(settings.analyzer());
-        fields.add(text.label().field().name() + ":" + settings.analyzer());
+    for (Field field : spec.fields()) {
+      if (field.type() == FieldType.TEXT) {
+        String analyzer = analyzerOf(field);
+        found.add(textOf(field));
+        names.add(analyzer);
+        fields.add(field.name() + ":" + analyzer);
       }
     }
     texts = found.toArray(new TextIndex[0]);
@@ -78,7 +88,7 @@ final class OpenSegment implements Patcher.Opened {
     if (earlier != null && earlier.piece.segment().equals(piece.segment()) && earlier.isIn(open)) {
       return earlier.piece.shards().equals(piece.shards())
           ? earlier
-          : new OpenSegment(piece, earlier.rows, earlier.indexes, earlier.objects);
+          : new OpenSegment(spec, piece, earlier.rows, earlier.indexes, earlier.objects);
     }
     var objects = new ArrayList<>(List.of(find(open, piece.content().rows())));
     var rows = new RowsObject(spec, objects.getFirst().bytes());
@@ -95,7 +105,7 @@ final class OpenSegment implements Patcher.Opened {
               found.checkLabel(label);
               indexes.add(found);
             });
-    return new OpenSegment(piece, rows, indexes, objects);
+    return new OpenSegment(spec, piece, rows, indexes, objects);
   }
 
   static FlatObject find(Function<StoredObject, OpenObject> open, StoredObject object) {
@@ -131,7 +141,8 @@ final class OpenSegment implements Patcher.Opened {
   /** The analyzer of a text or keyword field's words. */
   String analyzerOf(Field field) {
     TextIndex index = textOf(field);
-    return index != null && index.label().settings() instanceof IndexSettings.Text settings
+    return (index == null ? defined.get(field.name()) : index.label().settings())
+            instanceof IndexSettings.Text settings
         ? settings.analyzer()
         : KEYWORD_ANALYZER;
   }
@@ -154,9 +165,9 @@ final class OpenSegment implements Patcher.Opened {
   }
 
   private @Nullable TextIndex textOf(Field field) {
-    for (TextIndex index : texts) {
-      if (index.label().field().name().equals(field.name())) {
-        return index;
+    for (IndexObject index : indexes) {
+      if (index instanceof TextIndex text && text.label().field().name().equals(field.name())) {
+        return text;
       }
     }
     return null;

@@ -6,6 +6,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Analysis.Token;
+import dev.tidemark.engine.analysis.Synonyms;
 import dev.tidemark.engine.flat.Variants.Reach;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -23,16 +24,18 @@ final class QueryWords {
   private final String text;
   private final boolean strict;
   private final TermCounts table;
+  private final Synonyms synonyms;
 
   /** The words that a row can have or lack, whatever its analyzers. */
   private final List<Token> words;
 
   private final Map<String, List<Wanted>> byAnalyzer = new HashMap<>();
 
-  QueryWords(SearchRequest request, TermCounts table) {
+  QueryWords(SearchRequest request, TermCounts table, Synonyms synonyms) {
     this.strict = request.query() == null;
     this.text = Objects.requireNonNullElse(strict ? request.text() : request.query(), "");
     this.table = table;
+    this.synonyms = synonyms;
     words = Analysis.FOLDED.words(text);
     checkLimit(words.size(), Limits.MAX_QUERY_WORDS, "words");
   }
@@ -91,7 +94,7 @@ final class QueryWords {
   }
 
   private void addSynonyms(Analysis analysis, List<Wanted> wanted) {
-    int longest = Math.max(2, table.synonyms().longest());
+    int longest = Math.max(2, synonyms.longest());
     for (int from = 0; from < words.size(); from++) {
       long bits = 0;
       for (int to = from; to < Math.min(words.size(), from + longest); to++) {
@@ -99,7 +102,7 @@ final class QueryWords {
         List<Token> typed = words.subList(from, to + 1);
         int start = typed.getFirst().start();
         int end = typed.getLast().end();
-        for (String phrase : table.synonyms().of(typed)) {
+        for (String phrase : synonyms.of(typed)) {
           add(new Wanted.Sought(start, end, bits, Role.WORD, true), phrase, analysis, wanted);
         }
         String compound = compoundOf(typed);

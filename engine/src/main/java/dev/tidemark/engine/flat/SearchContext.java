@@ -5,6 +5,7 @@ import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
+import dev.tidemark.engine.analysis.Synonyms;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
@@ -21,14 +22,17 @@ final class SearchContext {
   final Query query;
   final HeapAllowance heap;
   private final TermCounts table;
+  private final Synonyms synonyms;
   private final long deadlineNanos;
   private final @Nullable List<WantedId> ids;
   private @Nullable QueryWords words;
 
-  SearchContext(Query query, TermCounts table, long deadlineNanos, HeapAllowance heap) {
+  SearchContext(
+      Query query, TermCounts table, Synonyms synonyms, long deadlineNanos, HeapAllowance heap) {
     this.heap = heap;
     this.query = query;
     this.table = table;
+    this.synonyms = synonyms;
     this.deadlineNanos = deadlineNanos;
     List<String> given = query.request().ids();
     ids = given == null ? null : given.stream().distinct().map(this::locate).toList();
@@ -49,7 +53,7 @@ final class SearchContext {
 
   QueryWords words() {
     if (words == null) {
-      words = new QueryWords(query.request(), table);
+      words = new QueryWords(query.request(), table, synonyms);
     }
     return words;
   }

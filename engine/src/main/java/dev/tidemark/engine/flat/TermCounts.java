@@ -5,19 +5,17 @@ import static dev.tidemark.engine.InvalidObjectException.require;
 import dev.tidemark.api.Json;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.analysis.Dictionary;
-import dev.tidemark.engine.analysis.Synonyms;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.store.ByteBuffersDataOutput;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A collection's summary: about how many rows have each of its commonest terms, each text field's
- * mean length, and its synonyms. A version names one, so every shard ranks by the same figures.
- * They are frozen when it is built, and no answer is wrong for their being old.
+ * A collection's summary: about how many rows have each of its commonest terms, and each text
+ * field's mean length. A version names one, so every shard ranks by the same figures. They are
+ * frozen when it is built, and no answer is wrong for their being old.
  */
 final class TermCounts implements Dictionary {
   private static final int MAGIC = 'T' | 'D' << 8 | 'M' << 16 | 'S' << 24;
@@ -25,8 +23,7 @@ final class TermCounts implements Dictionary {
 
   /** Until the first is built, all words are equally rare. */
   static final TermCounts NONE =
-      new TermCounts(
-          ByteBuffer.wrap(write(new Head(0, Map.of()), List.of(), List.of(), new long[0])));
+      new TermCounts(ByteBuffer.wrap(write(new Head(0, Map.of()), List.of(), new long[0])));
 
   /** The small part, stored as JSON. */
   record Head(long rows, Map<String, Double> meanLengths) {}
@@ -35,11 +32,9 @@ final class TermCounts implements Dictionary {
   final Object identity = new Object();
 
   private final Head head;
-  private final Strings json;
   private final Strings terms;
   private final Numbers counts;
   private final Map<String, LengthNorms> norms = new ConcurrentHashMap<>();
-  private volatile @Nullable Synonyms synonyms;
 
   TermCounts(ByteBuffer object) {
     require(isAtStartOf(object), "not a summary");
@@ -48,7 +43,7 @@ final class TermCounts implements Dictionary {
       int format = bytes.getInt(Integer.BYTES);
       require(
           format == FORMAT, "a summary has format %d, and this release reads %d", format, FORMAT);
-      json = new Strings(bytes, 2 * Integer.BYTES);
+      var json = new Strings(bytes, 2 * Integer.BYTES);
       head = Json.REPLIES.readValue(json.get(0), Head.class);
       terms = new Strings(bytes, json.end());
       counts = Numbers.readWithWidth(bytes, terms.end());
@@ -63,11 +58,11 @@ final class TermCounts implements Dictionary {
   }
 
   /** {@code terms} are in order, and {@code counts} go with them. */
-  static byte[] write(Head head, List<List<String>> synonyms, List<byte[]> terms, long[] counts) {
+  static byte[] write(Head head, List<byte[]> terms, long[] counts) {
     var out = new ByteBuffersDataOutput();
     out.writeInt(MAGIC);
     out.writeInt(FORMAT);
-    Strings.write(out, List.of(Json.write(head), Json.write(synonyms)));
+    Strings.write(out, List.of(Json.write(head), Json.write(List.of()))); // The second is unused.
     Strings.write(out, terms);
     Numbers.writeWithWidth(out, counts);
     return out.toArrayCopy();
@@ -110,15 +105,5 @@ final class TermCounts implements Dictionary {
   LengthNorms norms(String field) {
     return norms.computeIfAbsent(
         field, _ -> new LengthNorms(head.meanLengths.getOrDefault(field, 0.0)));
-  }
-
-  Synonyms synonyms() {
-    Synonyms read = synonyms;
-    if (read == null) {
-      String[][] groups = Json.REPLIES.readValue(json.get(1), String[][].class);
-      read = new Synonyms(List.of(groups).stream().map(List::of).toList());
-      synonyms = read;
-    }
-    return read;
   }
 }

@@ -178,6 +178,6 @@ final class TermCountsWriter {
     }
     var means = new TreeMap<String, Double>();
     lengths.forEach((field, sums) -> means.put(field, sums[0] / (double) Math.max(1, sums[1])));
-    return TermCounts.write(new TermCounts.Head(rows, means), spec.synonyms(), texts, scaled);
+    return TermCounts.write(new TermCounts.Head(rows, means), texts, scaled);
   }
 }

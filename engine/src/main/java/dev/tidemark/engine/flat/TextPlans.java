@@ -64,7 +64,11 @@ final class TextPlans {
 
   private static void prefetch(Plan plan, OpenSegment segment, boolean buckets, Prefetch batch) {
     switch (plan) {
-      case Term(int field, byte[] term) -> segment.texts[field].prefetch(term, buckets, batch);
+      case Term(int field, byte[] term) -> {
+        if (segment.texts[field] instanceof TextIndex index) {
+          index.prefetch(term, buckets, batch);
+        }
+      }
       case All(List<Plan> parts) -> parts.forEach(part -> prefetch(part, segment, buckets, batch));
       case Any(List<Plan> parts) -> parts.forEach(part -> prefetch(part, segment, buckets, batch));
       case Without(Plan wanted, _) -> prefetch(wanted, segment, buckets, batch);
@@ -158,7 +162,8 @@ final class TextPlans {
 
   private static @Nullable TextMatcher open(Plan plan, OpenSegment segment) {
     return switch (plan) {
-      case Term(int field, byte[] term) -> segment.texts[field].rowsOf(term);
+      case Term(int field, byte[] term) ->
+          segment.texts[field] instanceof TextIndex index ? index.rowsOf(term) : null;
       case All(List<Plan> parts) -> {
         var matchers = new ArrayList<TextMatcher>(parts.size());
         for (Plan part : parts) {

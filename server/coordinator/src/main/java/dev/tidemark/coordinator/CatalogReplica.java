@@ -65,7 +65,7 @@ final class CatalogReplica implements Replica {
   }
 
   synchronized Call.Confirmed answer(Call.Confirm read) {
-    return read.answer(catalog::currentOrZero);
+    return catalog.confirm(read);
   }
 
   synchronized long loggedBytes() {

@@ -137,7 +137,7 @@ final class SimCoordinator extends SimProcess {
   private <R> void confirmed(Call.Confirm call, boolean leads, Class<R> type, Responder<R> to) {
     if (unanswered.contains(to)) {
       if (leads) {
-        to.reply(type.cast(call.answer(sim.log.catalogAt(this)::currentOrZero)));
+        to.reply(type.cast(sim.log.catalogAt(this).confirm(call)));
       } else {
         to.refuse(notLeader());
       }

@@ -51,7 +51,6 @@ class SummaryTest extends Script {
     List<Runnable> causes =
         List.of(
             () -> saved(write(SHOP, IntStream.range(200, 230), 100_000)),
-            () -> sim.call(new Call.SetSynonyms(SHOP, List.of(List.of("sofa", "couch")))),
             () -> sim.call(new Call.SetIndex(SHOP, Client.TEXT, new IndexSettings.Text("german"))));
     for (Runnable cause : causes) {
       Piece before = summary();

@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -103,9 +104,18 @@ public final class Catalog {
     return true;
   }
 
-  /** The number of a collection's current version, or 0 if there is no such collection. */
-  public long currentOrZero(String name) {
-    return collection(name).map(state -> state.current().number()).orElse(0L);
+  /** Says how far these collections have come. */
+  public Call.Confirmed confirm(Call.Confirm call) {
+    var versions = new ArrayList<Long>();
+    var redefined = new ArrayList<String>(0);
+    for (String name : call.collections()) {
+      CollectionState state = collections.get(name);
+      versions.add(state == null ? 0 : state.current().number());
+      if (state != null && state.awaitsDefinition()) {
+        redefined.add(name);
+      }
+    }
+    return new Call.Confirmed(versions, redefined);
   }
 
   /** Applies one record. The planner calls this on its own copy, ahead of the log. */
@@ -159,7 +169,7 @@ public final class Catalog {
                           r.name(), SavedRows.of(get(r.collection()), format), r.expiresAt())));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
       case CatalogRecord.Dropped(String name) -> drop(name);
-      case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec()));
+      case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec(), format < 3));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
       case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r));
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));

@@ -67,8 +67,12 @@ final class CollectionEdit {
         sources);
   }
 
-  void redefine(CollectionSpec newSpec) {
+  /** Searches keep their definition until a version names this one, unless it is {@code atOnce}. */
+  void redefine(CollectionSpec newSpec, boolean atOnce) {
     spec = newSpec;
+    if (atOnce) {
+      current = current.naming(null); // The state then gives current and next the new one.
+    }
   }
 
   void place(Placement newPlacement, long revision) {
@@ -244,9 +248,10 @@ final class CollectionEdit {
     }
     next =
         Step.from(
-            current,
-            ++lastVersion,
-            waiting.stream().filter(change -> chosen.contains(change.number())).toList());
+                current,
+                ++lastVersion,
+                waiting.stream().filter(change -> chosen.contains(change.number())).toList())
+            .under(CollectionState.newest(spec, waiting).definition());
   }
 
   CollectionEdit skipVersion() {
@@ -260,11 +265,12 @@ final class CollectionEdit {
 
   void promote() {
     Step step = Objects.requireNonNull(next, "there is no next to promote");
-    superseded.add(current);
+    superseded.add(current.naming(null)); // No node is given it again.
     current = step.version();
     next = null;
     var entered = Set.copyOf(step.changes());
-    if (waiting.getFirst() instanceof Waiting.Seal(long number, var _, Transfer edition)
+    if (!waiting.isEmpty()
+        && waiting.getFirst() instanceof Waiting.Seal(long number, var _, Transfer edition)
         && edition != null
         && entered.contains(number)) {
       placement = placement.scaled(spec.shards(), edition.spec().shards());

@@ -43,10 +43,21 @@ public record CollectionState(
   public CollectionState {
     sources = Objects.requireNonNullElse(sources, Map.of());
     checkpoints = Objects.requireNonNullElse(checkpoints, List.of()); // Format 1 has none.
+    // A first version names no definition yet, nor does any of formats 1 and 2.
+    if (current.definition() == null) {
+      current = current.naming(spec.definition());
+      if (next != null) {
+        next = new Step(next.version().naming(newest(spec, waiting).definition()), next.changes());
+      }
+    }
   }
 
   /** The publish or rollback that is saved and not yet current. Nothing waits before it. */
   public Waiting.@Nullable Seal opening() {
+    return opening(waiting);
+  }
+
+  private static Waiting.@Nullable Seal opening(List<Waiting> waiting) {
     return !waiting.isEmpty()
             && waiting.getFirst() instanceof Waiting.Seal seal
             && seal.opensEdition()
@@ -54,9 +65,18 @@ public record CollectionState(
         : null;
   }
 
-  /** The definition that new changes are built for. {@link #spec} is that of current. */
+  /** Whether current names an older definition than the one that has been acknowledged. */
+  public boolean awaitsDefinition() {
+    return !newestSpec().definition().equals(current.definition());
+  }
+
+  /** What new changes are built for. {@link #spec} is the newest of current's edition. */
   public CollectionSpec newestSpec() {
-    Waiting.Seal opening = opening();
+    return newest(spec, waiting);
+  }
+
+  static CollectionSpec newest(CollectionSpec spec, List<Waiting> waiting) {
+    Waiting.Seal opening = opening(waiting);
     return opening == null
         ? spec
         : spec.inEdition(opening.number(), Objects.requireNonNull(opening.transfer()).spec());

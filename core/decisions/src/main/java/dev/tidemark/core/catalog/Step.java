@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
@@ -59,8 +60,19 @@ public record Step(Version version, List<Long> changes) {
       views.set(shard, name);
     }
     return new Step(
-        new Version(number, through, views, pieces),
+        new Version(number, through, views, pieces, base.definition()),
         changes.stream().map(Waiting::number).toList());
+  }
+
+  /** The same step under a definition. One other than its base's changes every shard's view. */
+  Step under(Definition definition) {
+    if (definition.equals(version.definition())) {
+      return this;
+    }
+    List<Long> views = Collections.nCopies(version.views().size(), version.number());
+    return new Step(
+        new Version(version.number(), version.through(), views, version.pieces(), definition),
+        changes);
   }
 
   private static void edit(List<Piece> pieces, int at, UnaryOperator<Piece> change) {

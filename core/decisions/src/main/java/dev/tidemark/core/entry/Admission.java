@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * it, and each search and cursor holds another. It is reported as pinned until the last is gone.
  */
 final class Admission {
-
-  /** The newest definition, so that a field can be searched before any version has it. */
-  volatile CollectionSpec spec;
+  /** As its version defines it. */
+  final CollectionSpec spec;
 
   final Route route;
   final Version version;
@@ -33,7 +32,7 @@ final class Admission {
     if (route.version() != version.number()) {
       throw new IllegalArgumentException(route + " is not at version " + version.number());
     }
-    this.spec = spec;
+    this.spec = spec.at(version);
     this.route = route;
     this.version = version;
     this.digests =

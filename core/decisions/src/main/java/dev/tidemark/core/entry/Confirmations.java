@@ -6,8 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Confirms current for searches that carry no version. A search joins only a batch that is sent
- * after it arrived, so what comes back is at least every version that its client can have seen.
+ * Confirms current for searches that carry no version, or that do not suit theirs. A search joins
+ * only a batch that is sent after it arrived, so what comes back is at least every version that its
+ * client can have seen.
  */
 final class Confirmations {
   /** A batch that is unanswered for this long is sent again, with the searches that came since. */
@@ -67,7 +68,9 @@ final class Confirmations {
     }
     advance(sentAtMs);
     for (Search<?> search : batch.searches()) {
-      search.confirmed(confirmed.versions().get(batch.collections().indexOf(search.collection)));
+      search.confirmed(
+          confirmed.versions().get(batch.collections().indexOf(search.collection)),
+          confirmed.redefined().contains(search.collection));
     }
   }
 }

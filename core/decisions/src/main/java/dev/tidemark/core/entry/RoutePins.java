@@ -45,14 +45,6 @@ public final class RoutePins {
     }
   }
 
-  /** Has searches read by the collection's newest definition from now on. */
-  public void redefine(CollectionSpec spec) {
-    Admission now = admitting;
-    if (now != null && now.spec.continues(spec)) {
-      now.spec = spec;
-    }
-  }
-
   /** Admits no more searches. Those running, and open cursors, keep their pins. */
   public void stop(long nowMs) {
     if (admitting != null) {

@@ -2,6 +2,7 @@ package dev.tidemark.core.entry;
 
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It fans out. If that fails and the gate has a later route, it starts again there.
  *   <li>Without a client's version it also waits for a confirmation, and starts again if that names
  *       a later version than it read.
+ *   <li>If it does not suit its version's definition, it is refused for good only once a
+ *       confirmation has said that there is no later one.
  * </ol>
  */
 final class Search<P> {
@@ -33,6 +36,13 @@ final class Search<P> {
   private long minVersion;
   private long behindSinceMs = Long.MAX_VALUE;
   private volatile boolean awaitsConfirmation;
+
+  /** Whether a confirmation has said that {@link #minVersion} names the newest definition. */
+  private boolean definitionIsKnown;
+
+  /** Why it did not suit the last version that it was tried at. */
+  private @Nullable TidemarkException unsuited;
+
   private boolean registered;
   private boolean hasRoomToWait;
   private boolean ended;
@@ -72,12 +82,17 @@ final class Search<P> {
     on(
         () -> {
           if (awaitsConfirmation) {
-            takeRoomToWait();
-            entry.confirmations.add(this, entry.nowMs());
+            askForConfirmation();
           }
           admit();
         });
     on(this::register);
+  }
+
+  private void askForConfirmation() {
+    takeRoomToWait();
+    awaitsConfirmation = true;
+    entry.confirmations.add(this, entry.nowMs());
   }
 
   Patience patience(long busyMs) {
@@ -143,7 +158,7 @@ final class Search<P> {
         });
   }
 
-  void confirmed(long current) {
+  void confirmed(long current, boolean redefined) {
     on(
         () -> {
           if (!awaitsConfirmation) {
@@ -154,7 +169,8 @@ final class Search<P> {
             throw new TidemarkException(
                 ErrorCode.NOT_FOUND, "there is no collection named " + collection);
           }
-          minVersion = current;
+          definitionIsKnown = !redefined;
+          minVersion = Math.max(minVersion, redefined && unsuited != null ? current + 1 : current);
           if (admission != null && admission.version.number() >= current) {
             proceed();
           } else {
@@ -235,8 +251,31 @@ final class Search<P> {
     // Waiting for a seal pins nothing, so only from here is the time bounded.
     deadlineMs = Math.min(deadlineMs, entry.nowMs() + Timing.MAX_DEADLINE_MS);
     admission = at;
-    fanOut = new FanOut<>(entry, this, at, caller.prepare(at.spec));
+    ShardSet needed;
+    try {
+      needed = caller.prepare(at.spec);
+    } catch (TidemarkException why) {
+      awaitDefinition(why);
+      return;
+    }
+    unsuited = null;
+    fanOut = new FanOut<>(entry, this, at, needed);
     proceed();
+  }
+
+  /**
+   * A field may have been added that this version lacks. Its caller has been told that it exists,
+   * and would not try again after "no such field" ({@code QueryRouterTest}).
+   */
+  private void awaitDefinition(TidemarkException why) {
+    if (definitionIsKnown || read instanceof Read.NextPage || why.code().retryable()) {
+      throw why;
+    }
+    unsuited = why;
+    unpin();
+    if (!awaitsConfirmation) {
+      askForConfirmation();
+    }
   }
 
   private void proceed() {
@@ -274,6 +313,12 @@ final class Search<P> {
   }
 
   private TidemarkException timeout() {
+    if (unsuited != null) {
+      return new TidemarkException(
+          ErrorCode.BEHIND,
+          "this node may not have the collection's newest definition yet: "
+              + unsuited.getMessage());
+    }
     if (fanOut == null) {
       boolean forVersion = behindSinceMs != Long.MAX_VALUE;
       return new TidemarkException(

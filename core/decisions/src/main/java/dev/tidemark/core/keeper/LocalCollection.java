@@ -110,7 +110,6 @@ final class LocalCollection<S> {
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, nowMs);
     }
-    gate.redefine(given);
     gate.endCursorsAt(assignment.endCursorsAt());
     snapshots.assign(
         given,

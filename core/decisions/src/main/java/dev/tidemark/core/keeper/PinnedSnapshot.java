@@ -40,8 +40,8 @@ public final class PinnedSnapshot<S> {
   /** Its slots in {@link SegmentClaims}. */
   final BitSet segments;
 
-  /** The newest definition while it is assigned. It may have gained fields since it opened. */
-  volatile CollectionSpec spec;
+  /** As its version defines it. */
+  final CollectionSpec spec;
 
   private final SliceId id;
   private final Digests digests;
@@ -76,7 +76,7 @@ public final class PinnedSnapshot<S> {
       @Nullable PinnedSnapshot<S> like,
       long nowMs) {
     this.owner = owner;
-    this.spec = spec;
+    this.spec = spec.at(version);
     this.id = id;
     this.version = version;
     this.purpose = purpose;

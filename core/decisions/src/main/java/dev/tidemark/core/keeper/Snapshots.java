@@ -71,7 +71,6 @@ final class Snapshots<S> {
           live.add(snapshot);
         }
         snapshot.purpose = purpose;
-        snapshot.spec = spec;
         kept.put(id, snapshot);
         active.computeIfAbsent(
             id.shards(), shards -> replicas.getOrDefault(shards, new Replica<>()));

@@ -143,7 +143,7 @@ final class Calls {
       case Call.Admit c -> submissions.admit(runtimes.get(c.collection()), c);
       case Call.NameEngine c ->
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
-      case Call.Confirm confirm -> confirm.answer(planner.catalog()::currentOrZero);
+      case Call.Confirm confirm -> planner.catalog().confirm(confirm);
       case Call.Create _,
           Call.CreateAt _,
           Call.Guarded<?> _,

@@ -113,7 +113,7 @@ final class Lifecycle {
 
   CollectionRuntime setSynonyms(CollectionRuntime runtime, List<List<String>> groups) {
     CollectionSpec spec = runtime.state().spec().withSynonyms(groups);
-    if (!groups.isEmpty() && !spec.wantsSummary()) {
+    if (!groups.isEmpty() && !CollectionSpec.BUILT_IN_ENGINE.equals(spec.engine())) {
       throw new TidemarkException(ErrorCode.BAD_REQUEST, "only the built-in engine has synonyms");
     }
     redefine(runtime, spec);

@@ -18,7 +18,6 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,17 +266,19 @@ public sealed interface Call<R> {
     public Class<Confirmed> replyType() {
       return Confirmed.class;
     }
-
-    public Confirmed answer(ToLongFunction<String> currentOrZero) {
-      return new Confirmed(collections.stream().map(currentOrZero::applyAsLong).toList());
-    }
   }
 
   /**
    * Each collection's current version, in the order asked, with 0 where there is no such
    * collection.
+   *
+   * @param redefined those that have a newer definition than current names
    */
-  record Confirmed(List<Long> versions) {}
+  record Confirmed(List<Long> versions, List<String> redefined) {
+    public Confirmed(List<Long> versions) {
+      this(versions, List.of());
+    }
+  }
 
   /** Asks how to build a collection's segments. The answer may be kept for ten seconds. */
   record Describe(String collection) implements Call<BuildRules>, About {

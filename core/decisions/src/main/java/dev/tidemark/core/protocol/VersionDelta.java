@@ -1,11 +1,14 @@
 package dev.tidemark.core.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,17 +18,31 @@ import org.jspecify.annotations.Nullable;
  *     is the same and the lists are empty.
  * @param removed the ids of the pieces that are gone, in order
  * @param put the pieces that are new or changed, in order
+ * @param definition given unless it is that version's
  */
 public record VersionDelta(
-    long base, long number, long through, List<Long> views, List<Long> removed, List<Piece> put) {
+    long base,
+    long number,
+    long through,
+    List<Long> views,
+    List<Long> removed,
+    List<Piece> put,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition) {
   public static VersionDelta between(@Nullable Version base, Version version) {
     long number = version.number();
     if (base == null) {
       return new VersionDelta(
-          0, number, version.through(), version.views(), List.of(), version.pieces());
+          0,
+          number,
+          version.through(),
+          version.views(),
+          List.of(),
+          version.pieces(),
+          version.definition());
     }
     if (base.number() == number) {
-      return new VersionDelta(number, number, version.through(), List.of(), List.of(), List.of());
+      return new VersionDelta(
+          number, number, version.through(), List.of(), List.of(), List.of(), null);
     }
     List<Piece> put = version.piecesNotIn(base);
     List<Long> removed =
@@ -34,7 +51,13 @@ public record VersionDelta(
             .filter(id -> version.indexOf(id) < 0)
             .toList();
     return new VersionDelta(
-        base.number(), number, version.through(), version.views(), removed, put);
+        base.number(),
+        number,
+        version.through(),
+        version.views(),
+        removed,
+        put,
+        Objects.equals(base.definition(), version.definition()) ? null : version.definition());
   }
 
   /** The version that this describes, given the one numbered {@link #base}. */
@@ -46,7 +69,7 @@ public record VersionDelta(
       return from;
     }
     if (from == null) {
-      return new Version(number, through, views, put);
+      return new Version(number, through, views, put, definition);
     }
     // The pieces that stay are copied, and never read.
     var pieces = new ArrayList<>(from.pieces());
@@ -59,6 +82,7 @@ public record VersionDelta(
         pieces.add(-at - 1, piece);
       }
     }
-    return new Version(number, through, views, pieces);
+    return new Version(
+        number, through, views, pieces, definition == null ? from.definition() : definition);
   }
 }

@@ -16,6 +16,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -130,8 +131,13 @@ class CatalogTest {
     promote(seal("1"));
     promote(save(compact(1, "0-1")));
     promote(save(compact(2, "1")));
-    for (Version from : state().versions()) {
-      for (Version to : state().versions()) {
+    var versions = new ArrayList<Version>();
+    for (Version version : state().versions()) {
+      List<List<String>> synonyms = List.of(List.of("v", "v" + version.number() / 2));
+      versions.add(version.naming(state().spec().withSynonyms(synonyms).definition()));
+    }
+    for (Version from : versions) {
+      for (Version to : versions) {
         assertThat(VersionDelta.between(from, to).applyTo(from)).isEqualTo(to);
       }
     }

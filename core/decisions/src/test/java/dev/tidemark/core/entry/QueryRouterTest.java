@@ -10,7 +10,10 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Definition;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -55,6 +58,7 @@ class QueryRouterTest implements QueryRouter.Io {
   private static final class Client implements Caller<String> {
     final ArrayDeque<ShardRequest<String>> asks = new ArrayDeque<>();
     ShardSet shards = ShardSet.all(2);
+    List<Field> fields = List.of();
     String outcome = "waiting";
     boolean gone;
     long cursor;
@@ -66,6 +70,9 @@ class QueryRouterTest implements QueryRouter.Io {
 
     @Override
     public ShardSet prepare(CollectionSpec spec) {
+      if (!spec.fields().containsAll(fields)) {
+        throw new TidemarkException(ErrorCode.BAD_REQUEST, "no such field");
+      }
       return shards;
     }
 
@@ -166,6 +173,38 @@ class QueryRouterTest implements QueryRouter.Io {
   @BeforeEach
   void admit() {
     offer(1, COPIES);
+  }
+
+  private Client searchOfColour() {
+    var client = new Client();
+    client.fields = List.of(Field.of("colour", FieldType.KEYWORD));
+    entry.search("shop", new Read.Current(1L, 0, false), 5_000, client, nowMs);
+    return client;
+  }
+
+  @Test
+  void aSearchOfAnUnknownFieldWaitsForTheVersionThatDefinesIt() {
+    Client client = searchOfColour();
+    confirmations.getFirst().accept(new Call.Confirmed(List.of(1L), List.of("shop")));
+    offer(2, COPIES); // It was chosen before the field was added.
+    confirmed(1, 3);
+    assertThat(client.outcome).isEqualTo("waiting");
+
+    Version defining = version(3).naming(new Definition(client.fields, Map.of(), List.of()));
+    gate.offer(SPEC, new Route(++lastRoute, 3, COPIES), defining, nowMs);
+    assertThat(client.finish()).isEqualTo("v3 [0, 1]");
+  }
+
+  @Test
+  void itIsRefusedForGoodOnlyOnceNoLaterDefinitionExists() {
+    Client unheard = searchOfColour();
+    pass(5_000);
+    assertThat(unheard.outcome).isEqualTo("behind");
+
+    Client heard = searchOfColour();
+    pass(Confirmations.RESEND_MS);
+    confirmed(confirmations.size() - 1, 1);
+    assertThat(heard.outcome).isEqualTo("bad_request");
   }
 
   @Test

@@ -12,7 +12,6 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * When a collection gets a new {@link Content#isSummary summary}. Each changes every shard's view
@@ -133,7 +132,7 @@ final class Summaries {
       rows += piece.content().rowCount() - piece.content().deleteCount();
       rolling |= !piece.content().indexes().stream().allMatch(spec::wants);
     }
-    int settings = Objects.hash(spec.synonyms(), rolling ? "" : spec.indexes().toString());
+    long settings = rolling ? 0 : spec.definition().indexesDigest();
     return new Content.Basis(rows, collection.state().current().through(), settings);
   }
 

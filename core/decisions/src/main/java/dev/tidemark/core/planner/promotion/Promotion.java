@@ -22,7 +22,7 @@ import java.util.function.LongConsumer;
  * Moves one collection from version to version. The only transitions are:
  *
  * <ul>
- *   <li>no next, to a next made of reserved changes ({@link #choose});
+ *   <li>no next, to a next made of reserved changes and the newest definition ({@link #choose});
  *   <li>next to current, once every shard's leader has reported exactly that next ({@link
  *       #promote}). A leader that lags behind another copy hands its shards to that one;
  *   <li>next to no next ({@link #abandon}), when it cannot be loaded. Never because of its age, or
@@ -98,7 +98,8 @@ public final class Promotion {
       }
       step.add(seal.number());
     }
-    if (!step.isEmpty()) {
+    if (!step.isEmpty()
+        || (collection.state().opening() == null && collection.state().awaitsDefinition())) {
       collection.record(new CatalogRecord.NextChosen(collection.name(), step));
       chosenAt = collection.now();
       coveredAt = NEVER;

@@ -74,6 +74,8 @@ public record CollectionRuntime(
       reservations
           .reserve(losses.lost().keySet(), barrier.isPinnedBySilentEntry())
           .forEach(compaction::unfit);
+    }
+    if (serving) {
       promotion.choose();
     }
 

@@ -80,7 +80,7 @@ class RegistrarTest {
       membership.admit(home);
       cell.record(
           new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));
-      return cell.catalog().currentOrZero(name);
+      return cell.catalog().confirm(new Call.Confirm(List.of(name))).versions().getFirst();
     }
 
     CatalogImage image() {
