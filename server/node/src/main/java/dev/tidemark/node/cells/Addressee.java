@@ -7,19 +7,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cell that a request is meant for. A name would not do: a node's address can pass to another
- * service that has a cell of that name (AddresseeTest).
+ * service that has a cell of that name, and a cell that a restore has replaced may run on
+ * (AddresseeTest).
  *
  * @param origin the cell's own. Every first cell has the same, so for one of those it is the
  *     caller's.
+ * @param generation the latest that the caller has heard of
  */
-record Addressee(String cell, long origin) {
+record Addressee(String cell, long origin, long generation) {
   /** For a request from a node that knows {@code cells}. */
   static Addressee of(@Nullable Cells cells, String cell) {
     if (cells == null) {
-      return new Addressee(cell, 0);
+      return new Addressee(cell, 0, 0);
     }
-    Optional<CellId> id = cells.find(cell).map(Cells.Member::id).filter(known -> !known.isFirst());
-    return new Addressee(cell, id.orElse(cells.self()).origin());
+    return cells
+        .find(cell)
+        .map(Cells.Member::id)
+        .filter(id -> !id.isFirst())
+        .map(id -> new Addressee(cell, id.origin(), id.generation()))
+        .orElse(new Addressee(cell, cells.self().origin(), 0));
   }
 
   /** Whether it is the cell of a node that knows {@code cells}. */
@@ -27,6 +33,6 @@ record Addressee(String cell, long origin) {
     return cells.isSelf(cell)
         && (cells.self().isFirst()
             ? cells.all().stream().anyMatch(member -> member.id().origin() == origin)
-            : cells.self().origin() == origin);
+            : cells.self().succeeds(new CellId(cell, origin, generation)));
   }
 }

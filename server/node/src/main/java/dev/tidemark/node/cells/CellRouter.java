@@ -1,5 +1,6 @@
 package dev.tidemark.node.cells;
 
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tidemark.core.keeper.Directory;
@@ -63,9 +64,11 @@ public final class CellRouter implements HttpService {
         collection,
         () -> local.search(search),
         home ->
-            others
-                .search(home, collection, search.request(), search.waitedMs())
-                .thenApply(reply -> noting(collection, reply.home(), reply.response())));
+            noting(
+                    collection,
+                    () -> others.search(home, collection, search.request(), search.waitedMs()),
+                    CellProtocol.Searched::home)
+                .thenApply(CellProtocol.Searched::response));
   }
 
   @Override
@@ -99,14 +102,13 @@ public final class CellRouter implements HttpService {
       String collection,
       Arrival arrival,
       Function<WriteToken, CompletableFuture<CellProtocol.Saved>> attempt) {
-    return others
-        .send(home, arrival, attempt)
-        .thenApply(saved -> noting(collection, saved.home(), saved.change()));
+    return noting(collection, () -> others.send(home, arrival, attempt), CellProtocol.Saved::home)
+        .thenApply(CellProtocol.Saved::change);
   }
 
   @Override
   public WriteToken writeToken(String collection) {
-    Home home = homes.remembered(collection);
+    Home home = homes.remembered(link.cells(), collection);
     return home == null || home.cell().equals(ownName())
         ? local.writeToken(collection)
         : others.greeter.tokens(home.cell()).latest();
@@ -121,9 +123,15 @@ public final class CellRouter implements HttpService {
                 : saved);
   }
 
-  private <T> T noting(String collection, Home home, T reply) {
-    homes.remember(collection, home);
-    return reply;
+  private <T> CompletableFuture<T> noting(
+      String collection, Supplier<CompletableFuture<T>> call, Function<T, Home> home) {
+    Cells asked = Objects.requireNonNull(link.cells());
+    return call.get()
+        .thenApply(
+            reply -> {
+              homes.remember(asked, collection, home.apply(reply));
+              return reply;
+            });
   }
 
   @Override
@@ -270,7 +278,7 @@ public final class CellRouter implements HttpService {
 
   @Override
   public List<String> entries(String collection) {
-    Home home = homes.remembered(collection);
+    Home home = homes.remembered(link.cells(), collection);
     return home == null || home.cell().equals(ownName())
         ? local.entries(collection)
         : home.entries().stream().map(CellProtocol.Entry::url).toList();

@@ -28,29 +28,42 @@ final class HomeFinder {
   private final Directory own;
   private final OtherCells others;
 
+  /**
+   * A home, and the revision of the list of cells under which it was asked for. Its entries count
+   * only while that list stands. They may otherwise be nodes of a cell that a restore has replaced,
+   * which would go on acknowledging writes that the service never sees (HomeFinderTest).
+   */
+  private record Heard(Home home, long revision) {
+    Home under(Cells cells) {
+      return revision == cells.revision() ? home : Home.in(home.cell());
+    }
+  }
+
   /** Holds only names that have had a home, so the directory's limit bounds it. */
-  private final Map<String, Home> homes = new ConcurrentHashMap<>();
+  private final Map<String, Heard> homes = new ConcurrentHashMap<>();
 
   HomeFinder(Directory own, OtherCells others) {
     this.own = own;
     this.others = others;
   }
 
-  @Nullable Home remembered(String collection) {
-    return homes.get(DraftName.owner(collection));
+  @Nullable Home remembered(@Nullable Cells cells, String collection) {
+    Heard heard = homes.get(DraftName.owner(collection));
+    return heard == null || cells == null ? null : heard.under(cells);
   }
 
-  void remember(String collection, Home home) {
+  /** Takes in the answer to a call that was sent while the list of cells was {@code asked}. */
+  void remember(Cells asked, String collection, Home home) {
     if (!DraftName.isDraft(collection)) {
-      homes.put(collection, home);
+      homes.put(collection, new Heard(home, asked.revision()));
     }
   }
 
   CompletableFuture<Home> find(Cells cells, String name) {
     String collection = DraftName.owner(name);
-    Home known = homes.get(collection);
-    if (known != null && cells.find(known.cell()).isPresent()) {
-      return CompletableFuture.completedFuture(known);
+    Heard known = homes.get(collection);
+    if (known != null && cells.find(known.home().cell()).isPresent()) {
+      return CompletableFuture.completedFuture(known.under(cells));
     }
     if (known != null) {
       homes.remove(collection, known); // Its cell has been forgotten.
@@ -69,7 +82,7 @@ final class HomeFinder {
                 cell ->
                     others
                         .find(cell.name(), collection)
-                        .thenAccept(home -> takeHint(collection, home, found)))
+                        .thenAccept(home -> takeHint(cells, collection, home, found)))
             .toArray(CompletableFuture<?>[]::new);
     var _ =
         CompletableFuture.allOf(hints)
@@ -87,9 +100,9 @@ final class HomeFinder {
     return found;
   }
 
-  private void takeHint(String collection, Home home, CompletableFuture<Home> found) {
+  private void takeHint(Cells asked, String collection, Home home, CompletableFuture<Home> found) {
     if (!home.entries().isEmpty()) {
-      homes.putIfAbsent(collection, home);
+      homes.putIfAbsent(collection, new Heard(home, asked.revision()));
       found.complete(home);
     }
   }
@@ -109,10 +122,11 @@ final class HomeFinder {
 
   /** Takes in the directory's word. */
   Home bound(String collection, Call.Home home) {
-    return homes.merge(
+    homes.merge(
         DraftName.owner(collection),
-        Home.in(home.cell()),
-        (old, now) -> old.cell().equals(now.cell()) ? old : now);
+        new Heard(Home.in(home.cell()), 0),
+        (old, now) -> old.home().cell().equals(home.cell()) ? old : now);
+    return Home.in(home.cell());
   }
 
   private static TidemarkException explained(String collection, TidemarkException refusal) {

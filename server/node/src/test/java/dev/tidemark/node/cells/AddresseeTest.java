@@ -29,6 +29,15 @@ class AddresseeTest {
     assertThat(Addressee.of(seenFrom("first", 7), "east").is(known)).isTrue();
   }
 
+  @Test
+  void aCellThatARestoreHasReplacedIsNotMeant() {
+    var successor = new Cells.Member(new CellId("east", 7, 99), List.of(), false);
+    Addressee meant = Addressee.of(new Cells(CellId.FIRST, 2, List.of(successor)), "east");
+
+    assertThat(meant.is(new Cells(successor.id(), 2, List.of(successor)))).isTrue();
+    assertThat(meant.is(seenFrom("east", 7))).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"first, east", "east, first"})
   void aCellOfTheSameNameInAnotherServiceIsNotMeant(String from, String to) {
