@@ -123,7 +123,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** Whoever starts nodes only once the coordinators are ready must not wait for ever. */
   private boolean isReady() {
     return log.isReady()
-        || (log.poller().awaitsWitness() && peers.peers().isEmpty() && !roster.isBlank());
+        || (log.poller().awaitsWitness() && !peers.hasKeeperOfNotes() && !roster.isBlank());
   }
 
   private void announce(List<Member> members) {

@@ -22,6 +22,9 @@ final class Admission {
   /** The members as they were when the witness last agreed, since this process started. */
   private List<Member> witnessed = List.of();
 
+  /** When this process first relied on an operator's {@code --force}, or 0. */
+  private long forcedAtMs;
+
   Admission(Roster roster, Witness witness) {
     this.roster = roster;
     this.witness = witness;
@@ -60,9 +63,21 @@ final class Admission {
     if (!round.unexplainedBlanks().isEmpty()) {
       return Optional.of(needsForce(round));
     }
+    if (!round.neededBlanks().isEmpty() && !allKnowOfForce(round)) {
+      return Optional.of("until every member has saved that the group was forced");
+    }
     return needsWitness(round) && !consultWitness()
         ? Optional.of(AWAITS_WITNESS)
         : Optional.empty();
+  }
+
+  /** Whoever comes to lead must know that the log may have lost its end. */
+  private boolean allKnowOfForce(RollCall round) throws IOException {
+    if (forcedAtMs == 0) {
+      forcedAtMs = Math.max(System.currentTimeMillis(), roster.forcedAtMs() + 1);
+      roster.forced(roster.group(), forcedAtMs);
+    }
+    return round.heard().stream().allMatch(status -> status.forcedAtMs() >= forcedAtMs);
   }
 
   private static String needsForce(RollCall round) {

@@ -11,8 +11,10 @@ public sealed interface GroupRequest {
    * Asks for the member's {@link MemberStatus}, once it has merged {@code roster} into its own.
    *
    * @param givenUp the seats whose disks an operator accepts to do without
+   * @param forcedAtMs as in {@link Roster#forcedAtMs}
    */
-  record Poll(long group, List<Member> roster, Set<String> givenUp) implements GroupRequest {}
+  record Poll(long group, List<Member> roster, Set<String> givenUp, long forcedAtMs)
+      implements GroupRequest {}
 
   /** A heartbeat for reads, which the member refuses unless it may follow a leader of that term. */
   record Confirm(Member from, long term) implements GroupRequest {}

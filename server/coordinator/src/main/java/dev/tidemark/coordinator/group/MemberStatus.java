@@ -10,6 +10,7 @@ import java.util.Set;
  * @param absent the members that are {@link Attendance absent} in its committed log, and that no
  *     later entry calls back
  * @param givenUp the seats whose disks an operator has told it to do without
+ * @param forcedAtMs as in {@link Roster#forcedAtMs}
  */
 public record MemberStatus(
     Member member,
@@ -21,6 +22,7 @@ public record MemberStatus(
     boolean blank,
     Set<String> absent,
     Set<String> givenUp,
+    long forcedAtMs,
     List<Member> roster) {
 
   /** Whether it has passed the gate, so that its log holds all that it ever confirmed. */

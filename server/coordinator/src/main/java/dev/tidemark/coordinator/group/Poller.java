@@ -47,7 +47,7 @@ public final class Poller {
   /** Asks {@code addresses} at once, and returns the status of those that answer, by id. */
   public static Map<String, MemberStatus> poll(
       Network network, List<String> addresses, List<Member> roster) {
-    return poll(network, addresses, new GroupRequest.Poll(Roster.NO_GROUP, roster, Set.of()));
+    return poll(network, addresses, new GroupRequest.Poll(Roster.NO_GROUP, roster, Set.of(), 0));
   }
 
   static Map<String, MemberStatus> poll(
@@ -68,10 +68,12 @@ public final class Poller {
 
   /** Runs one round, and blocks until every member has answered or timed out. */
   public void round() throws IOException {
-    var request = new GroupRequest.Poll(roster.group(), roster.members(), Set.of());
+    var request =
+        new GroupRequest.Poll(roster.group(), roster.members(), Set.of(), roster.forcedAtMs());
     Map<String, MemberStatus> answers = poll(network, Member.addresses(roster.others()), request);
     for (MemberStatus answer : answers.values()) {
       roster.merge(answer.group(), answer.roster());
+      roster.forced(answer.group(), answer.forcedAtMs());
     }
     MemberStatus self = own.get();
     answers.put(self.member().id(), self);

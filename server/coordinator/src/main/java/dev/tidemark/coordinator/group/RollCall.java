@@ -49,13 +49,19 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
     return doubtful.size() > seats.size() / 2 ? doubtful : List.of();
   }
 
-  /** The members of a doubtful majority that are blank, and whose disks nobody has given up. */
-  List<Member> unexplainedBlanks() {
+  /** The members of a doubtful majority that are blank. Only an operator can do without them. */
+  List<Member> neededBlanks() {
     List<String> doubtful = doubtfulMajority();
     return heard().stream()
         .filter(MemberStatus::blank)
         .map(MemberStatus::member)
         .filter(member -> doubtful.contains(member.id()))
+        .toList();
+  }
+
+  /** The {@link #neededBlanks} whose disks nobody has given up. */
+  List<Member> unexplainedBlanks() {
+    return neededBlanks().stream()
         .filter(member -> heard().stream().noneMatch(s -> s.givenUp().contains(member.id())))
         .toList();
   }

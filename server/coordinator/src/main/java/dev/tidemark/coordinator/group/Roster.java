@@ -30,7 +30,7 @@ public final class Roster {
   /** The {@link #group} of a member that has yet to join one, and of an operator's command. */
   public static final long NO_GROUP = 0;
 
-  private record Saved(long group, List<Member> replacements, boolean filling) {}
+  private record Saved(long group, List<Member> replacements, boolean filling, long forcedAtMs) {}
 
   private final Path file;
   private final Member self;
@@ -39,6 +39,8 @@ public final class Roster {
 
   /** From joining a group on an empty directory until the log has caught up. */
   private volatile boolean filling;
+
+  private volatile long forcedAtMs;
 
   /** Not saved: an operator's word holds for the disks that were there when it was given. */
   private final Set<String> givenUp = ConcurrentHashMap.newKeySet();
@@ -54,6 +56,7 @@ public final class Roster {
       Saved saved = Format.decode(Files.readAllBytes(file), Saved.class);
       group = saved.group();
       filling = saved.filling();
+      forcedAtMs = saved.forcedAtMs();
       seats = merged(saved.replacements());
     }
   }
@@ -74,7 +77,7 @@ public final class Roster {
 
   /** Saves which group this directory belongs to from now on. */
   synchronized void join(long newGroup) throws IOException {
-    save(newGroup, seats, true);
+    save(newGroup, seats, true, forcedAtMs);
     filling = true;
     group = newGroup;
     watcher.accept(members());
@@ -88,8 +91,24 @@ public final class Roster {
   /** Saves that the log has caught up, and is as good as any other from now on. */
   public synchronized void markWhole() throws IOException {
     if (filling) {
-      save(group, seats, false);
+      save(group, seats, false, forcedAtMs);
       filling = false;
+    }
+  }
+
+  /**
+   * The time of day at which the group last went on without a disk that it needed, or 0. Its log
+   * may have lost its end then.
+   */
+  public long forcedAtMs() {
+    return forcedAtMs;
+  }
+
+  /** Saves a {@link #forcedAtMs}, if it is of this group and later than the one that is known. */
+  public synchronized void forced(long ofGroup, long atMs) throws IOException {
+    if (!isForeign(ofGroup) && atMs > forcedAtMs) {
+      save(group, seats, filling, atMs);
+      forcedAtMs = atMs;
     }
   }
 
@@ -131,7 +150,7 @@ public final class Roster {
     }
     Map<String, Member> merged = merged(other);
     if (!merged.equals(seats)) {
-      save(group, merged, filling);
+      save(group, merged, filling, forcedAtMs);
       seats = merged;
       watcher.accept(members());
     }
@@ -145,13 +164,14 @@ public final class Roster {
     watcher.accept(members());
   }
 
-  private void save(long ofGroup, Map<String, Member> members, boolean stillFilling)
+  private void save(long ofGroup, Map<String, Member> members, boolean stillFilling, long forcedMs)
       throws IOException {
     var saved =
         new Saved(
             ofGroup,
             members.values().stream().filter(m -> m.generation() > 0).toList(),
-            stillFilling);
+            stillFilling,
+            forcedMs);
     DurableFiles.replace(file, out -> out.write(Format.encode(saved)));
   }
 

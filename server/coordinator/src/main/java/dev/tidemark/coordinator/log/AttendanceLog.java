@@ -55,6 +55,19 @@ final class AttendanceLog {
     }
   }
 
+  /**
+   * Whether every absence in the log is {@link #surelyAbsent sure}. A member that has restarted
+   * does not know what is committed until a leader has told it. If the other living member
+   * restarted before that, both waited for the dead one for ever. See {@code AbsenceTest}.
+   */
+  boolean vouchesForAll() {
+    try {
+      return surelyAbsent().containsAll(latest().absent());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the last entry that it read, if any. */
   private @Nullable TermIndex read(long from, Consumer<Attendance> each) throws IOException {
     RaftLog log = log();

@@ -207,6 +207,7 @@ public final class ReplicatedLog implements Closeable {
 
   private byte[] answer(GroupRequest.Poll poll) throws IOException {
     roster.merge(poll.group(), poll.roster());
+    roster.forced(poll.group(), poll.forcedAtMs());
     roster.giveUp(poll.givenUp());
     return Format.encode(status());
   }
@@ -228,12 +229,19 @@ public final class ReplicatedLog implements Closeable {
         blank,
         attendance.surelyAbsent(),
         roster.givenUp(),
+        roster.forcedAtMs(),
         members);
   }
 
-  /** Whether it has passed the gate and knows of a leader. */
+  /**
+   * Whether another member may now be restarted: this one has passed the gate, knows of a leader,
+   * and can vouch for the absences that the other's gate will ask about.
+   */
   public boolean isReady() {
-    return gate.isOpen() && !roster.isBlank() && division.getInfo().getLeaderId() != null;
+    return gate.isOpen()
+        && !roster.isBlank()
+        && division.getInfo().getLeaderId() != null
+        && attendance.vouchesForAll();
   }
 
   public Poller poller() {

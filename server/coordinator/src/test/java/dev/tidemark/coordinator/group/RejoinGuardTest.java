@@ -21,6 +21,7 @@ class RejoinGuardTest {
         false,
         Set.of(),
         Set.of(),
+        0,
         List.of());
   }
 

@@ -47,6 +47,23 @@ class AbsenceTest {
   }
 
   @Test
+  void aMemberThatIsReadyCanVouchForTheAbsentOne() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.stop("c3");
+      group.awaitAbsent("c3");
+
+      for (String id : List.of("c1", "c2", "c1")) {
+        group.stop(id);
+        group.start(id);
+        group.others("c3").forEach(each -> group.slowDisk(each, 100));
+        TestGroup.until(id + " is ready", group.get(id).log::isReady);
+        assertThat(group.get(id).log.status().absent()).containsExactly("c3");
+      }
+      group.assertNothingLost();
+    }
+  }
+
+  @Test
   void twoOldDisksCannotVouchForAnAbsenceThatHasEnded() throws IOException {
     try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
       group.stop("c3");

@@ -153,4 +153,27 @@ class ReplacementTest {
       group.startAll().assertNothingLost();
     }
   }
+
+  @Test
+  void everyMemberSavesThatTheGroupWentOnWithoutADiskThatItNeeded() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(3);
+      group.stop("c3");
+      group.wipe("c3");
+      group.startAll();
+      assertThat(group.get("c3").log.status().forcedAtMs()).isZero();
+
+      group.stopAll();
+      for (String id : group.others("c1")) {
+        group.wipe(id);
+      }
+      group.startAllWithOperator().stopAll();
+
+      for (String id : group.ids()) {
+        group.start(id);
+        assertThat(group.get(id).log.status().forcedAtMs()).isPositive();
+        group.stop(id);
+      }
+    }
+  }
 }

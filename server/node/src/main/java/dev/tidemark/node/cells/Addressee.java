@@ -2,7 +2,6 @@ package dev.tidemark.node.cells;
 
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.tidemark.node.cells;
 
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.tidemark.core.keeper.Directory;
@@ -23,6 +22,7 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Wire;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -187,8 +187,9 @@ public final class CoordinatorLink implements AutoCloseable {
                 })
             .receive(
                 CoordinatorProtocol.ADMISSION,
-                (_, admission) -> {
+                (from, admission) -> {
                   belonging.admitted(address, admission.refusal());
+                  offerNotes(from);
                   review();
                 })
             .serve(GroupNotes.EXCHANGE, (_, asked) -> exchangeNotes(asked))
@@ -205,6 +206,13 @@ public final class CoordinatorLink implements AutoCloseable {
   /** From now on, keeps the {@link GroupNotes} for any coordinator that asks. */
   public void keepNotes(GroupNotes.Keeper keeper) {
     notes = keeper;
+    dialers.values().forEach(dialer -> offerNotes(dialer.connection()));
+  }
+
+  private void offerNotes(Connection coordinator) {
+    if (notes != null) {
+      coordinator.send(CoordinatorProtocol.KEEPS_NOTES, true);
+    }
   }
 
   private CompletableFuture<GroupNotes> exchangeNotes(GroupNotes asked) {

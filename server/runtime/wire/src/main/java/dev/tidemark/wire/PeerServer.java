@@ -45,6 +45,7 @@ public final class PeerServer {
   private final Map<Connection, Boolean> links = new HashMap<>();
 
   private final Map<Connection, Health.Report> reports = new ConcurrentHashMap<>();
+  private final Set<Connection> keepersOfNotes = ConcurrentHashMap.newKeySet();
   private final Events events;
   private CoordinatorProtocol.Members members = new CoordinatorProtocol.Members(List.of());
   private CoordinatorProtocol.Admission admission = new CoordinatorProtocol.Admission(null);
@@ -61,6 +62,7 @@ public final class PeerServer {
         .onHello(this::greeted)
         .onClose(this::closed)
         .receive(Health.Report.TOPIC, reports::put)
+        .receive(CoordinatorProtocol.KEEPS_NOTES, (from, _) -> keepersOfNotes.add(from))
         .receive(
             CoordinatorProtocol.FROM_PEER,
             (from, message) -> {
@@ -135,9 +137,14 @@ public final class PeerServer {
     }
   }
 
+  /** Whether a node or worker is there to {@link #exchangeNotes}. Other cells' lines cannot. */
+  public boolean hasKeeperOfNotes() {
+    return !keepersOfNotes.isEmpty();
+  }
+
   /** Has one peer, chosen at random, add to the group's notes and read them all. */
   public CompletableFuture<List<String>> exchangeNotes(long group, List<String> notes) {
-    List<Connection> peers = List.copyOf(seats.all());
+    List<Connection> peers = List.copyOf(keepersOfNotes);
     if (peers.isEmpty()) {
       return CompletableFuture.failedFuture(
           new TidemarkException(ErrorCode.UNAVAILABLE, "no node or worker is connected"));
@@ -198,6 +205,7 @@ public final class PeerServer {
   private synchronized void closed(Connection link) {
     links.remove(link);
     reports.remove(link);
+    keepersOfNotes.remove(link);
     unseat(link);
   }
 

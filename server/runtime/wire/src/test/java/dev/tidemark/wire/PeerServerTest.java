@@ -140,6 +140,23 @@ class PeerServerTest {
     await().until(() -> link.whyShutOut().isEmpty());
   }
 
+  @Test
+  void onlyAPeerThatHasTheStoreIsAskedToKeepNotes() {
+    var coordinator = new Coordinator(1);
+    List<String> addresses = List.of(coordinator.address);
+    var otherCell = new CoordinatorLink(processes.start("east/1/c1"), addresses, _ -> {});
+    var node = new CoordinatorLink(processes.start("n1"), addresses, _ -> {});
+    await().until(() -> otherCell.isConnected() && node.isConnected());
+    assertThat(coordinator.server.hasKeeperOfNotes()).isFalse();
+
+    node.keepNotes((_, notes) -> notes);
+
+    await().until(coordinator.server::hasKeeperOfNotes);
+    for (int turn = 0; turn < 10; turn++) {
+      assertThat(coordinator.server.exchangeNotes(1, List.of("a")).join()).containsExactly("a");
+    }
+  }
+
   private Wire inCluster(String id, long cluster) {
     Wire wire = processes.start(id);
     wire.joinCluster(cluster);
