@@ -57,6 +57,7 @@ final class PlannerLoop implements AutoCloseable {
   private final Inbox inbox;
   private final PlannerSettings settings;
   private final Surroundings around;
+  private final Advisers advisers;
   private final Thread thread;
   private @Nullable PlannerTerm running;
   private long restUntilMs;
@@ -70,6 +71,7 @@ final class PlannerLoop implements AutoCloseable {
     this.inbox = inbox;
     this.settings = settings;
     this.around = around;
+    advisers = new Advisers(inbox::wake);
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -99,6 +101,7 @@ final class PlannerLoop implements AutoCloseable {
       Thread.currentThread().interrupt();
     } finally {
       endTerm();
+      advisers.close();
     }
   }
 
@@ -140,7 +143,7 @@ final class PlannerLoop implements AutoCloseable {
       restUntilMs = around.nowMs() + Timing.TICK_MS;
       starts.incrementAndGet();
       LOG.info("The planner starts in Raft term {}", term);
-      running = new PlannerTerm(term, settings, around);
+      running = new PlannerTerm(term, settings, around, advisers);
     }
     return running;
   }

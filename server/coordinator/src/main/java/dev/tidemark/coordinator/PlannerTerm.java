@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
@@ -13,8 +14,10 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * One {@link Planner}, from its start until its copy of the catalog can no longer be trusted. Only
@@ -32,8 +35,10 @@ final class PlannerTerm {
       Collections.newSetFromMap(new IdentityHashMap<>());
   private final Deque<CompletableFuture<Boolean>> batches = new ArrayDeque<>();
   private final Deque<CompletableFuture<Boolean>> rounds = new ArrayDeque<>();
+  private final Queue<Adviser.Question> answered = new ConcurrentLinkedQueue<>();
 
-  PlannerTerm(long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around) {
+  PlannerTerm(
+      long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around, Advisers advisers) {
     this.raftTerm = raftTerm;
     this.around = around;
     restores = around.restores();
@@ -52,6 +57,11 @@ final class PlannerTerm {
           @Override
           public void send(String peer, ToPeer message) {
             around.send(peer, message);
+          }
+
+          @Override
+          public void consult(Adviser.Question question) {
+            advisers.think(question, answered::add);
           }
         };
     leader = new Planner(new Catalog(around.committed()), settings, io, around.nowMs());
@@ -133,6 +143,9 @@ final class PlannerTerm {
   }
 
   void advance(long nowMs) {
+    for (int left = answered.size(); left > 0; left--) {
+      answered.remove().conclude();
+    }
     leader.advance(nowMs);
   }
 

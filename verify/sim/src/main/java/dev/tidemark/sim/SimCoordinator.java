@@ -1,5 +1,6 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.Planner;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The shell around the production planner. */
 final class SimCoordinator extends SimProcess {
+  private static final double SLOW_ADVICE = 0.05;
+
   private final Set<String> connected = new LinkedHashSet<>();
 
   /** The calls that the planner has not answered. */
@@ -199,6 +202,19 @@ final class SimCoordinator extends SimProcess {
         throw new Violation(Violation.Kind.PROTOCOL, "too many batches are in flight");
       }
       sim.log.append(SimCoordinator.this, batch, batches.next());
+    }
+
+    /** An adviser mostly answers at once. Now and then it takes long enough for much to change. */
+    @Override
+    public void consult(Adviser.Question question) {
+      question.think();
+      after(
+          sim.dice.chance(SLOW_ADVICE) ? sim.dice.spread(1, 200) : 0,
+          () -> {
+            if (owner == generation) {
+              tell(_ -> question.conclude());
+            }
+          });
     }
 
     @Override

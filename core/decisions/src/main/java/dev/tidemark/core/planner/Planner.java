@@ -12,6 +12,7 @@ import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Sessions;
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -39,7 +40,7 @@ import java.util.Set;
  */
 public final class Planner {
   /** The planner's only ways to act. None may call back into it. */
-  public interface Io extends OutputBuffer.Io {}
+  public interface Io extends OutputBuffer.Io, Adviser.Io {}
 
   /** A longer gap between two calls is the planner's own pause, for which no peer is to blame. */
   private static final long MAX_STRIDE_MS = 5 * Timing.TICK_MS;

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CollectionState;
@@ -43,11 +44,13 @@ final class Rig implements Planner.Io {
   final Planner planner = new Planner(log, PlannerSettings.DEFAULTS, this, 0);
   final Deque<ToPeer.Work> jobs = new ArrayDeque<>();
   boolean logStalls;
+  boolean advisersStall;
   boolean checks = true;
   long now;
   long plannerNanos;
   private final Deque<Batch> appended = new ArrayDeque<>();
   private final Set<FakeNode> commanded = new LinkedHashSet<>();
+  private final Deque<Adviser.Question> questions = new ArrayDeque<>();
   private int rounds;
   private int files;
 
@@ -168,6 +171,11 @@ final class Rig implements Planner.Io {
     for (; rounds > 0; rounds--) {
       tell(planner::confirmed);
     }
+    for (int left = advisersStall ? 0 : questions.size(); left > 0; left--) {
+      Adviser.Question question = questions.remove();
+      question.think();
+      tell(question::conclude);
+    }
     for (FakeNode node : commanded) {
       FromPeer.Report report = node.report();
       tell(() -> planner.receive(node.id, report));
@@ -177,7 +185,7 @@ final class Rig implements Planner.Io {
     if (checks) {
       planner.checkInvariants();
     }
-    return rounds > 0 || !commanded.isEmpty() || (!logStalls && !appended.isEmpty());
+    return rounds > 0 || (!advisersStall && !questions.isEmpty()) || !commanded.isEmpty() || (!logStalls && !appended.isEmpty());
   }
 
   /** Has a node report what a test has changed about it. */
@@ -196,6 +204,11 @@ final class Rig implements Planner.Io {
   @Override
   public void append(Batch batch) {
     appended.add(batch);
+  }
+
+  @Override
+  public void consult(Adviser.Question question) {
+    questions.add(question);
   }
 
   @Override
