@@ -1,10 +1,10 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.Planner;
 import dev.tidemark.core.planner.Responder;
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;

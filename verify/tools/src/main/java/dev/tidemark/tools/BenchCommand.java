@@ -49,6 +49,7 @@ import picocli.CommandLine.Parameters;
       RelevanceBenchCommand.class,
       StoreBenchCommand.class,
       FeedBenchCommand.class,
+      PlannerBenchCommand.class,
       ProtocolBenchCommand.class,
       BenchCommand.Merge.class,
       BenchCommand.Peer.class,

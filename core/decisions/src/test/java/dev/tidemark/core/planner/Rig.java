@@ -2,10 +2,10 @@ package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -185,7 +185,10 @@ final class Rig implements Planner.Io {
     if (checks) {
       planner.checkInvariants();
     }
-    return rounds > 0 || (!advisersStall && !questions.isEmpty()) || !commanded.isEmpty() || (!logStalls && !appended.isEmpty());
+    return rounds > 0
+        || (!advisersStall && !questions.isEmpty())
+        || !commanded.isEmpty()
+        || (!logStalls && !appended.isEmpty());
   }
 
   /** Has a node report what a test has changed about it. */
