@@ -235,6 +235,39 @@ paths:
         '200': {$ref: '#/components/responses/Saved'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/changes/{change}:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+      - {name: change, in: path, required: true, schema: {$ref: '#/components/schemas/Count'}}
+    get:
+      operationId: trace
+      tags: [Changes]
+      summary: Show where a recent or slow write spent its time
+      security: [{token: [monitor]}, {token: [search]}, {token: [write]}, {token: [admin]}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ChangeTrace'}
+        default: {$ref: '#/components/responses/Error'}
+
+  /v1/changes/slow:
+    get:
+      operationId: slow_changes
+      tags: [Cluster]
+      summary: List the slowest writes of the last hour
+      security: [{token: [monitor]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/allow_partial'
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/SlowChanges'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/collections/{collection}/build-rules:
     parameters:
       - $ref: '#/components/parameters/collection'
@@ -1607,6 +1640,62 @@ components:
           description: The URLs of the nodes that admit its searches.
           type: array
           items: {type: string}
+        recent_freshness: {$ref: '#/components/schemas/RecentFreshness'}
+
+    RecentFreshness:
+      description: >-
+        The time from a write's arrival until every entry could answer with it, for the seals that
+        came into service in the last minute. With none, all are 0. Several cells have the
+        percentiles of the worst.
+      type: object
+      required: [seals, p50_ms, p99_ms, max_ms]
+      properties:
+        seals: {$ref: '#/components/schemas/Count'}
+        p50_ms: {type: number}
+        p99_ms: {type: number}
+        max_ms: {type: number}
+
+    ChangeTrace:
+      type: object
+      required: [collection, change, served, total_ms, age_ms, bytes, stages]
+      properties:
+        collection: {$ref: '#/components/schemas/CollectionOrDraftName'}
+        change: {$ref: '#/components/schemas/Count'}
+        served:
+          description: False while some entry cannot answer with it. It is then in its last stage.
+          type: boolean
+        total_ms:
+          description: From the arrival of its oldest write until every entry could answer with it.
+          type: number
+        age_ms:
+          description: How long ago that write arrived.
+          $ref: '#/components/schemas/Count'
+        bytes:
+          description: The length of that write's rows, or 0 if it is not known.
+          $ref: '#/components/schemas/Count'
+        stages:
+          description: Those of the critical path, in order. They add up to total_ms.
+          type: array
+          items:
+            type: object
+            required: [stage, process, ms]
+            properties:
+              stage:
+                type: string
+                enum:
+                  [receive, retry, network, wait, rules, parse, build, upload, queue, commit, behind,
+                   room, load, open, offer]
+              process: {type: string}
+              ms: {type: number}
+
+    SlowChanges:
+      type: object
+      required: [changes]
+      properties:
+        changes:
+          description: Up to 50, the slowest first, with those that are not served yet.
+          type: array
+          items: {$ref: '#/components/schemas/ChangeTrace'}
 
     Target:
       type: object
@@ -1778,6 +1867,7 @@ components:
           type: array
           items: {type: string}
         unreachable: {$ref: '#/components/schemas/Unreachable'}
+        recent_freshness: {$ref: '#/components/schemas/RecentFreshness'}
         freshness:
           description: >-
             A histogram of the time from saving a seal until it was in current, since the term

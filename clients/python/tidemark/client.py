@@ -97,6 +97,15 @@ class Tidemark:
     def status(self, collection: str) -> Json:
         return self.call("GET", _path(collection))
 
+    def trace(self, collection: str, change: int) -> Json:
+        """Where a recent or slow write spent its time."""
+        return self.call("GET", _path(collection, "changes", str(change)))
+
+    def slow_changes(self) -> list[Json]:
+        """The slowest writes of the last hour, the slowest first."""
+        changes: list[Json] = self.call("GET", "/v1/changes/slow")["changes"]
+        return changes
+
     def call(self, method: str, path: str, body: Any = None) -> Json:
         """Any other call of the HTTP interface, with the same retries."""
         data = None if body is None else _json(body)

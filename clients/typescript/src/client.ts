@@ -177,6 +177,16 @@ export class Tidemark {
     return this.#call("GET", pathOf(collection));
   }
 
+  /** Where a recent or slow write spent its time. */
+  async trace(collection: string, change: number): Promise<Schemas["ChangeTrace"]> {
+    return this.#call("GET", pathOf(collection, "changes", String(change)));
+  }
+
+  /** The slowest writes of the last hour, the slowest first. */
+  async slowChanges(): Promise<Schemas["ChangeTrace"][]> {
+    return (await this.#call<Schemas["SlowChanges"]>("GET", "/v1/changes/slow")).changes;
+  }
+
   async compact(collection: string): Promise<CollectionStatus> {
     return this.#call("POST", pathOf(collection, "compact"), {});
   }

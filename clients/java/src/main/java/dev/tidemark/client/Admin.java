@@ -1,5 +1,7 @@
 package dev.tidemark.client;
 
+import dev.tidemark.model.status.ChangeTrace;
+import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
@@ -194,6 +196,16 @@ public final class Admin {
   /** What a pipeline needs to build this collection's segments. */
   public BuildRules buildRules(String collection) {
     return calls.get(Calls.collectionPath(collection) + "/build-rules", BuildRules.class);
+  }
+
+  /** Where a recent or slow write spent its time. */
+  public ChangeTrace trace(String collection, long change) {
+    return calls.get(Calls.collectionPath(collection) + "/changes/" + change, ChangeTrace.class);
+  }
+
+  /** The slowest writes of the last hour, the slowest first. */
+  public List<ChangeTrace> slowChanges() {
+    return calls.get("/v1/changes/slow", SlowChanges.class).changes();
   }
 
   public ClusterStatus cluster() {

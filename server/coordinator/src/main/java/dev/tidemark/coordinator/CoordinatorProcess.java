@@ -9,6 +9,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.protocol.Call;
@@ -17,9 +18,12 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.util.List;
@@ -46,6 +50,7 @@ public final class CoordinatorProcess implements AutoCloseable {
           List.of(() -> System.nanoTime() / 1_000_000, System::currentTimeMillis));
   private final CatalogReplica replica = new CatalogReplica(this::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
+  private final Tracer tracer;
   private final Wire wire;
   private final Roster roster;
   private final HealthReports health;
@@ -61,6 +66,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private CoordinatorProcess(CoordinatorConfig config) throws IOException {
     synchronized (parts) {
       try {
+        tracer = parts.own(new Tracer(config.id()));
         List<String> ids = config.members().stream().map(Member::id).toList();
         DataDirectory directory =
             parts.own(new DataDirectory(config.directory(), config.id(), ids));
@@ -104,6 +110,7 @@ public final class CoordinatorProcess implements AutoCloseable {
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
             new BackupService(inbox, replica, this::commit)
                 .addTo(CellHeartbeat.addTo(peers.handlers(), fence))
+                .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
     if (config.admin() != null) {
       parts.own(new AdminServer(wire, config.admin(), this::isReady, metrics.registry()));
@@ -165,13 +172,13 @@ public final class CoordinatorProcess implements AutoCloseable {
     stopped.complete(null);
   }
 
-  private ClusterStatus withMembers(ClusterStatus status) {
+  private ClusterStatus withMembers(ClusterStatus status, RecentFreshness recent) {
 
     List<ClusterStatus.Member> members =
         roster.members().stream()
             .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
             .toList();
-    return health.addTo(status, members);
+    return health.addTo(status, members, recent);
   }
 
   private final class LogNews implements ReplicatedLog.Listener {
@@ -206,9 +213,26 @@ public final class CoordinatorProcess implements AutoCloseable {
     public <R> CompletableFuture<R> call(Call<R> call) {
       Class<R> type = call.replyType();
       return switch (call) {
-        case Call.Cluster cluster -> inbox.call(cluster).thenApply(s -> type.cast(withMembers(s)));
+        case Call.Cluster cluster ->
+            inbox
+                .call(cluster)
+                .thenCombine(tracer.freshness(), (s, recent) -> type.cast(withMembers(s, recent)));
+        case Call.Submit submit ->
+            fence.guard(
+                call,
+                () -> tracer.submitted(submit, () -> inbox.call(submit)).thenApply(type::cast));
+
+        case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
+        case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
         case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
-        default -> fence.guard(call, () -> inbox.call(call));
+        default ->
+            fence
+                .guard(call, () -> inbox.call(call))
+                .thenCompose(
+                    reply ->
+                        reply instanceof CollectionStatus status
+                            ? tracer.withFreshness(status).thenApply(type::cast)
+                            : CompletableFuture.completedFuture(reply));
       };
     }
 
@@ -247,6 +271,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     public CompletableFuture<Boolean> append(Batch batch) {
       long started = System.nanoTime();
       CompletableFuture<Boolean> accepted = commit(new LogEntry.Planned(batch));
+      tracer.appended(batch, accepted);
       var _ =
           accepted.whenComplete(
               (_, failure) -> {
@@ -279,6 +304,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void send(String peer, ToPeer message) {
+      tracer.sent(peer, message);
       peers.send(peer, message);
     }
 

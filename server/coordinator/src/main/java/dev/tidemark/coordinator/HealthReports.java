@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.wire.Health;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
@@ -35,7 +36,8 @@ final class HealthReports {
     var _ = wire.eventLoop().scheduleWithFixedDelay(tell, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
-  ClusterStatus addTo(ClusterStatus status, List<ClusterStatus.Member> members) {
+  ClusterStatus addTo(
+      ClusterStatus status, List<ClusterStatus.Member> members, RecentFreshness recent) {
     var reports = new TreeMap<>(peers.reports());
     reports.put(wire.id(), wire.health().report());
     reports.keySet().removeIf(CellHeartbeat::isAnotherCell);
@@ -47,6 +49,6 @@ final class HealthReports {
           report.warnings().forEach(warning -> warnings.add(id + ": " + warning));
         });
     return status.seenBy(
-        wire.id(), members, releases, warnings.stream().limit(MAX_WARNINGS).toList());
+        wire.id(), members, releases, warnings.stream().limit(MAX_WARNINGS).toList(), recent);
   }
 }

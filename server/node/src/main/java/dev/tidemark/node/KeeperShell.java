@@ -18,10 +18,12 @@ import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.load.ServingEngine;
 import dev.tidemark.node.load.View;
 import dev.tidemark.node.relay.CellTokens;
+import dev.tidemark.node.relay.TraceNotebook;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.NodeEvent.Kind;
+import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   final ViewKeeper<View> keeper;
   final CoordinatorLink link;
   final CellTokens tokens;
+  final TraceNotebook traces = new TraceNotebook();
 
   /** The collections whose engine this node has told the catalog, or is telling it. */
   private final Set<Long> named = ConcurrentHashMap.newKeySet();
@@ -102,7 +105,14 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     if (message instanceof ToPeer.Leading news) {
       tokens.heard(news);
     }
-    control.offer(() -> keeper.receive(LEADER, message));
+    long readAt = TraceNotes.nowMicros();
+    control.offer(
+        () -> {
+          keeper.receive(LEADER, message);
+          if (message instanceof ToPeer.Command command) {
+            traces.obeyed(command, readAt);
+          }
+        });
   }
 
   private void speak() {
@@ -130,6 +140,9 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   @Override
   public void send(String coordinator, FromPeer message) {
+    if (message instanceof FromPeer.Report report) {
+      traces.takeFor(report).ifPresent(notes -> link.send(TraceNotes.TOPIC, notes));
+    }
     link.send(message);
   }
 
@@ -170,6 +183,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   @Override
   public void open(PinnedSnapshot<View> slice) {
     events.log(Kind.OPEN, slice);
+    traces.opening(slice.spec().name(), slice.id());
     var _ =
         CompletableFuture.completedFuture(slice.spec())
             .thenCompose(

@@ -86,7 +86,7 @@ public final class NodeProcess implements AutoCloseable {
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);
 
-    var writes = new WriteRelay(wire, directory);
+    var writes = new WriteRelay(wire, directory, shell.traces);
     var isolation = new Isolation(wire, shell.link, directory);
     var local =
         new NodeService(config, shell, loader, entry, searches, writes, isolation, wire.health());

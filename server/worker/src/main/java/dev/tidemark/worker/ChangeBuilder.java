@@ -12,9 +12,9 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.RecentObjects;
-import dev.tidemark.worker.Laps.Stage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,7 +62,7 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
-    return seal(rules, rows, new Laps((_, _) -> {}));
+    return seal(rules, rows, new Laps());
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows, Laps laps) throws IOException {

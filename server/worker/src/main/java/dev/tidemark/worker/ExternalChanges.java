@@ -12,6 +12,7 @@ import dev.tidemark.model.Sha256;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Cbor;
@@ -66,7 +67,8 @@ final class ExternalChanges {
     return bytes;
   }
 
-  Call.Saved submit(WorkerProtocol.External request) throws IOException {
+  Call.Saved submit(WorkerProtocol.External request, Laps laps) throws IOException {
+    laps.ended(Stage.WAIT);
     Change change = request.change();
     long digest = Sha256.first64Bits(Cbor.write(change));
     String key = Objects.requireNonNullElse(request.key(), "change-" + Long.toHexString(digest));
@@ -77,8 +79,10 @@ final class ExternalChanges {
       return admitted.saved();
     }
     CallRules.requireSame(admitted.rules().spec(), request.collectionId());
+    laps.ended(Stage.RULES);
     try {
       verify(admitted.rules(), change);
+      laps.ended(Stage.BUILD);
     } catch (TidemarkException refusal) {
       // Once a change is saved, its inputs and later its own objects go. A twin may just have been.
       return Optional.ofNullable(catalog.call(admit).saved()).orElseThrow(() -> refusal);

@@ -1,41 +1,28 @@
 package dev.tidemark.worker;
 
-import java.util.function.ObjLongConsumer;
+import dev.tidemark.model.status.Stage;
+import dev.tidemark.wire.TraceNotes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Times the stages of one seal, each from the end of the one before. */
+/** Times the stages of one write on this worker, each from the end of the one before. */
 final class Laps {
-  enum Stage {
-    /** For a thread, and for room in the heap. */
-    WAIT,
-    RULES,
-    PARSE,
-    /** For the collection's seal that is on its way. A group's first write times the rest. */
-    SHARE,
-    BUILD,
-    UPLOAD,
-    /** Until the catalog has saved it. */
-    SUBMIT
-  }
-
-  private final ObjLongConsumer<Stage> tookNanos;
-  private Stage last = Stage.WAIT;
-  private long lastNanos = System.nanoTime();
-
-  Laps(ObjLongConsumer<Stage> tookNanos) {
-    this.tookNanos = tookNanos;
-  }
-
-  /** The write is over. Only one that led a seal has waited for nothing but the catalog. */
-  void submitted() {
-    if (last == Stage.BUILD || last == Stage.UPLOAD) {
-      ended(Stage.SUBMIT);
-    }
-  }
+  private final List<TraceNotes.Lap> laps = new ArrayList<>();
+  private long lastMicros = TraceNotes.nowMicros();
+  private boolean leads;
 
   void ended(Stage stage) {
-    last = stage;
-    long now = System.nanoTime();
-    tookNanos.accept(stage, now - lastNanos);
-    lastNanos = now;
+    long now = TraceNotes.nowMicros();
+    laps.add(new TraceNotes.Lap(stage, now - lastMicros));
+    lastMicros = now;
+    leads = stage == Stage.BUILD || stage == Stage.UPLOAD;
+  }
+
+  /**
+   * Once it is saved, its laps. Only a seal's oldest write has them all, and the others get null.
+   */
+  TraceNotes.@Nullable Held saved(String worker) {
+    return leads ? new TraceNotes.Held(worker, laps, TraceNotes.nowMicros() - lastMicros) : null;
   }
 }

@@ -9,11 +9,11 @@ import dev.tidemark.core.write.Sealer;
 import dev.tidemark.core.write.Write;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
-import dev.tidemark.worker.Laps.Stage;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -106,7 +106,7 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
     run(
         !logged || bytes > LIGHT_BYTES,
         () -> {
-          laps.ended(Stage.SHARE);
+          laps.ended(Stage.COMMIT); // It may have waited for the collection's seal before it.
           List<Row> rows = writes.stream().flatMap(write -> write.rows().stream()).toList();
           if (logged) {
             Change seal = builder.sealForLog(rules, rows);

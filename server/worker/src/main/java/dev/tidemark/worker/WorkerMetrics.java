@@ -2,8 +2,10 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.store.StoreObserver;
 import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.TraceNotes;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -42,9 +44,12 @@ final class WorkerMetrics {
           "size",
           "outcome");
 
-  Laps sealBegan(long bytes) {
-    return new Laps(
-        (stage, nanos) -> stages.labelValues(label(stage), size(bytes)).observe(nanos / 1e9));
+  void sealed(long bytes, TraceNotes.Held held) {
+    for (TraceNotes.Lap lap : held.laps()) {
+      String stage = lap.stage() == Stage.COMMIT ? "share" : lap.stage().label();
+      stages.labelValues(stage, size(bytes)).observe(lap.micros() / 1e6);
+    }
+    stages.labelValues("submit", size(bytes)).observe(held.submit() / 1e6);
   }
 
   /** A request whose thread was interrupted had been overtaken by a hedge. */

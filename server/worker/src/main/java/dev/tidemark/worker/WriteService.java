@@ -2,10 +2,12 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Outcomes;
+import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.time.Duration;
@@ -22,6 +24,7 @@ final class WriteService implements AutoCloseable {
   private final Threads threads = new Threads();
   private final Sealer<SealSteps.Request, SealSteps.Parsed> sealer;
   private final ExternalChanges external;
+  private final String id;
   private final WorkerMetrics metrics;
   private final WriteLane small;
   private final WriteLane large;
@@ -36,6 +39,7 @@ final class WriteService implements AutoCloseable {
     var steps = new SealSteps(wire, catalog, courier, builder, threads.executor());
     this.sealer = new Sealer<>(steps, steps);
     this.external = new ExternalChanges(catalog, builder, heapBytes / 8);
+    this.id = wire.id();
     this.metrics = metrics;
     this.small = new WriteLane("seal", MAX_SMALL_WRITES, heapBytes / 4);
     this.large = new WriteLane("large-seal", MAX_LARGE_WRITES, heapBytes - heapBytes / 4);
@@ -54,32 +58,50 @@ final class WriteService implements AutoCloseable {
     sealer.epochIs(epoch);
   }
 
-  private CompletableFuture<Call.Saved> seal(Connection caller, WorkerProtocol.Seal seal) {
+  private CompletableFuture<WorkerProtocol.Sealed> seal(
+      Connection caller, WorkerProtocol.Seal seal) {
     int bytes = seal.lines().body().length;
-    Laps laps = metrics.sealBegan(bytes);
+    var laps = new Laps();
     Supplier<CompletableFuture<Call.Saved>> save =
         () -> {
-          laps.ended(Laps.Stage.WAIT);
+          laps.ended(Stage.WAIT);
           var request = new SealSteps.Request(seal, caller, laps);
-          return Outcomes.<Call.Saved>future(outcome -> sealer.seal(request, outcome))
-              .whenComplete((_, _) -> laps.submitted());
+          return Outcomes.<Call.Saved>future(outcome -> sealer.seal(request, outcome));
         };
     return timed(
+        bytes,
+        laps,
         () ->
             bytes <= SMALL_BYTES
                 ? small.hold(bytes, save)
                 : large.run(bytes, () -> Failures.await(save.get())));
   }
 
-  private CompletableFuture<Call.Saved> submit(WorkerProtocol.External request) {
+  private CompletableFuture<WorkerProtocol.Sealed> submit(WorkerProtocol.External request) {
     long bytes = external.weigh(request.change());
+    var laps = new Laps();
     return timed(
-        () -> (bytes <= SMALL_BYTES ? small : large).run(bytes, () -> external.submit(request)));
+        bytes,
+        laps,
+        () ->
+            (bytes <= SMALL_BYTES ? small : large)
+                .run(bytes, () -> external.submit(request, laps)));
   }
 
-  private <T> CompletableFuture<T> timed(Supplier<CompletableFuture<T>> write) {
+  private CompletableFuture<WorkerProtocol.Sealed> timed(
+      long bytes, Laps laps, Supplier<CompletableFuture<Call.Saved>> write) {
     long start = System.nanoTime();
-    return write.get().whenComplete((_, failure) -> metrics.writeEnded(failure, start));
+    return write
+        .get()
+        .whenComplete((_, failure) -> metrics.writeEnded(failure, start))
+        .thenApply(
+            saved -> {
+              TraceNotes.Held held = laps.saved(id);
+              if (held != null) {
+                metrics.sealed(bytes, held);
+              }
+              return new WorkerProtocol.Sealed(saved, held);
+            });
   }
 
   @Override

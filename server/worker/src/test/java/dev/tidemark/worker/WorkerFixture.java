@@ -105,11 +105,13 @@ abstract class WorkerFixture {
 
   Call.Saved seal(String key, byte[] body) {
     return Failures.await(
-        node.call(
-            worker.address(),
-            WorkerProtocol.SEAL,
-            new WorkerProtocol.Seal(FakeCoordinator.NAME, key, WriteToken.FIRST, Lines.of(body)),
-            PATIENCE_MS));
+            node.call(
+                worker.address(),
+                WorkerProtocol.SEAL,
+                new WorkerProtocol.Seal(
+                    FakeCoordinator.NAME, key, WriteToken.FIRST, Lines.of(body)),
+                PATIENCE_MS))
+        .saved();
   }
 
   Connection dialWorker() {
@@ -118,17 +120,18 @@ abstract class WorkerFixture {
 
   Call.Saved submit(Change change) {
     return Failures.await(
-        node.call(
-            worker.address(),
-            WorkerProtocol.SUBMIT,
-            new WorkerProtocol.External(
-                FakeCoordinator.NAME,
-                coordinator.rules.spec().id(),
-                null,
-                WriteToken.FIRST,
-                change,
-                null),
-            PATIENCE_MS));
+            node.call(
+                worker.address(),
+                WorkerProtocol.SUBMIT,
+                new WorkerProtocol.External(
+                    FakeCoordinator.NAME,
+                    coordinator.rules.spec().id(),
+                    null,
+                    WriteToken.FIRST,
+                    change,
+                    null),
+                PATIENCE_MS))
+        .saved();
   }
 
   /** Waits for the store to hold exactly the saved changes' files, and reads every object. */

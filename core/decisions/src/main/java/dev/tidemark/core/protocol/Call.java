@@ -1,5 +1,7 @@
 package dev.tidemark.core.protocol;
 
+import dev.tidemark.model.status.SlowChanges;
+import dev.tidemark.model.status.ChangeTrace;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -323,6 +325,22 @@ public sealed interface Call<R> {
     @Override
     public Class<ClusterStatus> replyType() {
       return ClusterStatus.class;
+    }
+  }
+
+  /** Asks where a seal spent its time. The coordinator process answers, and not the planner. */
+  record Trace(String collection, long change) implements Call<ChangeTrace>, About {
+    @Override
+    public Class<ChangeTrace> replyType() {
+      return ChangeTrace.class;
+    }
+  }
+
+  /** Like {@link Trace}, for the slowest. */
+  record ListSlow() implements Call<SlowChanges> {
+    @Override
+    public Class<SlowChanges> replyType() {
+      return SlowChanges.class;
     }
   }
 

@@ -44,7 +44,8 @@ public record CollectionStatus(
     List<String> entries,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rows,
-    Map<String, Long> sources) {
+    Map<String, Long> sources,
+ RecentFreshness recentFreshness) {
 
   public CollectionStatus(
       String name,
@@ -86,25 +87,24 @@ public record CollectionStatus(
         outdatedIndexes,
         placement,
         entries,
-        null,
-        null,
-        Map.of());
+        null, null, Map.of(), RecentFreshness.NONE);
   }
 
   public CollectionStatus in(String home) {
-    return with(home, rows, sources);
+    return with(home, rows, sources, recentFreshness);
   }
 
   public CollectionStatus withRows(@Nullable Long count) {
-    return with(cell, count, sources);
+    return with(cell, count, sources, recentFreshness);
   }
 
   public CollectionStatus withSources(Map<String, Long> positions) {
-    return with(cell, rows, positions);
-  }
+    return with(cell, rows, positions, recentFreshness); }
+
+ public CollectionStatus withFreshness(RecentFreshness recent) { return with(cell, rows, sources, recent); }
 
   private CollectionStatus with(
-      @Nullable String home, @Nullable Long count, Map<String, Long> positions) {
+      @Nullable String home, @Nullable Long count, Map<String, Long> positions, RecentFreshness recent) {
     return new CollectionStatus(
         name,
         id,
@@ -126,8 +126,7 @@ public record CollectionStatus(
         placement,
         entries,
         home,
-        count,
-        positions);
+        count, positions, recent);
   }
 
   /**

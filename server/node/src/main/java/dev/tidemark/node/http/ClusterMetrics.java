@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.Freshness;
+import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.model.status.Wait;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
@@ -69,10 +70,22 @@ final class ClusterMetrics {
         blocked.merge(collection.blocked().cause().code(), 1, Integer::sum);
       }
     }
+    RecentFreshness recent = cluster.recentFreshness();
     long membersUp = cluster.coordinators().stream().filter(ClusterStatus.Member::up).count();
     return List.of(
         reachable(1),
         histogram(cluster.freshness()),
+        Gauges.by(
+            "tidemark_cluster_recent_freshness_seconds",
+            "Time from a write's arrival until every entry can answer with it, over the last minute.",
+            "stat",
+            Map.of(
+                "p50",
+                recent.p50Ms() / 1e3,
+                "p99",
+                recent.p99Ms() / 1e3,
+                "max",
+                recent.maxMs() / 1e3)),
         Gauges.of("tidemark_cluster_term", "Rises each time a planner starts.", cluster.term()),
         Gauges.by(
             "tidemark_cluster_coordinators",

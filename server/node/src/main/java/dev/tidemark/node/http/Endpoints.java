@@ -87,6 +87,8 @@ final class Endpoints {
             WRITE,
             r -> saved(r, deletes.delete(r))),
         Endpoint.of("submit", "POST " + COLLECTION + "/changes", WRITE, this::submit),
+        Endpoint.of("trace", "GET " + COLLECTION + "/changes/{change}", STATUS, this::trace),
+        Endpoint.of("slow_changes", "GET /v1/changes/slow", CLUSTER_STATUS, overview::slowChanges),
         Endpoint.of(
             "build_rules",
             "GET " + COLLECTION + "/build-rules",
@@ -173,7 +175,7 @@ final class Endpoints {
         request,
         service.write(
             request.collection(),
-            new Lines(request.body(), null, request.source()),
+            new Lines(request.body(), null, request.source(), request.ageMicros()),
             request.writeArrival()));
   }
 
@@ -228,6 +230,14 @@ final class Endpoints {
     return service
         .call(new Call.GetVersion(request.collection(), number))
         .thenApplyAsync(version -> Reply.json(shape.apply(version)), Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Reply> trace(Request request) {
+    String named = request.item();
+    if (!named.matches("[0-9]{1,18}")) {
+      throw Checks.bad("a change is a whole number, not " + Checks.quote(named));
+    }
+    return ask(new Call.Trace(request.collection(), Long.parseLong(named)));
   }
 
   private CompletableFuture<Reply> create(Request request) {

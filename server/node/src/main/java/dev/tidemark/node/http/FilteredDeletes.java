@@ -49,7 +49,8 @@ final class FilteredDeletes {
           var lines = new ByteArrayOutputStream();
           try {
             findLines(request.collection(), delete, lines);
-            var write = new Lines(lines.toByteArray(), Json.write(delete), source);
+            var write =
+                new Lines(lines.toByteArray(), Json.write(delete), source, request.ageMicros());
             return service.write(request.collection(), write, arrival).join();
           } finally {
             room.release(lines.size());

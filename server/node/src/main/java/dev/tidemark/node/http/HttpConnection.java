@@ -304,6 +304,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             new Request.Origin(
                 connectedMs,
                 current.readMs,
+                current.startNanos,
                 new ChannelCaller(context.channel(), () -> current.keepAlive = false)),
             waitedMs);
     CompletableFuture<Reply> outcome;

@@ -14,6 +14,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.Unreachable;
 import dev.tidemark.wire.Failures;
 import java.util.ArrayList;
@@ -73,6 +74,13 @@ final class Overview {
                     .sorted(Comparator.comparing(CollectionSummary::name))
                     .toList(),
                 parts.unreachable()));
+  }
+
+  CompletableFuture<Reply> slowChanges(Request request) {
+    return reply(
+        request,
+        new Call.ListSlow(),
+        parts -> SlowChanges.of(parts.items(SlowChanges::changes, (trace, _) -> trace)));
   }
 
   CompletableFuture<Reply> nodes(Request request) {

@@ -26,7 +26,12 @@ record Request(
     Origin origin,
     long waitedMs) {
   /** Where and when it came in, as in {@link Arrival}. */
-  record Origin(long connectedMs, long readMs, ChannelCaller caller) {}
+  record Origin(long connectedMs, long readMs, long readNanos, ChannelCaller caller) {}
+
+  /** How long ago its head was read. */
+  long ageMicros() {
+    return (System.nanoTime() - origin.readNanos()) / 1_000;
+  }
 
   String collection() {
     return variables.getFirst();

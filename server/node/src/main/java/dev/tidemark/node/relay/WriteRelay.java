@@ -1,5 +1,6 @@
 package dev.tidemark.node.relay;
 
+import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.Peers;
@@ -27,13 +28,18 @@ public final class WriteRelay {
   /** A worker builds at least this much a millisecond, so a large body is given longer. */
   private static final long BYTES_PER_MS = 500;
 
-  private final Wire wire;
-  private final Directory directory;
-  private final Peers workers = new Peers();
+  /** What a trace says of a write before it is relayed. */
+private record Received(String collection, int bytes, long micros) {}
 
-  public WriteRelay(Wire wire, Directory directory) {
+private final Wire wire;
+  private final Directory directory;
+  private final TraceNotebook traces;
+private final Peers workers = new Peers();
+
+  public WriteRelay(Wire wire, Directory directory, TraceNotebook traces) {
     this.wire = wire;
     this.directory = directory;
+this.traces = traces;
   }
 
   public CompletableFuture<Long> seal(String collection, String key, Lines rows, WriteToken token) {
@@ -43,7 +49,7 @@ public final class WriteRelay {
         rows.body().length <= Sealer.SMALL_BYTES
             ? collection.hashCode()
             : ThreadLocalRandom.current().nextInt();
-    return save(WorkerProtocol.SEAL, seal, turn, HEDGE_MS + rows.body().length / BYTES_PER_MS);
+    return save(WorkerProtocol.SEAL, seal, new Received(collection, rows.body().length, rows.receiveMicros()), turn, HEDGE_MS + rows.body().length / BYTES_PER_MS);
   }
 
   public CompletableFuture<Long> submit(String collection, Submission change, WriteToken token) {
@@ -58,23 +64,26 @@ public final class WriteRelay {
             change.source());
     long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
     return save(
-        WorkerProtocol.SUBMIT,
-        external,
+        WorkerProtocol.SUBMIT, external, new Received(collection, 0, 0),
         ThreadLocalRandom.current().nextInt(),
         HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
   }
 
   private <Q> CompletableFuture<Long> save(
-      Method<Q, Call.Saved> method, Q request, int turn, long hedgeMs) {
+      Method<Q, WorkerProtocol.Sealed> method, Q request, Received received, int turn, long hedgeMs) {
     var order = new ArrayList<>(directory.workers());
     if (order.isEmpty()) {
       return CompletableFuture.failedFuture(
           new TidemarkException(ErrorCode.UNAVAILABLE, "no worker is running"));
     }
     Collections.rotate(order, turn);
-    var rules =
+    long firstAt = TraceNotes.nowMicros();
+var rules =
         new Race.Rules<Call.Saved>(
-            worker -> wire.call(worker, method, request, TIMEOUT_MS),
+            worker -> {
+  long sentAt = TraceNotes.nowMicros();
+  return wire.call(worker, method, request, TIMEOUT_MS).thenApply(reply -> note(received, firstAt, sentAt, reply));
+},
             new Patience(hedgeMs, hedgeMs),
             code ->
                 code == ErrorCode.UNAVAILABLE
@@ -82,4 +91,11 @@ public final class WriteRelay {
                     || code == ErrorCode.INTERNAL);
     return Race.run(wire, workers, order, rules).thenApply(Call.Saved::change);
   }
+
+private Call.Saved note(Received write, long firstAt, long sentAt, WorkerProtocol.Sealed reply) {
+  if (reply.held() != null) {
+    traces.relayed(new TraceNotes.Relayed(write.collection(), reply.saved().change(), write.bytes(), write.micros(), sentAt - firstAt, TraceNotes.nowMicros() - sentAt, reply.held()));
+  }
+  return reply.saved();
+}
 }

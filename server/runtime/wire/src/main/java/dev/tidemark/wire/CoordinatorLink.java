@@ -152,9 +152,13 @@ public final class CoordinatorLink implements AutoCloseable {
 
   /** Sends to the leader. The message is lost if none is connected. */
   public void send(FromPeer message) {
+    send(CoordinatorProtocol.FROM_PEER, message);
+  }
+
+  public <M> void send(Topic<M> topic, M message) {
     Lead known = lead;
     if (known != null) {
-      known.connection().send(CoordinatorProtocol.FROM_PEER, message);
+      known.connection().send(topic, message);
     }
   }
 

@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request what the client sent, if a node worked the lines out from that. Another attempt
  *     may then have other lines, and is still the same write.
+ * @param receiveMicros how long the node that it came to took to have them, for the trace
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
-public record Lines(byte[] body, byte @Nullable [] request, @Nullable SourcePosition source) {
+public record Lines(
+    byte[] body, byte @Nullable [] request, @Nullable SourcePosition source, long receiveMicros) {
+  public Lines(byte[] body, byte @Nullable [] request, @Nullable SourcePosition source) {
+    this(body, request, source, 0);
+  }
+
   /** Lines as the client sent them. */
   public static Lines of(byte[] body) {
     return new Lines(body, null, null);

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 /** What query nodes ask of workers. */
 public final class WorkerProtocol {
   /** Parses, builds, uploads and submits a batch of rows. */
-  public static final Method<Seal, Call.Saved> SEAL =
-      new Method<>(20, WriteCodecs.SEAL, WriteCodecs.SAVED);
+  public static final Method<Seal, Sealed> SEAL =
+      new Method<>(20, WriteCodecs.SEAL, WriteCodecs.SEALED);
 
   /** Verifies the objects that a user's pipeline built, and submits its change. */
-  public static final Method<External, Call.Saved> SUBMIT =
-      Method.cbor(21, External.class, Call.Saved.class);
+  public static final Method<External, Sealed> SUBMIT =
+      Method.cbor(21, External.class, Sealed.class);
 
   /**
    * A batch of rows.
@@ -36,6 +36,13 @@ public final class WorkerProtocol {
       WriteToken token,
       Change change,
       @Nullable SourcePosition source) {}
+
+  /**
+   * A saved write.
+   *
+   * @param held given to the oldest write of a seal, whose node passes it on for the trace
+   */
+  public record Sealed(Call.Saved saved, TraceNotes.@Nullable Held held) {}
 
   private WorkerProtocol() {}
 }

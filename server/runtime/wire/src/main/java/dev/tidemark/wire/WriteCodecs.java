@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.Stage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +20,10 @@ final class WriteCodecs {
   static final Codec<WorkerProtocol.Seal> SEAL =
       Codec.of(WriteCodecs::writeSeal, WriteCodecs::readSeal);
 
-  static final Codec<Call.Saved> SAVED =
-      Codec.of(
-          (saved, out) -> out.writeLong(saved.change()).writeBoolean(saved.repeated()),
-          in -> new Call.Saved(in.readLong(), in.readBoolean()));
+  static final Codec<WorkerProtocol.Sealed> SEALED =
+      Codec.of(WriteCodecs::writeSealed, WriteCodecs::readSealed);
+
+  private static final Stage[] STAGES = Stage.values();
 
   private WriteCodecs() {}
 
@@ -41,6 +44,33 @@ final class WriteCodecs {
     byte[] request = in.readBoolean() ? read(in) : null;
     SourcePosition source = in.readBoolean() ? SourcePosition.parse(readText(in)) : null;
     return new WorkerProtocol.Seal(collection, key, token, new Lines(read(in), request, source));
+  }
+
+  private static void writeSealed(WorkerProtocol.Sealed reply, ByteBuf out) {
+    out.writeLong(reply.saved().change()).writeBoolean(reply.saved().repeated());
+    TraceNotes.Held held = reply.held();
+    if (held != null) {
+      write(held.id().getBytes(UTF_8), out);
+      out.writeLong(held.submit());
+      held.laps()
+          .forEach(
+              lap ->
+                  out.writeByte(Arrays.binarySearch(STAGES, lap.stage())).writeLong(lap.micros()));
+    }
+  }
+
+  private static WorkerProtocol.Sealed readSealed(ByteBuf in) {
+    var saved = new Call.Saved(in.readLong(), in.readBoolean());
+    if (!in.isReadable()) {
+      return new WorkerProtocol.Sealed(saved, null);
+    }
+    String id = readText(in);
+    long submit = in.readLong();
+    var laps = new ArrayList<TraceNotes.Lap>();
+    while (in.isReadable()) {
+      laps.add(new TraceNotes.Lap(STAGES[in.readByte()], in.readLong()));
+    }
+    return new WorkerProtocol.Sealed(saved, new TraceNotes.Held(id, laps, submit));
   }
 
   private static void writeOptional(byte @Nullable [] bytes, ByteBuf out) {

@@ -10,6 +10,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.Stage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -48,7 +49,9 @@ class CborTest {
       assertSurvives(
           new WorkerProtocol.Seal("shop", "clé", new WriteToken(1, 2), lines), WriteCodecs.SEAL);
     }
-    assertSurvives(new Call.Saved(5, true), WriteCodecs.SAVED);
+    var held = new TraceNotes.Held("w1", List.of(new TraceNotes.Lap(Stage.BUILD, 7)), 9);
+    assertSurvives(new WorkerProtocol.Sealed(new Call.Saved(5, true), null), WriteCodecs.SEALED);
+    assertSurvives(new WorkerProtocol.Sealed(new Call.Saved(5, false), held), WriteCodecs.SEALED);
   }
 
   private static <T> void assertSurvives(T value, Codec<T> codec) {

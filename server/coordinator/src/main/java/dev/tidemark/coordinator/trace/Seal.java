@@ -1,0 +1,45 @@
+package dev.tidemark.coordinator.trace;
+
+import dev.tidemark.wire.TraceNotes;
+import org.jspecify.annotations.Nullable;
+
+/** A saved seal whose trace is not complete. */
+final class Seal {
+  /**
+   * An entry has come to serve it, or has stopped being an entry.
+   *
+   * @param network the part of the time since the offer that the entry did not hold it for
+   */
+  record Admission(String node, long offeredAt, long network, long at) {}
+
+  final long change;
+  final long arrivedAt;
+  final long answeredAt;
+
+  /** The batch that saved it, or null if an earlier planner did. */
+  final @Nullable Append saved;
+
+  /** When a node was first told to load it. */
+  long stagedAt = Long.MAX_VALUE;
+
+  /** The node that its oldest write came to, and what that has said. */
+  String receiver = "";
+
+  TraceNotes.@Nullable Relayed relayed;
+
+  /** The latest so far. */
+  @Nullable Admission admission;
+
+  Seal(long change, long arrivedAt, long answeredAt, @Nullable Append saved) {
+    this.change = change;
+    this.arrivedAt = arrivedAt;
+    this.answeredAt = answeredAt;
+    this.saved = saved;
+  }
+
+  void admitted(Admission by) {
+    if (admission == null || by.at() > admission.at()) {
+      admission = by;
+    }
+  }
+}

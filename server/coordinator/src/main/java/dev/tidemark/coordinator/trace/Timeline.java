@@ -1,0 +1,173 @@
+package dev.tidemark.coordinator.trace;
+
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.wire.TraceNotes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What has lately happened to one collection's seals, versions and entries. */
+final class Timeline {
+  /**
+   * How long a version is remembered with no seal that needs it: one may be on its way to the log.
+   */
+  private static final long KEPT_MICROS = 5_000_000;
+
+  private static final int MAX_ROUNDS = 1_024;
+  private static final int MAX_SEALS = 4_096;
+
+  /** The seals that an entry serves, and the offer that it has yet to acknowledge. */
+  private static final class Entry {
+    long through;
+    @Nullable VersionDelta offered;
+    long offeredAt;
+  }
+
+  final String collection;
+
+  /** Those that are not finished, by number. */
+  final NavigableMap<Long, Seal> seals = new TreeMap<>();
+
+  /** By version. */
+  final NavigableMap<Long, Round> rounds = new TreeMap<>();
+
+  private final Map<String, Entry> entries = new HashMap<>();
+
+  /** A seal is staged before its number is answered. */
+  private final NavigableMap<Long, Long> stagedAt = new TreeMap<>();
+
+  private long current;
+
+  Timeline(String collection) {
+    this.collection = collection;
+  }
+
+  void saved(Seal seal) {
+    if (seal.change > servedThrough() && seals.size() < MAX_SEALS) {
+      seal.stagedAt = stagedAt.getOrDefault(seal.change, Long.MAX_VALUE);
+      seals.putIfAbsent(seal.change, seal);
+    }
+  }
+
+  void promoted(Append append) {
+    if (!rounds.isEmpty() && rounds.lastKey() > current) {
+      rounds.lastEntry().getValue().promotion = append;
+    }
+  }
+
+  void told(String node, Assignment assignment, long at) {
+    VersionDelta now = assignment.current();
+    if (now.number() > current) {
+      current = now.number();
+      Round round = rounds.computeIfAbsent(current, _ -> new Round(now.through(), at));
+      if (round.promotion == null) { // It was an earlier planner's, or had nothing to load.
+        round.promotion = new Append(at, at, CompletableFuture.completedFuture(at));
+      }
+      round.announcedAt = at;
+    }
+    VersionDelta next = assignment.next();
+    if (next != null) {
+      Round round = rounds.computeIfAbsent(next.number(), _ -> new Round(next.through(), at));
+      if (next.base() != next.number()
+          && assignment.slices().stream().anyMatch(it -> it.viewVersion() == next.number())) {
+        round.loading.putIfAbsent(node, at);
+      }
+    }
+    assignment.staged().forEach(staged -> staged(staged.change(), at));
+    if (!assignment.entry()) {
+      left(node, at);
+      return;
+    }
+    Entry entry = entries.get(node);
+    if (entry == null) {
+      entry = new Entry();
+      entry.through = assignment.offer() == null ? now.through() : 0;
+      entries.put(node, entry);
+    }
+    if (assignment.offer() != null) {
+      entry.offered = now;
+      entry.offeredAt = at;
+    }
+  }
+
+  private void staged(long change, long at) {
+    if (stagedAt.putIfAbsent(change, at) == null) {
+      Optional.ofNullable(seals.get(change))
+          .ifPresent(seal -> seal.stagedAt = Math.min(seal.stagedAt, at));
+      if (stagedAt.size() > MAX_ROUNDS) {
+        stagedAt.pollFirstEntry();
+      }
+    }
+  }
+
+  void loaded(String node, TraceNotes.Loaded took, long at) {
+    Round round = rounds.get(took.version());
+    if (round != null) {
+      round.loaded(node, took, at);
+    }
+  }
+
+  void admitted(String node, TraceNotes.Admitted took, long at, Hops hops) {
+    Entry entry = entries.get(node);
+    VersionDelta offered = entry == null ? null : entry.offered;
+    if (entry != null && offered != null && offered.number() == took.version()) {
+      long network = hops.oneWay(node, at - entry.offeredAt - took.until() - took.since());
+      var admission =
+          new Seal.Admission(
+              node, entry.offeredAt, network, entry.offeredAt + network + took.until());
+      seals
+          .subMap(entry.through, false, Math.max(entry.through, offered.through()), true)
+          .values()
+          .forEach(seal -> seal.admitted(admission));
+      entry.through = offered.through();
+      entry.offered = null;
+    }
+  }
+
+  /** A node has stopped being an entry. The seals that it lacked have waited for it until now. */
+  void left(String node, long at) {
+    Entry entry = entries.remove(node);
+    if (entry != null) {
+      seals
+          .tailMap(entry.through, false)
+          .values()
+          .forEach(seal -> seal.admitted(new Seal.Admission(node, at, 0, at)));
+    }
+  }
+
+  /** The last seal that every entry has. */
+  long servedThrough() {
+    return entries.values().stream().mapToLong(entry -> entry.through).min().orElse(0);
+  }
+
+  /** An entry that lacks a seal. */
+  Optional<String> lacking(Seal seal) {
+    return entries.keySet().stream()
+        .filter(node -> Objects.requireNonNull(entries.get(node)).through < seal.change)
+        .findAny();
+  }
+
+  /** Forgets the versions that no trace needs any more, and says whether any is left to forget. */
+  boolean trim(long now) {
+    long needed = (seals.isEmpty() ? now : seals.firstEntry().getValue().arrivedAt) - KEPT_MICROS;
+    while (!rounds.isEmpty()
+        && (rounds.size() > MAX_ROUNDS
+            || (rounds.firstKey() <= current
+                && rounds.firstEntry().getValue().askedAt < needed
+                && (seals.isEmpty()
+                    || rounds.firstEntry().getValue().through < seals.firstKey())))) {
+      rounds.pollFirstEntry();
+    }
+    if (rounds.isEmpty() && seals.isEmpty()) {
+      stagedAt.clear();
+      return false;
+    }
+    return true;
+  }
+}

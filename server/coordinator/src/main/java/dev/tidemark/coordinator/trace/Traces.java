@@ -1,0 +1,198 @@
+package dev.tidemark.coordinator.trace;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.output.OutputBuffer;
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Change;
+import dev.tidemark.wire.TraceNotes;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Turns what the planner heard and said into traces. One thread gives it events, with their times.
+ */
+final class Traces {
+  /** A node sends its notes with its next report, unless it has died. */
+  private static final long NOTES_MICROS = 1_000 * Timing.SILENCE_MS;
+
+  /** The planner sends every live node a command more often than this. */
+  private static final long UNTOLD_MICROS = 3_000 * Timing.HEARTBEAT_MS;
+
+  /** When a node was last sent a command, and the collections that it has been assigned. */
+  private static final class Node {
+    final Set<Timeline> timelines = new HashSet<>();
+    long toldAt;
+  }
+
+  final Archive archive = new Archive();
+
+  private final String self;
+  private final Hops hops = new Hops();
+  private final Map<String, Timeline> timelines = new HashMap<>();
+
+  /** Those with a seal or a version to finish or forget. */
+  private final Set<Timeline> active = new HashSet<>();
+
+  private final Map<String, Node> nodes = new HashMap<>();
+
+  /** The batch of each seal that is saved, until its call is answered. */
+  private final IdentityHashMap<Change, Append> unanswered = new IdentityHashMap<>();
+
+  /** The last batches, as many as can be in flight at once. */
+  private final Deque<Append> appends = new ArrayDeque<>();
+
+  private long ledSince;
+  private long lastToldAt;
+
+  Traces(String self) {
+    this.self = self;
+  }
+
+  void appended(Batch batch, long at, CompletableFuture<Long> commit) {
+    var append = new Append(fullSince(at), at, commit);
+    appends.add(append);
+    for (CatalogRecord record : batch.records()) {
+      if (record instanceof CatalogRecord.TermStarted) {
+        ledSince = at;
+        Stream.of(timelines, nodes, unanswered).forEach(Map::clear);
+        active.clear();
+      } else if (record instanceof CatalogRecord.Saved saved
+          && saved.change() instanceof Change.Seal) {
+        unanswered.put(saved.change(), append);
+      } else if (record instanceof CatalogRecord.Promoted promoted) {
+        timeline(promoted.collection()).promoted(append);
+      } else if (record instanceof CatalogRecord.Dropped dropped) {
+        Timeline gone = timelines.remove(dropped.collection());
+        active.remove(gone);
+        nodes.values().forEach(node -> node.timelines.remove(gone));
+      }
+    }
+  }
+
+  /** A batch has waited for room if the log was still full when the one before it was appended. */
+  private long fullSince(long at) {
+    if (appends.size() < OutputBuffer.MAX_IN_FLIGHT) {
+      return at;
+    }
+    long lastAt = appends.getLast().at();
+    return appends.removeFirst().committedAt(at) > lastAt ? lastAt : at;
+  }
+
+  void saved(Call.Submit call, long change, long arrivedAt, long answeredAt) {
+    timeline(call.collection())
+        .saved(new Seal(change, arrivedAt, answeredAt, unanswered.remove(call.change())));
+  }
+
+  void sent(String peer, ToPeer message, long at) {
+    if (message instanceof ToPeer.Open) {
+      Optional.ofNullable(nodes.remove(peer)).ifPresent(node -> leave(peer, node));
+    } else if (message instanceof ToPeer.Command command) {
+      Node node = nodes.computeIfAbsent(peer, _ -> new Node());
+      node.toldAt = at;
+      lastToldAt = at;
+      for (String collection : command.released()) {
+        Timeline timeline = timelines.get(collection);
+        if (timeline != null && node.timelines.remove(timeline)) {
+          timeline.left(peer, at);
+        }
+      }
+      for (Assignment assignment : command.assignments()) {
+        Timeline timeline = timeline(assignment.collection());
+        node.timelines.add(timeline);
+        timeline.told(peer, assignment, at);
+      }
+    }
+  }
+
+  private static void leave(String id, Node node) {
+    node.timelines.forEach(timeline -> timeline.left(id, node.toldAt));
+  }
+
+  void heard(String node, TraceNotes notes, long at) {
+    for (TraceNotes.Loaded loaded : notes.loaded()) {
+      find(loaded.collection()).ifPresent(timeline -> timeline.loaded(node, loaded, at));
+    }
+    for (TraceNotes.Admitted admitted : notes.admitted()) {
+      find(admitted.collection())
+          .ifPresent(timeline -> timeline.admitted(node, admitted, at, hops));
+    }
+    for (TraceNotes.Relayed write : notes.relayed()) {
+      Seal seal = find(write.collection()).map(its -> its.seals.get(write.change())).orElse(null);
+      if (seal != null && seal.relayed == null) {
+        seal.receiver = node;
+        seal.relayed = write;
+      }
+    }
+  }
+
+  /** Finishes the traces that are complete, and forgets what is old. */
+  void advance(long now) {
+    for (Iterator<Map.Entry<String, Node>> all = nodes.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<String, Node> each = all.next();
+      if (lastToldAt - each.getValue().toldAt > UNTOLD_MICROS) {
+        leave(each.getKey(), each.getValue());
+        all.remove();
+      }
+    }
+    active.forEach(timeline -> finish(timeline, now));
+    active.removeIf(timeline -> !timeline.trim(now));
+    archive.expire(now);
+  }
+
+  private void finish(Timeline timeline, long now) {
+    if (timeline.seals.isEmpty()) {
+      return;
+    }
+    for (Seal seal : List.copyOf(timeline.seals.headMap(timeline.servedThrough(), true).values())) {
+      if (seal.relayed != null || now - seal.answeredAt > NOTES_MICROS) {
+        archive.add(trace(timeline, seal, now), now);
+        timeline.seals.remove(seal.change);
+      }
+    }
+  }
+
+  /** The trace so far of a seal that is not finished. */
+  Optional<Traced> unfinished(String collection, long change, long now) {
+    return find(collection)
+        .flatMap(
+            its -> Optional.ofNullable(its.seals.get(change)).map(seal -> trace(its, seal, now)));
+  }
+
+  /** Those of each collection's oldest seal that is not in service. */
+  Stream<Traced> waiting(long now) {
+    return active.stream()
+        .flatMap(
+            its ->
+                its.seals.tailMap(its.servedThrough(), false).values().stream()
+                    .limit(1)
+                    .map(seal -> trace(its, seal, now)));
+  }
+
+  private Traced trace(Timeline timeline, Seal seal, long now) {
+    return CriticalPath.of(timeline, seal, self, ledSince, hops, now);
+  }
+
+  private Optional<Timeline> find(String collection) {
+    return Optional.ofNullable(timelines.get(collection));
+  }
+
+  private Timeline timeline(String collection) {
+    Timeline timeline = timelines.computeIfAbsent(collection, Timeline::new);
+    active.add(timeline);
+    return timeline;
+  }
+}
