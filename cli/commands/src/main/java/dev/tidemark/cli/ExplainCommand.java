@@ -1,22 +1,27 @@
 package dev.tidemark.cli;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidemark.model.status.ChangeTrace;
-import picocli.CommandLine.Option;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.Wait;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "explain", description = "Say what a collection waits for, or where a write spent its time.")
+@Command(
+    name = "explain",
+    description = "Say what a collection waits for, or where a write spent its time.")
 final class ExplainCommand extends ClientCommand {
   @Parameters(paramLabel = "COLLECTION")
   String collection;
 
-  @Option(names = "--change", paramLabel = "NUMBER", description = "Show where this write spent its time, stage by stage.")
+  @Option(
+      names = "--change",
+      paramLabel = "NUMBER",
+      description = "Show where this write spent its time, stage by stage.")
   @Nullable Long change;
 
   @Override
@@ -36,10 +41,15 @@ final class ExplainCommand extends ClientCommand {
         : waits.stream().map(wait -> "- " + StatusText.of(wait)).collect(Collectors.joining("\n"));
   }
 
-private static String stages(ChangeTrace trace) {
+  private static String stages(ChangeTrace trace) {
     var table = new Table("STAGE", "PROCESS", "MS");
-    trace.stages().forEach(span -> table.add(span.stage().label(), span.process(), "%.1f".formatted(span.ms())));
-    String outcome = trace.served() ? "was served by every entry after" : "is not served by every entry after";
-    return "Change %d of %s %s %.1f ms.%n%n%s".formatted(trace.change(), trace.collection(), outcome, trace.totalMs(), table);
+    trace
+        .stages()
+        .forEach(
+            span -> table.add(span.stage().label(), span.process(), "%.1f".formatted(span.ms())));
+    String outcome =
+        trace.served() ? "was served by every entry after" : "is not served by every entry after";
+    return "Change %d of %s %s %.1f ms.%n%n%s"
+        .formatted(trace.change(), trace.collection(), outcome, trace.totalMs(), table);
   }
 }

@@ -1,7 +1,5 @@
 package dev.tidemark.client;
 
-import dev.tidemark.model.status.ChangeTrace;
-import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
@@ -23,11 +21,13 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CheckpointList;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.SlowChanges;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

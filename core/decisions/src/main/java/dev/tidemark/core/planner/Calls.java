@@ -146,7 +146,9 @@ final class Calls {
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);
       case Call.Create _,
           Call.CreateAt _,
-          Call.Guarded<?> _, Call.Trace _, Call.ListSlow _,
+          Call.Guarded<?> _,
+          Call.Trace _,
+          Call.ListSlow _,
           Call.CreateDraft _,
           Call.Switch _,
           Call.SetCheckpoint _ ->

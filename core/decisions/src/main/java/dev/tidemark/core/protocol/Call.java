@@ -1,7 +1,5 @@
 package dev.tidemark.core.protocol;
 
-import dev.tidemark.model.status.SlowChanges;
-import dev.tidemark.model.status.ChangeTrace;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -14,11 +12,13 @@ import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CheckpointList;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.SlowChanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

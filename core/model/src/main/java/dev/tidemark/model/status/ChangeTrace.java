@@ -2,6 +2,7 @@ package dev.tidemark.model.status;
 
 import java.util.Comparator;
 import java.util.List;
+
 /**
  * Where a seal spent its time, from its oldest write's arrival until every entry could answer with
  * it.

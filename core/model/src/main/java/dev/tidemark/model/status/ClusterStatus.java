@@ -30,7 +30,9 @@ public record ClusterStatus(
     int rolling,
     int blocked,
     int crowded,
-    Freshness freshness, RecentFreshness recentFreshness, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cell> cells,
+    Freshness freshness,
+    RecentFreshness recentFreshness,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cell> cells,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Unreachable> unreachable,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> releases,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
@@ -65,7 +67,9 @@ public record ClusterStatus(
         rolling,
         blocked,
         crowded,
-        freshness, RecentFreshness.NONE, List.of(),
+        freshness,
+        RecentFreshness.NONE,
+        List.of(),
         List.of(),
         Map.of(),
         List.of());
@@ -76,7 +80,8 @@ public record ClusterStatus(
       String self,
       List<Member> members,
       Map<String, List<String>> byRelease,
-      List<String> allWarnings, RecentFreshness recent) {
+      List<String> allWarnings,
+      RecentFreshness recent) {
     return new ClusterStatus(
         self,
         term,
@@ -88,7 +93,9 @@ public record ClusterStatus(
         rolling,
         blocked,
         crowded,
-        freshness, recent, cells,
+        freshness,
+        recent,
+        cells,
         unreachable,
         byRelease,
         allWarnings);
@@ -122,7 +129,10 @@ public record ClusterStatus(
         all.stream().mapToInt(ClusterStatus::rolling).sum(),
         all.stream().mapToInt(ClusterStatus::blocked).sum(),
         all.stream().mapToInt(ClusterStatus::crowded).sum(),
-        all.stream().map(ClusterStatus::freshness).reduce(Freshness.NONE, Freshness::merge), all.stream().map(ClusterStatus::recentFreshness).reduce(RecentFreshness.NONE, RecentFreshness::merge),
+        all.stream().map(ClusterStatus::freshness).reduce(Freshness.NONE, Freshness::merge),
+        all.stream()
+            .map(ClusterStatus::recentFreshness)
+            .reduce(RecentFreshness.NONE, RecentFreshness::merge),
         cells.entrySet().stream().map(cell -> cell.getValue().asCell(cell.getKey())).toList(),
         unreachable,
         releases,

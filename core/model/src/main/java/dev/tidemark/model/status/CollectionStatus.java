@@ -45,7 +45,7 @@ public record CollectionStatus(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rows,
     Map<String, Long> sources,
- RecentFreshness recentFreshness) {
+    RecentFreshness recentFreshness) {
 
   public CollectionStatus(
       String name,
@@ -87,7 +87,10 @@ public record CollectionStatus(
         outdatedIndexes,
         placement,
         entries,
-        null, null, Map.of(), RecentFreshness.NONE);
+        null,
+        null,
+        Map.of(),
+        RecentFreshness.NONE);
   }
 
   public CollectionStatus in(String home) {
@@ -99,12 +102,18 @@ public record CollectionStatus(
   }
 
   public CollectionStatus withSources(Map<String, Long> positions) {
-    return with(cell, rows, positions, recentFreshness); }
+    return with(cell, rows, positions, recentFreshness);
+  }
 
- public CollectionStatus withFreshness(RecentFreshness recent) { return with(cell, rows, sources, recent); }
+  public CollectionStatus withFreshness(RecentFreshness recent) {
+    return with(cell, rows, sources, recent);
+  }
 
   private CollectionStatus with(
-      @Nullable String home, @Nullable Long count, Map<String, Long> positions, RecentFreshness recent) {
+      @Nullable String home,
+      @Nullable Long count,
+      Map<String, Long> positions,
+      RecentFreshness recent) {
     return new CollectionStatus(
         name,
         id,
@@ -126,7 +135,9 @@ public record CollectionStatus(
         placement,
         entries,
         home,
-        count, positions, recent);
+        count,
+        positions,
+        recent);
   }
 
   /**

@@ -1,7 +1,8 @@
 package dev.tidemark.model.status;
 
-import java.util.Locale;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Locale;
+
 /** A part of the path of a seal, as a {@link ChangeTrace} names it. */
 public enum Stage {
   /** The node reads the body, and finds the rows of a delete by filter. */
@@ -10,7 +11,10 @@ public enum Stage {
   /** The node waits for a worker that then fails, or is overtaken by another. */
   @JsonProperty("retry")
   RETRY,
-  /** What is left of a round trip once the other side has said how long it held it. A pause of that process falls here too. */
+  /**
+   * What is left of a round trip once the other side has said how long it held it. A pause of that
+   * process falls here too.
+   */
   @JsonProperty("network")
   NETWORK,
   /** The worker waits for a thread, and for room to build in. */

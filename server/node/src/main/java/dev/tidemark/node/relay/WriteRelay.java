@@ -1,6 +1,5 @@
 package dev.tidemark.node.relay;
 
-import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.Peers;
@@ -13,6 +12,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Method;
+import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.ArrayList;
@@ -29,17 +29,17 @@ public final class WriteRelay {
   private static final long BYTES_PER_MS = 500;
 
   /** What a trace says of a write before it is relayed. */
-private record Received(String collection, int bytes, long micros) {}
+  private record Received(String collection, int bytes, long micros) {}
 
-private final Wire wire;
+  private final Wire wire;
   private final Directory directory;
   private final TraceNotebook traces;
-private final Peers workers = new Peers();
+  private final Peers workers = new Peers();
 
   public WriteRelay(Wire wire, Directory directory, TraceNotebook traces) {
     this.wire = wire;
     this.directory = directory;
-this.traces = traces;
+    this.traces = traces;
   }
 
   public CompletableFuture<Long> seal(String collection, String key, Lines rows, WriteToken token) {
@@ -49,7 +49,12 @@ this.traces = traces;
         rows.body().length <= Sealer.SMALL_BYTES
             ? collection.hashCode()
             : ThreadLocalRandom.current().nextInt();
-    return save(WorkerProtocol.SEAL, seal, new Received(collection, rows.body().length, rows.receiveMicros()), turn, HEDGE_MS + rows.body().length / BYTES_PER_MS);
+    return save(
+        WorkerProtocol.SEAL,
+        seal,
+        new Received(collection, rows.body().length, rows.receiveMicros()),
+        turn,
+        HEDGE_MS + rows.body().length / BYTES_PER_MS);
   }
 
   public CompletableFuture<Long> submit(String collection, Submission change, WriteToken token) {
@@ -64,13 +69,19 @@ this.traces = traces;
             change.source());
     long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
     return save(
-        WorkerProtocol.SUBMIT, external, new Received(collection, 0, 0),
+        WorkerProtocol.SUBMIT,
+        external,
+        new Received(collection, 0, 0),
         ThreadLocalRandom.current().nextInt(),
         HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
   }
 
   private <Q> CompletableFuture<Long> save(
-      Method<Q, WorkerProtocol.Sealed> method, Q request, Received received, int turn, long hedgeMs) {
+      Method<Q, WorkerProtocol.Sealed> method,
+      Q request,
+      Received received,
+      int turn,
+      long hedgeMs) {
     var order = new ArrayList<>(directory.workers());
     if (order.isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -78,12 +89,13 @@ this.traces = traces;
     }
     Collections.rotate(order, turn);
     long firstAt = TraceNotes.nowMicros();
-var rules =
+    var rules =
         new Race.Rules<Call.Saved>(
             worker -> {
-  long sentAt = TraceNotes.nowMicros();
-  return wire.call(worker, method, request, TIMEOUT_MS).thenApply(reply -> note(received, firstAt, sentAt, reply));
-},
+              long sentAt = TraceNotes.nowMicros();
+              return wire.call(worker, method, request, TIMEOUT_MS)
+                  .thenApply(reply -> note(received, firstAt, sentAt, reply));
+            },
             new Patience(hedgeMs, hedgeMs),
             code ->
                 code == ErrorCode.UNAVAILABLE
@@ -92,10 +104,18 @@ var rules =
     return Race.run(wire, workers, order, rules).thenApply(Call.Saved::change);
   }
 
-private Call.Saved note(Received write, long firstAt, long sentAt, WorkerProtocol.Sealed reply) {
-  if (reply.held() != null) {
-    traces.relayed(new TraceNotes.Relayed(write.collection(), reply.saved().change(), write.bytes(), write.micros(), sentAt - firstAt, TraceNotes.nowMicros() - sentAt, reply.held()));
+  private Call.Saved note(Received write, long firstAt, long sentAt, WorkerProtocol.Sealed reply) {
+    if (reply.held() != null) {
+      traces.relayed(
+          new TraceNotes.Relayed(
+              write.collection(),
+              reply.saved().change(),
+              write.bytes(),
+              write.micros(),
+              sentAt - firstAt,
+              TraceNotes.nowMicros() - sentAt,
+              reply.held()));
+    }
+    return reply.saved();
   }
-  return reply.saved();
-}
 }

@@ -7,6 +7,7 @@ import dev.tidemark.bench.check.Auditor;
 import dev.tidemark.bench.check.Checker;
 import dev.tidemark.bench.check.WriteRecord;
 import dev.tidemark.bench.report.Report;
+import dev.tidemark.bench.report.Stages;
 import dev.tidemark.bench.report.Stopwatch;
 import dev.tidemark.bench.report.Timings;
 import dev.tidemark.bench.run.Clock;
@@ -126,7 +127,8 @@ public final class PeerRun {
         sampler.resources(),
         tally.counts(),
         tally.figures(),
-        List.of());
+        List.of(),
+        Stages.NONE);
   }
 
   private Audit checkTotals(List<List<String>> entries) {

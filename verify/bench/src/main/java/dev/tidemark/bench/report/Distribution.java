@@ -46,6 +46,10 @@ public record Distribution(
     return value >= NEVER_MICROS ? Double.POSITIVE_INFINITY : value / 1e3;
   }
 
+  public double millisAt(double percentile) {
+    return millisAt(decode(), percentile);
+  }
+
   public long finished() {
     return count - unfinished;
   }

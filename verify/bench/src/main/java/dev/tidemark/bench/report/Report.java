@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -40,11 +41,16 @@ public record Report(
     Resources resources,
     Map<String, Long> counts,
     Map<String, Double> figures,
-    List<Guard> findings) {
+    List<Guard> findings,
+    Stages stages) {
   public static final int FORMAT = 1;
   public static final String BATCHES_OFFERED = "batches offered";
   public static final String BATCHES_SAVED = "batches saved";
   public static final String BATCHES_SERVED = "batches served";
+
+  public Report {
+    stages = Objects.requireNonNullElse(stages, Stages.NONE);
+  }
 
   /** The report of a machine that only watched its processes. */
   public static Report ofResources(long seed, Workload workload, Resources resources) {
@@ -65,14 +71,15 @@ public record Report(
         resources,
         Map.of(),
         Map.of(),
-        List.of());
+        List.of(),
+        Stages.NONE);
   }
 
   /** The same, with other resources. */
   public Report using(Resources other) {
     return new Report(
         format, seed, workload, parts, seconds, healthy, searches, freshness, saves, freeing,
-        lateness, audit, other, counts, figures, findings);
+        lateness, audit, other, counts, figures, findings, stages);
   }
 
   public static Report read(Path file) {
@@ -131,7 +138,8 @@ public record Report(
         Merge.maps(byName(findings), byName(other.findings), (a, b) -> a.passed() ? b : a)
             .values()
             .stream()
-            .toList());
+            .toList(),
+        stages.plus(other.stages));
   }
 
   private static Map<String, Guard> byName(List<Guard> guards) {

@@ -1,6 +1,7 @@
 package dev.tidemark.bench.report;
 
 import dev.tidemark.bench.check.Audit;
+import dev.tidemark.bench.workload.Write;
 import dev.tidemark.local.Role;
 import java.util.List;
 import java.util.StringJoiner;
@@ -46,6 +47,14 @@ public final class Summary {
     withKinds("search", report.searches());
     row("freeing", report.freeing());
     row("sent late", report.lateness());
+    Distribution seals = report.freshness().all();
+    Distribution bulk = report.freshness().byKind().get(Write.Shape.BULK.label());
+    if (bulk != null) {
+      line(
+          "freshness p99.5: %s ms, with %.2f%% bulk seals drawn",
+          millis(seals.millisAt(99.5)), 100.0 * bulk.count() / seals.count());
+    }
+    text.append(report.stages().text());
   }
 
   private void withKinds(String name, Timings timings) {

@@ -271,6 +271,7 @@ public final class Run {
         sampler.resources(),
         tally.counts(),
         tally.figures(),
-        tally.findings());
+        tally.findings(),
+        writer.stages.stages());
   }
 }

@@ -44,11 +44,13 @@ public final class Writer {
   private final Duration entriesMaxAge;
   final Stopwatch saves;
   final Stopwatch freshness;
+  final StageSampler stages;
   private final Stopwatch savedToServed;
   private volatile Set<String> passedOver = Set.of();
 
   Writer(Run run) {
     this.run = run;
+    this.stages = new StageSampler(run);
     int collections = run.plan().workload().data().collections();
     this.entriesMaxAge = Duration.ofSeconds(Math.max(5, collections / ENTRY_READS_PER_SECOND));
     this.saves = new Stopwatch(run.schedule().origin());
@@ -103,6 +105,7 @@ public final class Writer {
       freshness.finished(subject.name(), kind, due);
       savedToServed.finished(subject.name(), kind, savedAt);
       run.tally().count(Report.BATCHES_SERVED);
+      stages.served(subject.name(), change.getAsLong(), write.shape(), due);
       subject.refreshEntries(run.testbed().admin(), entriesMaxAge);
     } else {
       freshness.neverFinished(subject.name(), kind, due);

@@ -93,6 +93,7 @@ class ReportTest {
         resources,
         Map.of(),
         Map.of(),
-        List.of());
+        List.of(),
+        Stages.NONE);
   }
 }

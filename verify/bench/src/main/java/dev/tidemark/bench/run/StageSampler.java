@@ -1,0 +1,53 @@
+package dev.tidemark.bench.run;
+
+import dev.tidemark.bench.report.Stages;
+import dev.tidemark.bench.workload.Write;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.ChangeTrace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Asks the cluster where timed seals spent their time, once their freshness has been taken. */
+final class StageSampler {
+  /** Of all generators together, beside the bulk seals and the slowest. */
+  private static final double SAMPLES_PER_SECOND = 40;
+
+  private final Run run;
+  private final List<Stages.Sample> samples = new ArrayList<>();
+  private volatile Stages slowest = Stages.NONE;
+
+  StageSampler(Run run) {
+    this.run = run;
+  }
+
+  void served(String collection, long change, Write.Shape shape, long due) {
+    double freshMs = 1e3 * Clock.secondsSince(due);
+    boolean drawn =
+        shape == Write.Shape.BULK
+            || ThreadLocalRandom.current().nextDouble() * run.plan().workload().seals().rate()
+                < SAMPLES_PER_SECOND;
+    if (due - run.schedule().origin() < 0 || !(drawn || slowest.isSlow(freshMs))) {
+      return;
+    }
+    ChangeTrace trace;
+    try {
+      trace = run.testbed().admin().trace(collection, change);
+    } catch (TidemarkException _) {
+      run.tally().count("traces missing");
+      return;
+    }
+    synchronized (this) {
+      slowest =
+          slowest.plus(
+              new Stages(List.of(), List.of(new Stages.Slow(shape.label(), freshMs, trace))));
+      if (drawn) {
+        samples.add(Stages.Sample.of(shape.label(), freshMs, trace));
+      }
+    }
+  }
+
+  synchronized Stages stages() {
+    return new Stages(List.copyOf(samples), slowest.slowest());
+  }
+}
