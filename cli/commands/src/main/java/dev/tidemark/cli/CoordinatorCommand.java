@@ -105,7 +105,13 @@ final class CoordinatorCommand extends ServerCommand {
                 dir,
                 address(host, port != null ? port : ownPort(group)),
                 httpPort == null ? null : address(host, httpPort),
-                new PlannerSettings(replaceAfterMs, epochMs, gatherAt, spanBytes, maxSegmentBytes),
+                new PlannerSettings(
+                    replaceAfterMs,
+                    epochMs,
+                    gatherAt,
+                    spanBytes,
+                    maxSegmentBytes,
+                    PlannerSettings.checkpointsIn(Runtime.getRuntime().maxMemory())),
                 snapshotEvery,
                 wireOptions(),
                 joining == null

@@ -56,6 +56,34 @@ public final class ChangeRules {
     }
   }
 
+  /** As {@link #check(Catalog, CollectionState, Change)} would once {@code discarded} had gone. */
+  public static void check(
+      Catalog catalog, CollectionState state, Change change, List<Waiting> discarded) {
+    CollectionState without = state;
+    for (Waiting each : discarded) {
+      var edit = new CollectionEdit(without);
+      edit.discard(each.number());
+      without = edit.result();
+    }
+    check(catalog, without, change);
+  }
+
+  /** Whether both replace the same rows, or the same index. */
+  public static boolean collide(Change change, Waiting earlier) {
+    if (change instanceof Change.Swap swap && earlier instanceof Waiting.Swap other) {
+      return other.segment() == swap.segment()
+          && other.index().field().equals(swap.index().field());
+    }
+    return change instanceof Change.Compact compact
+        && earlier instanceof Waiting.Compaction other
+        && compact.inputs().stream().anyMatch(input -> isAmong(input, other.inputs()));
+  }
+
+  private static boolean isAmong(Change.Input input, List<Change.Input> others) {
+    return others.stream()
+        .anyMatch(it -> it.segment() == input.segment() && it.shards().intersects(input.shards()));
+  }
+
   /** For each segment of current, the shards that a waiting compaction has taken from it. */
   public static Map<Long, ShardSet> taken(CollectionState state) {
     var taken = new HashMap<Long, ShardSet>();
@@ -202,9 +230,7 @@ public final class ChangeRules {
       throw conflict("segment " + swap.segment() + " is not in current");
     }
     for (Waiting change : state.waiting()) {
-      if (change instanceof Waiting.Swap other
-          && other.segment() == swap.segment()
-          && other.index().field().equals(field)) {
+      if (collide(swap, change)) {
         throw conflict("that index of segment " + swap.segment() + " is being replaced already");
       }
     }

@@ -28,11 +28,11 @@ public final class Restore {
   }
 
   /**
-   * A collection's rows alone: current, the seals that wait, and checkpoints. All else can be
-   * planned again.
+   * A collection's rows alone: current, the waiting changes that cannot be made again, and
+   * checkpoints. All else can be planned again.
    */
   public static CollectionState essence(CollectionState state) {
-    List<Waiting> seals = state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList();
+
     return new CollectionState(
         state.spec(),
         Placement.NONE,
@@ -40,7 +40,7 @@ public final class Restore {
         state.current(),
         null,
         List.of(),
-        seals,
+        SavedRows.unserved(state),
         state.counters(),
         state.checkpoints(),
         state.draft(),

@@ -22,11 +22,16 @@ public record SavedRows(
   /** Up to format 2 a cut had only the seals, and later records count on its segments' ids. */
   static SavedRows of(CollectionState state, int format) {
     List<Waiting> kept =
-        state.waiting().stream()
-            .filter(change -> format < 3 ? change instanceof Waiting.Seal : !state.isOwn(change))
-            .toList();
+        format < 3
+            ? state.waiting().stream().filter(Waiting.Seal.class::isInstance).toList()
+            : unserved(state);
     Version all = Step.from(state.current(), 0, kept).version();
     return new SavedRows(state.newestSpec(), all.through(), all.pieces(), state.sources());
+  }
+
+  /** The waiting changes that belong to a collection's history. */
+  static List<Waiting> unserved(CollectionState state) {
+    return state.waiting().stream().filter(each -> !each.isRecomputableIn(state.spec())).toList();
   }
 
   /** The seal that makes them a collection's rows, before the catalog has numbered it. */

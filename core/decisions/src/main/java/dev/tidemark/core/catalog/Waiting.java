@@ -101,6 +101,19 @@ public sealed interface Waiting {
   /** {@code shards} are those that read the segment when the swap was saved. */
   record Swap(long number, long segment, ShardSet shards, Index index) implements Waiting {}
 
+  /**
+   * Whether the cluster could make it again, as it can its own compactions and any index of an
+   * engine that it builds for. Every other change is part of the collection's history: it is in
+   * every cut of what was saved, and only a user can give it up.
+   */
+  default boolean isRecomputableIn(CollectionSpec spec) {
+    return switch (this) {
+      case Seal _ -> false;
+      case Compaction compaction -> !spec.opaque() && compaction.external() == null;
+      case Swap _ -> !spec.opaque();
+    };
+  }
+
   /** The segments that it adds. */
   default List<Segment> added() {
     return switch (this) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
@@ -29,7 +30,9 @@ record Submissions(PlannerState planner, Runtimes runtimes) {
     if (earlier.isPresent()) {
       return earlier.get();
     }
-    ChangeRules.check(planner.catalog(), state, call.change());
+    List<Waiting> superseded =
+        call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
+    ChangeRules.check(planner.catalog(), state, call.change(), superseded);
     CatalogRecord.Saved saved = CallRules.saved(state.spec(), call);
     if (call.change() instanceof Change.Seal(List<Content> segments)) {
       boolean onlyDeletes =
@@ -48,6 +51,7 @@ record Submissions(PlannerState planner, Runtimes runtimes) {
     } else if (call.external() && state.waiting().size() >= MAX_WAITING) {
       refuse(runtime, PushBack.waiting(runtime));
     }
+    superseded.forEach(runtime.losses()::discard);
     runtime.replicas().record(saved);
 
     for (String name :

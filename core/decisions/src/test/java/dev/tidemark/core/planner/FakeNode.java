@@ -7,9 +7,12 @@ import dev.tidemark.core.protocol.ReplicaReport.Pin;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,9 @@ final class FakeNode {
 
   /** Slices of this version and later ones stay loading. */
   long loadsBefore = Long.MAX_VALUE;
+
+  /** The objects that it finds missing from the store. Only staged ones count. */
+  final Set<StoredObject> lost = new HashSet<>();
 
   boolean silent;
   Map<String, Long> heat = Map.of();
@@ -87,11 +93,18 @@ final class FakeNode {
                 name,
                 held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(),
                 List.of(),
-                held.staged().stream().map(Assignment.Staged::change).toList(),
+                held.staged().stream()
+                    .filter(it -> Collections.disjoint(it.objects(), lost))
+                    .map(Assignment.Staged::change)
+                    .toList(),
                 0,
                 0,
                 0,
-                List.of(),
+                held.staged().stream()
+                    .flatMap(it -> it.objects().stream())
+                    .filter(lost::contains)
+                    .map(it -> new ReplicaReport.Trouble(it, true, "missing"))
+                    .toList(),
                 admitting.get(name),
                 pins.getOrDefault(name, List.of()),
                 List.of(),

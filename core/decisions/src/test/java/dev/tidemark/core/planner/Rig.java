@@ -92,7 +92,7 @@ final class Rig implements Planner.Io {
   }
 
   Call.Submit submit(String name, Change change) {
-    return new Call.Submit(name, state(name).spec().id(), List.of(), change, false);
+    return Call.Submit.of(state(name).newestSpec(), List.of(), change, false);
   }
 
   void write(String name, long bytesEach) {

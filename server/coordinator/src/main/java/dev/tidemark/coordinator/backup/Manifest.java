@@ -63,12 +63,12 @@ public record Manifest(CatalogImage catalog, long takenAtMs, @Nullable Long clus
   }
 
   static List<StoredObject> objectsOf(CollectionState state) {
-    return Stream.of(
-            state.current().pieces().stream(),
-            state.waiting().stream().flatMap(change -> change.pieces().stream()),
-            state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()))
-        .flatMap(pieces -> pieces)
-        .flatMap(piece -> piece.content().objects().stream())
+    Stream<StoredObject> ofPieces =
+        Stream.concat(
+                state.current().pieces().stream(),
+                state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()))
+            .flatMap(piece -> piece.content().objects().stream());
+    return Stream.concat(ofPieces, state.waiting().stream().flatMap(it -> it.objects().stream()))
         .filter(object -> !object.inLog())
         .distinct()
         .toList();

@@ -17,10 +17,12 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectWriter;
 
 /**
  * The encoding of all that coordinators store or send each other: a byte for the format's version,
- * then CBOR. Large values, which are snapshots and backups, are also gzipped, and so checksummed.
+ * then CBOR. Large values, which are snapshots and backups, are also gzipped, and so checksummed,
+ * and have each {@link Sharing shared} part once.
  */
 public final class Format {
   private static final int VERSION = Catalog.FORMAT;
@@ -28,6 +30,7 @@ public final class Format {
   private static final ObjectMapper CBOR =
       Cbor.MAPPER
           .rebuild()
+          .addModule(Sharing.module())
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .build();
@@ -38,14 +41,34 @@ public final class Format {
       super(out, BUFFER_BYTES);
       def.setLevel(Deflater.BEST_SPEED);
     }
+
+    /** Leaves the stream that it writes to open. */
+    @Override
+    public void close() throws IOException {
+      try {
+        finish();
+        out.flush();
+      } finally {
+        def.end();
+      }
+    }
   }
 
   private Format() {}
 
   public static byte[] encode(Object value) {
+    return encode(value, CBOR.writer());
+  }
+
+  /** For a value that holds a whole catalog. */
+  public static byte[] encodeSharing(Object value) {
+    return encode(value, Sharing.once(CBOR.writer()));
+  }
+
+  private static byte[] encode(Object value, ObjectWriter writer) {
     var out = new ByteArrayOutputStream();
     out.write(VERSION);
-    CBOR.writeValue(out, value);
+    writer.writeValue(out, value);
     return out.toByteArray();
   }
 
@@ -64,9 +87,16 @@ public final class Format {
 
   /** Writes a large value, and closes {@code out}. */
   public static void pack(Object value, OutputStream out) throws IOException {
+    try (out) {
+      packInto(value, out);
+    }
+  }
+
+  /** As {@link #pack(Object, OutputStream)}, but leaves {@code out} open. */
+  public static void packInto(Object value, OutputStream out) throws IOException {
     try (var gzip = new QuickGzip(out)) {
       gzip.write(VERSION);
-      CBOR.writeValue(gzip, value);
+      Sharing.once(CBOR.writer()).writeValue(gzip, value);
     }
   }
 

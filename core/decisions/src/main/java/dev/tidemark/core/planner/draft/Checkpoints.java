@@ -13,6 +13,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CheckpointList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Makes, lists and expires checkpoints, and saves the editions that leave one behind. */
 public final class Checkpoints {
@@ -24,10 +25,12 @@ public final class Checkpoints {
 
   private final PlannerState planner;
   private final Runtimes runtimes;
+  private final CheckpointLedger ledger;
 
   Checkpoints(PlannerState planner, Runtimes runtimes) {
     this.planner = planner;
     this.runtimes = runtimes;
+    this.ledger = new CheckpointLedger(planner.catalog(), planner.settings().checkpointBytes());
   }
 
   void set(CollectionRuntime runtime, String name, boolean kept) {
@@ -44,9 +47,25 @@ public final class Checkpoints {
           ErrorCode.CONFLICT,
           "a collection keeps at most " + MAX_NAMED + " named checkpoints; delete one first");
     }
+    long lack = ledger.lack(state, with(state, name));
+    if (lack > 0) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "the coordinators lack %d bytes for this checkpoint; delete others, or give every coordinator a larger heap"
+              .formatted(lack));
+    }
     runtime
         .replicas()
         .record(new CatalogRecord.Checkpointed(runtime.name(), name, Checkpoint.NEVER));
+    ledger.book(runtime.state());
+  }
+
+  /** A collection's checkpoints, as they would be with a new one of this name. */
+  private static List<Checkpoint> with(CollectionState state, String name) {
+    return Stream.concat(
+            state.checkpoints().stream().filter(each -> !each.name().equals(name)),
+            Stream.of(new Checkpoint(name, SavedRows.of(state), Checkpoint.NEVER)))
+        .toList();
   }
 
   Call.Saved rollBack(CollectionRuntime runtime, String name) {
@@ -74,19 +93,33 @@ public final class Checkpoints {
     while (runtime.state().checkpoint(name).isPresent()) {
       name += "-"; // The user has taken the name.
     }
+    makeRoom(runtime, name);
     runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
+    ledger.book(runtime.state());
     runtime.replicas().record(record);
     runtime.replicas().wake();
+    return new Call.Saved(change, false);
+  }
+
+  /**
+   * A publish or rollback is never refused for its checkpoint, which is no larger than the rows
+   * that it takes over. The collection's oldest automatic ones give way to it.
+   */
+  private void makeRoom(CollectionRuntime runtime, String name) {
     List<Checkpoint> automatic =
         runtime.state().checkpoints().stream().filter(Checkpoint::expires).toList();
-    if (automatic.size() > MAX_AUTOMATIC) {
-      drop(runtime, automatic.getFirst());
+    for (int at = 0; at < automatic.size(); at++) {
+      if (automatic.size() - at < MAX_AUTOMATIC
+          && ledger.lack(runtime.state(), with(runtime.state(), name)) == 0) {
+        return;
+      }
+      drop(runtime, automatic.get(at));
     }
-    return new Call.Saved(change, false);
   }
 
   /** To be called as each upload epoch begins. */
   public void expire() {
+    ledger.forgetDropped();
     for (CollectionRuntime runtime : runtimes.all()) {
       for (Checkpoint each : runtime.state().checkpoints()) {
         if (each.expires() && each.expiresAt() <= planner.catalog().uploadEpoch()) {
@@ -112,10 +145,11 @@ public final class Checkpoints {
         checkpoint.expires() ? Long.valueOf(epochsLeft * planner.settings().epochMs()) : null);
   }
 
-  private static void drop(CollectionRuntime runtime, Checkpoint checkpoint) {
+  private void drop(CollectionRuntime runtime, Checkpoint checkpoint) {
     runtime
         .replicas()
         .record(new CatalogRecord.CheckpointDropped(runtime.name(), checkpoint.name()));
+    ledger.book(runtime.state());
   }
 
   private static Checkpoint find(CollectionState state, String name) {

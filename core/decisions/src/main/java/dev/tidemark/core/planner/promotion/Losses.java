@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.promotion;
 
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
@@ -9,6 +10,7 @@ import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -26,7 +28,10 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Deals with loads that stall and objects that the store has lost. No segment is ever skipped. */
+/**
+ * Deals with loads that stall and objects that the store has lost. Only what the cluster can make
+ * again is ever given up for them. Any other change waits, and is reported.
+ */
 public final class Losses {
   /** How long the nodes get to put an object back before it is rebuilt or reported. */
   private static final long RESTORE_MS = 2_000;
@@ -79,14 +84,36 @@ public final class Losses {
     for (Waiting change : collection.state().waiting()) {
       // An index that turns up again needs the room that its replacement was given.
       StoredObject replaced = reservations.inRoomOf(change);
-      if (!(change instanceof Waiting.Seal)
-          && ((replaced != null && !lost.containsKey(replaced))
-              || change.objectsFor(collection.allShards()).stream().anyMatch(lost::containsKey))) {
+      if (isRecomputable(change)
+          && ((replaced != null && !lost.containsKey(replaced)) || lacksAnObject(change))) {
         discard(change);
+      } else if (replaced != null && !lost.containsKey(replaced)) {
+        takeOutOfNext(change);
+        promotion.unstage(change, 0);
       }
     }
     replaceStalledNext();
     reservations.staged().forEach(this::giveBackIfStalled);
+  }
+
+  private boolean isRecomputable(Waiting change) {
+    return change.isRecomputableIn(collection.state().spec());
+  }
+
+  private boolean lacksAnObject(Waiting change) {
+    return change.objects().stream().anyMatch(lost::containsKey);
+  }
+
+  /**
+   * The waiting replacements that a pipeline's new change takes the place of: those of the same
+   * input, whose files are lost. Otherwise nothing could ever replace that input again.
+   */
+  public List<Waiting> supersededBy(Change fresh) {
+    return lost.isEmpty()
+        ? List.of()
+        : collection.state().waiting().stream()
+            .filter(change -> ChangeRules.collide(fresh, change) && lacksAnObject(change))
+            .toList();
   }
 
   /** A worker has found an input missing or corrupt. */
@@ -155,12 +182,16 @@ public final class Losses {
     }
   }
 
-  /** Its inputs are still in current, so the work is simply planned again. */
+  /** Its inputs are still in current, so the work can be done again. */
   public void discard(Waiting replacement) {
-    if (collection.state().inNext(replacement)) {
+    takeOutOfNext(replacement);
+    collection.record(new CatalogRecord.Discarded(collection.name(), replacement.number()));
+  }
+
+  private void takeOutOfNext(Waiting change) {
+    if (collection.state().inNext(change)) {
       promotion.abandon(List.of());
     }
-    collection.record(new CatalogRecord.Discarded(collection.name(), replacement.number()));
   }
 
   /** Next is given up if some shard cannot load it and another next might do better. */
@@ -192,13 +223,12 @@ public final class Losses {
     if (!stallsShard(change::objectsFor)) {
       return;
     }
-    if (change instanceof Waiting.Seal) {
+    if (!isRecomputable(change)) {
       if (collection.replicas().stream()
           .anyMatch(replica -> ledgers.of(replica.node()).waitlist().hasOthersThan(collection))) {
         promotion.unstage(change, RETRY_MS);
       }
-    } else if (stalls.merge(change.number(), 1, Integer::sum) >= MAX_STALLS
-        && !collection.state().spec().opaque()) {
+    } else if (stalls.merge(change.number(), 1, Integer::sum) >= MAX_STALLS) {
       discard(change);
     } else {
       promotion.unstage(change, RETRY_MS);

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
@@ -68,11 +69,24 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
         Weight.blockingIf(runtime.losses().isGone(object)),
         Cause.OBJECT_LOST,
         "the store has lost object %s, or has it corrupt".formatted(object.id()),
-        "an index is rebuilt, and rows are put back by any node that has them; otherwise check that every process has the same --store, or restore file %s from a backup"
-            .formatted(object.file()),
+        remedyFor(object),
         new Place(shardOf(object), node, object.id()),
         object.length(),
         runtime.replicas().now() - since);
+  }
+
+  private String remedyFor(StoredObject lost) {
+    CollectionState state = runtime.state();
+    for (Waiting change : state.waiting()) {
+      if (!(change instanceof Waiting.Seal)
+          && !change.isRecomputableIn(state.spec())
+          && change.objects().contains(lost)) {
+        return "put file %s back, or have the pipeline submit another change in place of change %d"
+            .formatted(lost.file(), change.number());
+      }
+    }
+    return "an index is rebuilt, and rows are put back by any node that has them; otherwise check that every process has the same --store, or restore file %s from a backup"
+        .formatted(lost.file());
   }
 
   private void stalled(ReplicaState replica) {
