@@ -12,6 +12,7 @@ public final class Tools implements MoreCommands {
         BenchCommand.class,
         ChaosCommand.class,
         SimulateCommand.class,
+        ModelCommand.class,
         EngineCheckCommand.class,
         S3StandInCommand.class);
   }

@@ -1,0 +1,30 @@
+package dev.tidemark.sim.reference;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** A call whose reply the model does not allow, and why not. */
+public record Failure(Event event, String why) {
+  private static final int SHOWN_CALLS = 24;
+
+  static Optional<Failure> of(Event event, String why) {
+    return Optional.of(new Failure(event, why));
+  }
+
+  /** The last calls that took effect before it or beside it, and then the call itself. */
+  String describe(List<Event> history) {
+    List<Event> before =
+        history.stream()
+            .filter(each -> each.sent() < event.ended() && !each.equals(event))
+            .filter(each -> !(each.action() instanceof Action.Read))
+            .filter(each -> each.reply().code() == Reply.Code.DONE || each.overlaps(event))
+            .toList();
+    int left = Math.max(0, before.size() - SHOWN_CALLS);
+    return (left == 0 ? "" : "   ... " + left + " earlier calls\n")
+        + before.stream().skip(left).map(each -> each + "\n").collect(Collectors.joining())
+        + event
+        + "\n   ^ "
+        + why;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.tidemark.sim.reference;
+
+/** What a trial may use beside plain writes and reads. Each trial draws its own few. */
+public enum Feature {
+  PATCHES,
+  REVISIONS,
+  /** Lines with {@code _if}, and deletes by filter. */
+  CONDITIONS,
+  POSITIONS,
+  FIELDS,
+  INDEXES,
+  SYNONYMS,
+  /** Compacting, and changing the number of copies. */
+  UPKEEP,
+  DRAFTS,
+  /** Publishing with {@code discard_changes}. */
+  DISCARDS,
+  CHECKPOINTS,
+  /** A pipeline's changes to a collection of the built-in engine. */
+  PIPELINE,
+  /** The collection is opaque, and its pipeline makes all its changes. */
+  OPAQUE,
+  DROPS,
+  /** Sending an earlier call's idempotency key again, with the same body or another. */
+  KEYS
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.sim.reference;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * All that is saved of one collection, and so all that a backup holds of it.
+ *
+ * @param keys the call that each idempotency key was acknowledged for
+ */
+record Saved(
+    Table table,
+    int copies,
+    List<List<String>> synonyms,
+    Map<String, Draft> drafts,
+    Map<String, Table> checkpoints,
+    Map<Integer, Event> keys) {
+  static final int DEFAULT_COPIES = 2;
+
+  static Saved created(Action.Create create) {
+    Table table = Table.empty(create.shards(), create.opaque() ? Map.of() : Schema.FIRST);
+    return new Saved(table, DEFAULT_COPIES, List.of(), Map.of(), Map.of(), Map.of());
+  }
+
+  /** After a change to the collection itself, which every draft must then account for. */
+  Saved changed(Table changed, Draft.Entry entry) {
+    var told = new TreeMap<>(drafts);
+    told.replaceAll((_, draft) -> draft.with(entry));
+    return new Saved(changed, copies, synonyms, told, checkpoints, keys);
+  }
+
+  /** After a publish or a rollback, which leaves a checkpoint of what it replaced. */
+  Saved switched(Table next, Event event) {
+    return withCheckpoints(Maps.with(checkpoints, "before-" + event.change(), table))
+        .changed(next, Draft.Entry.of(event.action()));
+  }
+
+  Saved withCopies(int count) {
+    return new Saved(table, count, synonyms, drafts, checkpoints, keys);
+  }
+
+  Saved withSynonyms(List<List<String>> groups) {
+    return new Saved(table, copies, groups, drafts, checkpoints, keys);
+  }
+
+  Saved withDraft(String name, Draft draft) {
+    return new Saved(table, copies, synonyms, Maps.with(drafts, name, draft), checkpoints, keys);
+  }
+
+  Saved withoutDraft(String name) {
+    return new Saved(table, copies, synonyms, Maps.without(drafts, name), checkpoints, keys);
+  }
+
+  Saved withCheckpoints(Map<String, Table> all) {
+    return new Saved(table, copies, synonyms, drafts, all, keys);
+  }
+
+  Saved withKey(Event event) {
+    return new Saved(
+        table, copies, synonyms, drafts, checkpoints, Maps.with(keys, event.request().key(), event));
+  }
+
+  /** What a search of the collection or of a draft may show, and nothing if there is no such. */
+  List<Table> views(Request request) {
+    Draft draft = drafts.get(request.draft());
+    return request.isLive() ? List.of(table) : draft == null ? List.of() : draft.views();
+  }
+}

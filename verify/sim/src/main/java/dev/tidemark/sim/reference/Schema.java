@@ -1,0 +1,41 @@
+package dev.tidemark.sim.reference;
+
+import java.util.List;
+import java.util.Map;
+
+/** The fields and words that the trials use. */
+public final class Schema {
+  public static final String TITLE = "title";
+  public static final String STOCK = "stock";
+
+  /** The number of the call that wrote it, which tells every write from every other. */
+  public static final String BY = "by";
+
+  public static final String COLOUR = "colour";
+  public static final String NOTE = "note";
+
+  /** What a row of an opaque collection has: the file that holds it, and that file's index. */
+  public static final String FILE = "file";
+
+  public static final String INDEX = "index";
+
+  /** The order in which a definition lists the fields that it has. */
+  public static final List<String> ORDER = List.of(TITLE, STOCK, BY, COLOUR, NOTE);
+
+  /** The types of a new collection's fields. */
+  public static final Map<String, String> FIRST = Map.of(TITLE, "text", STOCK, "long", BY, "long");
+
+  public static final String DEFAULT_ANALYZER = "folded";
+  static final String CASE_KEEPING_ANALYZER = "whitespace";
+
+  /** Every read searches for this {@code text}, which some rows have with a capital. */
+  public static final String TEXT = "oak";
+
+  /** Every read has this {@code query}, which is the first of the {@link #THINGS}. */
+  public static final String QUERY = "couch";
+
+  /** None is within two typos of another. */
+  static final List<String> THINGS = List.of(QUERY, "divan", "lamp", "settee");
+
+  private Schema() {}
+}

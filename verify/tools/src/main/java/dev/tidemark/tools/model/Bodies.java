@@ -1,0 +1,96 @@
+package dev.tidemark.tools.model;
+
+import dev.tidemark.api.Json;
+import dev.tidemark.sim.reference.Action;
+import dev.tidemark.sim.reference.Line;
+import dev.tidemark.sim.reference.Schema;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The JSON that the trials send. */
+final class Bodies {
+  private Bodies() {}
+
+  static String of(Map<String, ?> keys) {
+    return Json.REPLIES.writeValueAsString(keys);
+  }
+
+  static String create(Action.Create create) {
+    return of(
+        create.opaque()
+            ? Map.of("shards", create.shards(), "engine", ListEngine.NAME, "settings", Map.of())
+            : Map.of("shards", create.shards(), "fields", inOrder(Schema.FIRST)));
+  }
+
+  static String draft(Action.CreateDraft draft) {
+    var body = new LinkedHashMap<String, Object>();
+    body.put("from", draft.copy() ? "current" : "empty");
+    body.put("follow", draft.follow());
+    if (draft.shards() != null) {
+      body.put("shards", draft.shards());
+    }
+    if (draft.fields() != null) {
+      body.put("fields", inOrder(draft.fields()));
+    }
+    if (draft.analyzer() != null) {
+      body.put("indexes", Map.of(Schema.TITLE, Map.of("analyzer", draft.analyzer())));
+    }
+    return of(body);
+  }
+
+  static String publish(Action.Publish publish) {
+    var body = new LinkedHashMap<String, Object>();
+    if (publish.discardChanges()) {
+      body.put("discard_changes", true);
+    }
+    if (publish.anyShare()) {
+      body.put("min_rows_share", 0);
+    }
+    return of(body);
+  }
+
+  private static Map<String, String> inOrder(Map<String, String> fields) {
+    var ordered = new LinkedHashMap<String, String>();
+    Schema.ORDER.stream().filter(fields::containsKey).forEach(f -> ordered.put(f, fields.get(f)));
+    return ordered;
+  }
+
+  static List<Map<String, Object>> filter(Line.Condition condition) {
+    var filter = new LinkedHashMap<String, Object>();
+    filter.put("field", Schema.STOCK);
+    filter.put("gte", condition.least());
+    return List.of(filter);
+  }
+
+  static String rows(List<Line> lines) {
+    return lines.stream().map(line -> row(line).toString()).collect(Collectors.joining("\n"));
+  }
+
+  private static ObjectNode row(Line line) {
+    ObjectNode row = Json.REPLIES.createObjectNode().put("id", line.id());
+    if (line.kind() != Line.Kind.PUT) {
+      row.put(line.kind() == Line.Kind.PATCH ? "_patch" : "_delete", true);
+    }
+    if (line.revision() != 0) {
+      row.put("_revision", line.revision());
+    }
+    if (line.condition() != null) {
+      row.putPOJO("_if", filter(line.condition()));
+    }
+    line.values()
+        .forEach(
+            (field, value) -> {
+              if (value.equals(Line.REMOVE)) {
+                row.putNull(field);
+              } else if ("long".equals(Schema.FIRST.get(field))) {
+                row.put(field, Long.parseLong(value));
+              } else {
+                row.put(field, value);
+              }
+            });
+    return row;
+  }
+}
