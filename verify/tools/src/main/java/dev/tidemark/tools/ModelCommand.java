@@ -87,7 +87,8 @@ final class ModelCommand implements Callable<Integer> {
         }
       }
     }
-    for (Map.Entry<String, Long> kind : counts ? calls.entrySet() : Set.<Map.Entry<String, Long>>of()) {
+    for (Map.Entry<String, Long> kind :
+        counts ? calls.entrySet() : Set.<Map.Entry<String, Long>>of()) {
       out.printf("%,9d %s%n", kind.getValue(), kind.getKey());
     }
     long total = calls.values().stream().mapToLong(count -> count).sum();

@@ -6,7 +6,7 @@ import dev.tidemark.sim.reference.Reply.Code;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for an order of a trial's calls in which the {@link Reference} gives every reply that was
- * got. A call that ended before another was sent comes first, and so does a lower change number.
- * It is a depth-first search that never visits a state twice, as is usual for linearizability.
+ * got. A call that ended before another was sent comes first, and so does a lower change number. It
+ * is a depth-first search that never visits a state twice, as is usual for linearizability.
  */
 final class Checker {
   /** One moment at which a call acts. */
@@ -43,11 +43,17 @@ final class Checker {
   private final Answers answers;
   private final List<Step> steps = new ArrayList<>();
   private final List<BitSet> predecessors = new ArrayList<>();
-  private final Set<Visit> visited = new HashSet<>();
-  private Visit furthest = new Visit(new BitSet(), new State(null, null, Map.of()));
+  private final Set<Visit> visited = new LinkedHashSet<>();
+  private final int restoredAt;
 
   private Checker(List<Event> history, Answers answers) {
     this.answers = answers;
+    restoredAt =
+        history.stream()
+            .filter(event -> event.action() instanceof Action.Restore)
+            .mapToInt(Event::sent)
+            .findFirst()
+            .orElse(0);
     for (Event event : history) {
       if (event.action() instanceof Action.DeleteWhere) {
         steps.add(new Step(event, Part.SELECT));
@@ -69,7 +75,8 @@ final class Checker {
 
   static Optional<Failure> check(
       List<Event> all, BiFunction<String, Table.Row, Map<String, String>> shown) {
-    List<Event> history = all.stream().filter(each -> each.reply().code() != Code.NOT_SENT).toList();
+    List<Event> history =
+        all.stream().filter(each -> each.reply().code() != Code.NOT_SENT).toList();
     var answers = new Answers(history, shown);
     return history.stream()
         .filter(each -> each.reply().code() == Code.BROKEN)
@@ -88,11 +95,14 @@ final class Checker {
         && (drop.request().isLive() || drop.request().draft().equals(event.request().draft()));
   }
 
-  private static boolean precedes(Step a, Step b) {
+  private boolean precedes(Step a, Step b) {
     if (a.event.equals(b.event)) {
       return a.part != Part.WHOLE && b.part == Part.WHOLE;
+    } else if ((a.event.sent() <= restoredAt) != (b.event.sent() <= restoredAt)) {
+      return a.event.ended() < b.event.sent(); // A restore brings old numbers back.
     }
-    boolean mayLag = b.event.action() == Action.Read.READ_SERVED && b.event.reply() instanceof Answer;
+    boolean mayLag =
+        b.event.action() == Action.Read.READ_SERVED && b.event.reply() instanceof Answer;
     return (a.event.ended() < b.event.sent() && !mayLag) || (rank(a) >= 0 && rank(a) < rank(b));
   }
 
@@ -110,25 +120,32 @@ final class Checker {
           case Action.Publish _, Action.Rollback _ -> true;
           default -> false;
         };
-    return seals && event.reply().code() == Code.DONE && !event.request().reusesKey()
-        ? 2 * event.change()
-        : -1;
+    return seals && event.reply().code() == Code.DONE ? 2 * event.change() : -1;
   }
 
   private Optional<Failure> search() {
-    if (completes(furthest)) {
+    if (completes(new Visit(new BitSet(), new State(null, null, Map.of())))) {
       return Optional.empty();
     }
-    int stuck = furthest.taken.nextClearBit(0);
-    for (int at = steps.size() - 1; at >= 0; at--) {
-      stuck = isDue(at, furthest.taken) ? at : stuck;
+    // The call to blame is the first to end that no order has room for.
+    int stuck = visited.stream().mapToInt(visit -> visit.taken.nextClearBit(0)).max().orElseThrow();
+    for (int at = stuck; at < steps.size(); at++) {
+      int blamed = at;
+      Event event = steps.get(at).event;
+      Optional<String> why =
+          visited.stream()
+              .filter(visit -> visit.taken.nextClearBit(0) == stuck && isDue(blamed, visit.taken))
+              .filter(
+                  _ ->
+                      visited.stream()
+                          .noneMatch(visit -> blamed != stuck && visit.taken.get(blamed)))
+              .map(visit -> explain(event, visit.state))
+              .min(Comparator.comparingInt(String::length));
+      if (why.isPresent()) {
+        return Failure.of(event, why.get());
+      }
     }
-    Event event = steps.get(stuck).event;
-    return Failure.of(
-        event,
-        isDue(stuck, furthest.taken)
-            ? explain(event, furthest.state)
-            : "its change number is out of order with those of earlier calls");
+    return Failure.of(steps.get(stuck).event, "its change number fits no order of the calls");
   }
 
   private boolean completes(Visit visit) {
@@ -136,8 +153,6 @@ final class Checker {
       return false;
     } else if (visit.taken.cardinality() == steps.size()) {
       return true;
-    } else if (visit.taken.cardinality() > furthest.taken.cardinality()) {
-      furthest = visit;
     }
     var choices = new ArrayList<Visit>();
     for (int at = 0; at < steps.size(); at++) {

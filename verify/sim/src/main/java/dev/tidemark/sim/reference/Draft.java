@@ -50,7 +50,10 @@ record Draft(Action.CreateDraft made, Order order, Table start, List<Entry> log)
             .withFields(Objects.requireNonNullElse(made.fields(), live.fields()));
     String analyzer = made.analyzer();
     return new Draft(
-        made, order, analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer), List.of());
+        made,
+        order,
+        analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer),
+        List.of());
   }
 
   Draft with(Entry entry) {
@@ -60,9 +63,8 @@ record Draft(Action.CreateDraft made, Order order, Table start, List<Entry> log)
   /** What a search of it may show. One that follows may lack the newest of what it follows. */
   List<Table> views() {
     List<Entry> entries = inOrder();
-    int firstSwitch = (int) entries.stream().takeWhile(entry -> !entry.isSwitch()).count();
     var views = new ArrayList<Table>();
-    for (int followed = made.follow() ? firstSwitch : 0; followed >= 0; followed--) {
+    for (int followed = made.follow() ? entries.size() : 0; followed >= 0; followed--) {
       Table table = start;
       for (int at = 0; at < entries.size(); at++) {
         Entry entry = entries.get(at);

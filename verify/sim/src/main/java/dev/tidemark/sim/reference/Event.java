@@ -27,6 +27,7 @@ public record Event(Request request, int sent, int ended, Reply reply, boolean r
 
   @Override
   public String toString() {
-    return "%4d-%-4d %s -> %s%s".formatted(sent, ended, request, reply, repeated ? " (retried)" : "");
+    return "%4d-%-4d %s -> %s%s"
+        .formatted(sent, ended, request, reply, repeated ? " (retried)" : "");
   }
 }

@@ -8,6 +8,8 @@ public enum Feature {
   CONDITIONS,
   POSITIONS,
   FIELDS,
+  /** Rows with values in the fields that were added. */
+  ADDED_VALUES,
   INDEXES,
   SYNONYMS,
   /** Compacting, and changing the number of copies. */
@@ -15,6 +17,8 @@ public enum Feature {
   DRAFTS,
   /** Publishing with {@code discard_changes}. */
   DISCARDS,
+  /** Publishing with the default {@code min_rows_share}. */
+  ROW_SHARES,
   CHECKPOINTS,
   /** A pipeline's changes to a collection of the built-in engine. */
   PIPELINE,

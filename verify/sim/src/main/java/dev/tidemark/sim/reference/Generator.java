@@ -55,7 +55,7 @@ final class Generator {
     if (has(Feature.OPAQUE)) {
       features.removeAll(EnumSet.range(Feature.PATCHES, Feature.CONDITIONS));
       features.removeAll(EnumSet.range(Feature.FIELDS, Feature.UPKEEP));
-      features.remove(Feature.PIPELINE);
+      features.removeAll(Set.of(Feature.PIPELINE, Feature.ROW_SHARES));
     }
     shards = random.nextInt(1, 4);
   }
@@ -186,7 +186,7 @@ final class Generator {
     var values = new TreeMap<String, String>();
     if (kind != Line.Kind.DELETE) {
       values.put(Schema.BY, String.valueOf(write));
-      var fields = new TreeSet<>(addedFields);
+      var fields = new TreeSet<>(has(Feature.ADDED_VALUES) ? addedFields : Set.<String>of());
       fields.addAll(List.of(Schema.TITLE, Schema.STOCK));
       for (String field : fields) {
         if (chance(kind == Line.Kind.PUT && !addedFields.contains(field) ? 0.9 : 0.3)) {
@@ -291,7 +291,8 @@ final class Generator {
 
   private Request publish() {
     boolean discard = has(Feature.DISCARDS) && chance(0.3);
-    return request(pick(drafts), new Action.Publish(discard, has(Feature.OPAQUE) || chance(0.8)));
+    return request(
+        pick(drafts), new Action.Publish(discard, !has(Feature.ROW_SHARES) || chance(0.6)));
   }
 
   private Request checkpoint() {

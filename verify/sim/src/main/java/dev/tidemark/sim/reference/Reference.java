@@ -143,7 +143,8 @@ final class Reference {
 
   /** A call that sets what is so already gives a draft nothing to carry over. */
   private Saved setting(Table table) {
-    return saved.changed(table, Entry.of(table.equals(live) ? Action.Rewrite.COMPACT : event.action()));
+    return saved.changed(
+        table, Entry.of(table.equals(live) ? Action.Rewrite.COMPACT : event.action()));
   }
 
   private List<Outcome> addField(String name, String type) {

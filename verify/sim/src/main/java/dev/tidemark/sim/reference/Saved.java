@@ -58,7 +58,12 @@ record Saved(
 
   Saved withKey(Event event) {
     return new Saved(
-        table, copies, synonyms, drafts, checkpoints, Maps.with(keys, event.request().key(), event));
+        table,
+        copies,
+        synonyms,
+        drafts,
+        checkpoints,
+        Maps.with(keys, event.request().key(), event));
   }
 
   /** What a search of the collection or of a draft may show, and nothing if there is no such. */

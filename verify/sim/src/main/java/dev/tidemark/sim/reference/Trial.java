@@ -54,6 +54,7 @@ public final class Trial {
   public Trial(long seed, Set<Feature> possible) {
     this.seed = seed;
     generator = new Generator(seed, possible);
+    alone.add(new Planned(LIVE, new Action.Create(generator.shards, isOpaque())));
   }
 
   public String collection() {
@@ -163,6 +164,11 @@ public final class Trial {
         break;
       }
     }
+  }
+
+  /** How many calls have been sent. */
+  public synchronized int calls() {
+    return history.size() + underWay;
   }
 
   /** Every call that has ended, in the order of sending. */

@@ -82,7 +82,8 @@ final class HttpDriver {
           new Exchanges(
               cluster.urls(),
               patience,
-              line -> record.add(LocalTime.now(ZoneOffset.UTC) + " #" + request.number() + " " + line));
+              line ->
+                  record.add(LocalTime.now(ZoneOffset.UTC) + " #" + request.number() + " " + line));
       path =
           "/v1/collections/"
               + trial.collection()
@@ -122,7 +123,9 @@ final class HttpDriver {
 
     private Reply submit() throws InterruptedException {
       Optional<String> body = pipeline.build(request.action(), http, path, cluster.store());
-      return body.isEmpty() ? Reply.of(Reply.Code.NOT_SENT, "") : send("POST", "/changes", body.get());
+      return body.isEmpty()
+          ? Reply.of(Reply.Code.NOT_SENT, "")
+          : send("POST", "/changes", body.get());
     }
 
     private Reply send(String method, String below, String key, Object value)

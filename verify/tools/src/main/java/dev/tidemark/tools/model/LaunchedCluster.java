@@ -36,7 +36,12 @@ final class LaunchedCluster implements AutoCloseable {
     up =
         start(
             command(
-                "up", "--dir=" + dir, "--port=0", "--memory=128m", "--fault-hooks", "--engine=" + engine),
+                "up",
+                "--dir=" + dir,
+                "--port=0",
+                "--memory=128m",
+                "--fault-hooks",
+                "--engine=" + engine),
             dir.resolve("up.log"));
     onExit = new Thread(up::destroy);
     Runtime.getRuntime().addShutdownHook(onExit);

@@ -35,7 +35,8 @@ public final class ListEngine {
       JsonNode call = JSON.readTree(line);
       ArrayNode result = engine.answer(call.path("method").asString(), call.path("params"));
       System.out.println(
-          JSON.writeValueAsString(Map.of("jsonrpc", "2.0", "id", call.path("id"), "result", result)));
+          JSON.writeValueAsString(
+              Map.of("jsonrpc", "2.0", "id", call.path("id"), "result", result)));
     }
   }
 

@@ -87,7 +87,8 @@ final class Pipeline {
     StoredObject object = upload(swap.index(), builder);
     Map<String, ?> index =
         Map.of("field", Schema.INDEX, "settings", Map.of("opaque", Map.of()), "object", object);
-    return idOf(swap.file(), pieces).map(id -> Map.of("type", "swap", "segment", id, "index", index));
+    return idOf(swap.file(), pieces)
+        .map(id -> Map.of("type", "swap", "segment", id, "index", index));
   }
 
   private Optional<Long> idOf(String name, List<Piece> pieces) {

@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * @param dir where a run that fails leaves its clusters, and each failed trial's requests
  * @param patience how long a call may go without a final reply
  */
-public record ProcessRun(List<String> launcher, Path dir, Set<Feature> features, Duration patience) {
+public record ProcessRun(
+    List<String> launcher, Path dir, Set<Feature> features, Duration patience) {
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
@@ -110,13 +111,18 @@ public record ProcessRun(List<String> launcher, Path dir, Set<Feature> features,
       }
       // The last few trials go on in peace, so that one that is stuck cannot blame the faults.
       BooleanSupplier mostlyOver =
-          () -> 4 * drivers.stream().filter(d -> d.trial.isRoundOver()).count() >= 3L * drivers.size();
+          () ->
+              4 * drivers.stream().filter(d -> d.trial.isRoundOver()).count()
+                  >= 3L * drivers.size();
       var trouble =
-          new Troubles(cluster, random.split(), line -> troubles.add(LocalTime.now(ZoneOffset.UTC) + " " + line));
+          new Troubles(
+              cluster,
+              random.split(),
+              line -> troubles.add(LocalTime.now(ZoneOffset.UTC) + " " + line));
       tasks.add(task(() -> trouble.causeUntil(mostlyOver)));
       if (backsUp) {
-        long delayMs = random.nextLong(1_000, 5_000);
-        tasks.add(task(() -> backUp(cluster, delayMs)));
+        int callsBefore = drivers.size() * random.nextInt(10, 30);
+        tasks.add(task(() -> backUp(cluster, callsBefore)));
       }
       try (ExecutorService threads = Executors.newCachedThreadPool()) {
         for (Future<Boolean> ended : threads.invokeAll(tasks)) {
@@ -125,9 +131,12 @@ public record ProcessRun(List<String> launcher, Path dir, Set<Feature> features,
       }
     }
 
-    private void backUp(LaunchedCluster cluster, long delayMs)
+    private void backUp(LaunchedCluster cluster, int callsBefore)
         throws IOException, InterruptedException {
-      Thread.sleep(delayMs);
+      while (drivers.stream().mapToInt(driver -> driver.trial.calls()).sum() < callsBefore
+          && !drivers.stream().allMatch(driver -> driver.trial.isRoundOver())) {
+        Thread.sleep(10);
+      }
       List<Runnable> ends = drivers.stream().map(driver -> driver.trial.beginBackup()).toList();
       cluster.transfer("backup", backup);
       ends.forEach(Runnable::run);

@@ -26,7 +26,10 @@ record Troubles(LaunchedCluster cluster, SplittableRandom random, Consumer<Strin
         case 4, 5 -> slow(nodes, Map.of(), SLOW_STORE);
         case 6 -> slow(one(random.nextBoolean() ? Role.NODE : Role.WORKER), Map.of(), SLOW_STORE);
         default ->
-            slow(cluster.processes(Role.COORDINATOR), Map.of(one(Role.NODE).getFirst().id(), 300L), "");
+            slow(
+                cluster.processes(Role.COORDINATOR),
+                Map.of(one(Role.NODE).getFirst().id(), 300L),
+                "");
       }
     }
   }
