@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.wire.NameCache;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -68,6 +69,7 @@ abstract class ServerCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--id takes up to 64 letters, digits, '_', '-' or '.'");
     }
+    NameCache.shorten();
     Logging.forServer(logFormat, logLevel);
     Running server = start();
     Runtime.getRuntime().addShutdownHook(new Thread(server.stop(), "stop"));

@@ -30,7 +30,11 @@ final class SearchWindow {
         !places.hasQueuedThreads() && places.tryAcquire()
             ? CompletableFuture.completedFuture(timeoutMs)
             : CompletableFuture.supplyAsync(() -> await(timeoutMs), Thread::startVirtualThread);
-    return leftMs.thenCompose(left -> search.apply(left).whenComplete((_, _) -> places.release()));
+    return leftMs.thenCompose(
+        left ->
+            CompletableFuture.completedFuture(left)
+                .thenCompose(search::apply)
+                .whenComplete((_, _) -> places.release()));
   }
 
   private long await(long timeoutMs) {

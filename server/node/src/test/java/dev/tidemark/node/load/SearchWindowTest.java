@@ -23,6 +23,19 @@ class SearchWindowTest {
   }
 
   @Test
+  void aSearchThatCannotBeStartedKeepsNoPlace() {
+    CompletableFuture<String> refused =
+        window.run(
+            10,
+            _ -> {
+              throw new IllegalStateException("its pipe is closed");
+            });
+
+    assertThat(refused).isCompletedExceptionally();
+    assertThat(window.run(10, _ -> completedFuture("sent")).join()).isEqualTo("sent");
+  }
+
+  @Test
   void aSearchThatFailsGivesItsPlaceToOneThatWaits() {
     var _ = window.run(10, _ -> slow);
     CompletableFuture<String> next = window.run(600_000, _ -> completedFuture("sent"));

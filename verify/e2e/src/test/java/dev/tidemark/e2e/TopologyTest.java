@@ -1,0 +1,129 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.bench.report.Report;
+import dev.tidemark.local.Ports;
+import dev.tidemark.local.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** {@code up} and {@code bench} on two machines, which are both this one. */
+class TopologyTest {
+  private static final String TWO_MACHINES =
+      """
+      {"memory_bytes": 67108864, "jvm_flags": {"coordinator": ["-XX:TieredStopAtLevel=1"]},
+       "machines": [
+        {"names": ["a"], "host": "127.0.0.1", "port": %d, "coordinators": 3, "nodes": 1,
+         "generators": 1, "keeps_store": true},
+        {"names": ["b"], "host": "127.0.0.1", "port": %d, "workers": 1, "nodes": 1,
+         "generators": 1}]}
+      """;
+
+  private final Path dir = Clusters.emptyDir("topology");
+  private final Path file = dir.resolve("topology.json");
+  private final List<Process> started = new ArrayList<>();
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    started.forEach(Process::destroy);
+    for (Process process : started) {
+      process.waitFor();
+    }
+  }
+
+  @Test
+  void theFirstGeneratorReportsForAllMachines() throws IOException {
+    int port = freePorts(16);
+    write(TWO_MACHINES.formatted(port, port + 10));
+    for (String machine : List.of("a", "b")) {
+      started.add(Cli.process(dir.resolve(machine + ".log"), on(machine, "up")).start());
+    }
+
+    var other = CompletableFuture.supplyAsync(() -> bench("b"));
+    assertThat(bench("a").out()).contains("parts [1/2, 2/2]");
+    assertThat(other.join().exitCode()).isZero();
+
+    Report report = Report.read(dir.resolve("report.json"));
+    assertThat(report.audit().checked()).isPositive();
+    assertThat(report.audit().wrongAnswers()).isZero();
+    assertThat(report.count(Report.BATCHES_SERVED)).isEqualTo(report.count(Report.BATCHES_OFFERED));
+    assertThat(report.resources().peakOfRole("node", sample -> sample.processes())).isEqualTo(2);
+    assertThat(dir.resolve("a/store")).isNotEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "\"nodes\"           | \"node\"            | node",
+        "\"coordinators\": 3 | \"coordinators\": 2 | 3 or 5 coordinators",
+        "7410                | 7409                | b needs the ports 7409 to 7414",
+        "[\"b\"]             | [\"a\"]             | two machines are called a",
+        "[\"a\"]             | [\"c\"]             | no machine a",
+        "127.0.0.1           | elsewhere.invalid   | needs \"insecure\": true",
+        "_store\": true      | _store\": false     | name a store",
+        "67108864            | 0                   | memory_bytes",
+      })
+  void aMistakeIsNamedAndStartsNothing(String right, String wrong, String complaint)
+      throws IOException {
+    write(TWO_MACHINES.formatted(7400, 7410).replace(right, wrong));
+
+    assertThat(Cli.OFFLINE.fails(on("a", "up"))).contains(complaint);
+    assertThat(dir.resolve("a")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tidewell, 300", "tenth, 30", "tiny, 1000"})
+  void theExamplesHaveTheirWorkloadsNodes(String name, int nodes) {
+    Topology example = Topology.read(Path.of("../../examples/topologies", name + ".json"));
+    assertThat(example.total(Topology.Machine::nodes)).isEqualTo(nodes);
+  }
+
+  private Cli.Result bench(String machine) {
+    return Cli.OFFLINE.run(
+        on(
+            machine,
+            "bench",
+            "tiny",
+            "--set=data.collections=4",
+            "--set=rebuilds.at_once=0",
+            "--warmup=0",
+            "--seconds=2",
+            "--out=" + dir.resolve("report.json")));
+  }
+
+  private Object[] on(String machine, String... command) {
+    return Stream.concat(
+            Stream.of(command),
+            Stream.of(
+                "--topology=" + file, "--machine=" + machine, "--dir=" + dir.resolve(machine)))
+        .toArray();
+  }
+
+  private void write(String topology) throws IOException {
+    Files.createDirectories(dir);
+    Files.writeString(file, topology);
+  }
+
+  /** The first of so many free ports in a row. */
+  private static int freePorts(int count) {
+    int first = Ports.next(Set.of());
+    for (int last = first; last - first + 1 < count; ) {
+      int next = Ports.next(Set.of());
+      first = next == last + 1 ? first : next;
+      last = next;
+    }
+    return first;
+  }
+}
