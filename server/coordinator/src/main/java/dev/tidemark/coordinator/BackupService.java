@@ -10,40 +10,88 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
-/** The leader's end of {@link RemoteCatalog}. Each call holds a whole image, so few run at once. */
+/**
+ * The leader's end of {@link RemoteCatalog}. A catalog travels in parts, by way of the disk, so
+ * neither a frame's size nor the heap bounds it.
+ */
 final class BackupService {
   private final Inbox inbox;
   private final CatalogReplica replica;
-  private final Function<LogEntry, CompletableFuture<Boolean>> log;
+  private final Function<byte[], CompletableFuture<Boolean>> log;
+  private final Spool spool;
   private final Semaphore turns = new Semaphore(2);
 
   BackupService(
-      Inbox inbox, CatalogReplica replica, Function<LogEntry, CompletableFuture<Boolean>> log) {
+      Inbox inbox,
+      CatalogReplica replica,
+      Function<byte[], CompletableFuture<Boolean>> log,
+      Spool spool) {
     this.inbox = inbox;
     this.replica = replica;
     this.log = log;
+    this.spool = spool;
   }
 
   Handlers addTo(Handlers handlers) {
     return handlers
-        .serveAnyCluster(
-            RemoteCatalog.EXPORT, (_, _) -> inTurn(() -> Format.pack(confirmedImage())))
-        .serveAnyCluster(RemoteCatalog.IMPORT, (_, request) -> inTurn(() -> restore(request)));
+        .serveAnyCluster(RemoteCatalog.EXPORT, (_, at) -> inTurn(() -> export(at)))
+        .serveAnyCluster(RemoteCatalog.IMPORT, (_, part) -> inTurn(() -> take(part)));
   }
 
-  private CompletableFuture<byte[]> inTurn(Supplier<byte[]> work) {
+  private <T> CompletableFuture<T> inTurn(Callable<T> work) {
     if (!turns.tryAcquire()) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "other backups are reading the catalog");
     }
-    return CompletableFuture.supplyAsync(work, Thread.ofPlatform().daemon().name("backup")::start)
+    return CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                return work.call();
+              } catch (Exception e) {
+                throw new CompletionException(e);
+              }
+            },
+            Thread.ofPlatform().daemon().name("backup")::start)
         .whenComplete((_, _) -> turns.release());
+  }
+
+  private RemoteCatalog.Part export(RemoteCatalog.Place at) throws IOException {
+    if (at.offset() == 0) {
+      CatalogImage image = confirmedImage();
+      Format.packInto(image, Channels.newOutputStream(spool.create(at.transfer())));
+    }
+    FileChannel file = spool.get(at.transfer()).position(at.offset());
+    byte[] bytes = Channels.newInputStream(file).readNBytes(RemoteCatalog.PART_BYTES);
+    boolean last = file.position() == file.size();
+    if (last) {
+      spool.remove(at.transfer());
+    }
+    return new RemoteCatalog.Part(at, bytes, last);
+  }
+
+  private boolean take(RemoteCatalog.Part part) throws IOException {
+    long transfer = part.at().transfer();
+    FileChannel file = part.at().offset() == 0 ? spool.create(transfer) : spool.get(transfer);
+    Channels.newOutputStream(file.position(part.at().offset())).write(part.bytes());
+    if (part.last()) {
+      try {
+        restore(
+            Format.unpack(Channels.newInputStream(file.position(0)), RemoteCatalog.Import.class));
+      } finally {
+        spool.remove(transfer);
+      }
+    }
+    return part.last();
   }
 
   private CatalogImage confirmedImage() {
@@ -51,8 +99,7 @@ final class BackupService {
     return replica.image();
   }
 
-  private byte[] restore(byte[] packed) {
-    var request = Format.unpack(packed, RemoteCatalog.Import.class);
+  private void restore(RemoteCatalog.Import request) {
     CatalogImage live = confirmedImage();
     if (!Restore.happened(live, request.base())) {
       Optional<String> obstacle = Restore.obstacle(live, request.backup(), request.base());
@@ -62,10 +109,9 @@ final class BackupService {
       // Fails here, and not on every member, if the backup is not one that can be applied.
       var _ = new Catalog(Restore.into(live, request.backup(), request.base()));
       var entry = new LogEntry.Restored(request.backup(), request.base());
-      if (!log.apply(entry).exceptionally(_ -> false).join()) {
+      if (!log.apply(Format.encodeSharing(entry)).exceptionally(_ -> false).join()) {
         throw new TidemarkException(ErrorCode.UNAVAILABLE, "the restore may not have committed");
       }
     }
-    return new byte[0];
   }
 }

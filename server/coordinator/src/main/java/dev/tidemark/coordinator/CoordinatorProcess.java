@@ -108,7 +108,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
-            new BackupService(inbox, replica, this::commit)
+            new BackupService(inbox, replica, log::append, parts.own(new Spool(config.directory())))
                 .addTo(CellHeartbeat.addTo(peers.handlers(), fence))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
@@ -138,10 +138,6 @@ public final class CoordinatorProcess implements AutoCloseable {
       wire.joinCluster(roster.group());
     }
     peers.announce(Member.addresses(members));
-  }
-
-  private CompletableFuture<Boolean> commit(LogEntry entry) {
-    return log.append(Format.encode(entry));
   }
 
   /** Completes once it is closed, or fails if it had to stop itself, as on a full disk. */
@@ -270,7 +266,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public CompletableFuture<Boolean> append(Batch batch) {
       long started = System.nanoTime();
-      CompletableFuture<Boolean> accepted = commit(new LogEntry.Planned(batch));
+      CompletableFuture<Boolean> accepted = log.append(Format.encode(new LogEntry.Planned(batch)));
       tracer.appended(batch, accepted);
       var _ =
           accepted.whenComplete(

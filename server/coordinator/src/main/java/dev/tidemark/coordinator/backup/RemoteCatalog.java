@@ -8,28 +8,39 @@ import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Reaches the leading coordinator from an operator's command, across failovers. */
 public final class RemoteCatalog implements LiveCatalog {
-  /** Takes nothing, and answers with a packed {@link CatalogImage}. */
-  public static final Method<byte[], byte[]> EXPORT = new Method<>(11, Codec.BYTES, Codec.BYTES);
+  public static final int PART_BYTES = 4 << 20;
 
-  /** Takes a packed {@link Import}, and answers with nothing. It is safe to repeat. */
-  public static final Method<byte[], byte[]> IMPORT = new Method<>(12, Codec.BYTES, Codec.BYTES);
+  /** Gives a part of a packed {@link CatalogImage}, which is taken when its first is asked for. */
+  public static final Method<Place, Part> EXPORT = Method.cbor(11, Place.class, Part.class);
+
+  /** Takes the parts of a packed {@link Import} in order. The whole is safe to repeat. */
+  public static final Method<Part, Boolean> IMPORT = Method.cbor(12, Part.class, Boolean.class);
+
+  /** Where a part begins. Its caller draws a number for each transfer. */
+  public record Place(long transfer, long offset) {}
+
+  /** Up to {@link #PART_BYTES} of a transfer. */
+  @SuppressWarnings("ArrayRecordComponent") // Parts are never compared.
+  public record Part(Place at, byte[] bytes, boolean last) {}
 
   /** The arguments of {@link LiveCatalog#restore}. */
   public record Import(CatalogImage backup, long base) {}
@@ -50,7 +61,18 @@ public final class RemoteCatalog implements LiveCatalog {
 
   @Override
   public CatalogImage image() {
-    return Format.unpack(askLeader(EXPORT, new byte[0]), CatalogImage.class);
+    return Format.unpack(patiently(() -> download(leader())), CatalogImage.class);
+  }
+
+  private byte[] download(MemberStatus leader) {
+    long transfer = ThreadLocalRandom.current().nextLong();
+    var packed = new ByteArrayOutputStream();
+    Part part;
+    do {
+      part = ask(leader, EXPORT, new Place(transfer, packed.size()));
+      packed.writeBytes(part.bytes());
+    } while (!part.last());
+    return packed.toByteArray();
   }
 
   @Override
@@ -60,14 +82,25 @@ public final class RemoteCatalog implements LiveCatalog {
 
   @Override
   public void restore(CatalogImage backup, long base) {
-    askLeader(IMPORT, Format.pack(new Import(backup, base)));
+    byte[] packed = Format.pack(new Import(backup, base));
+    patiently(() -> upload(leader(), packed));
   }
 
-  private byte[] askLeader(Method<byte[], byte[]> method, byte[] request) {
-    return patiently(
-        () ->
-            Failures.await(
-                wire.call(leader().member().address(), method, request, CALL_TIMEOUT.toMillis())));
+  private boolean upload(MemberStatus leader, byte[] packed) {
+    long transfer = ThreadLocalRandom.current().nextLong();
+    boolean taken = false;
+    for (int offset = 0; !taken; offset += PART_BYTES) {
+      int end = Math.min(packed.length, offset + PART_BYTES);
+      byte[] bytes = Arrays.copyOfRange(packed, offset, end);
+      taken =
+          ask(leader, IMPORT, new Part(new Place(transfer, offset), bytes, end == packed.length));
+    }
+    return taken;
+  }
+
+  private <Q, R> R ask(MemberStatus leader, Method<Q, R> method, Q request) {
+    return Failures.await(
+        wire.call(leader.member().address(), method, request, CALL_TIMEOUT.toMillis()));
   }
 
   private <T> T patiently(Supplier<T> attempt) {
