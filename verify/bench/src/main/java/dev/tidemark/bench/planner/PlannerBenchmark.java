@@ -39,6 +39,7 @@ public final class PlannerBenchmark {
   private static final double MEAN_LOAD = 0.19;
 
   private static final int BULK_ROWS = 10_000;
+  private static final long GROUP_BYTES = 2 << 20;
   private static final int LOADS_AT_ONCE = 64;
 
   /** {@code fill} is the share of all budgets that the copies take. */
@@ -155,14 +156,17 @@ public final class PlannerBenchmark {
     }
   }
 
-  /** One segment for each shard, whose charges come to {@code bytes} with the summary's. */
+  /** Segments as compaction leaves them, whose charges come to {@code bytes} with the summary's. */
   private CompletableFuture<Call.Saved> fill(String name, long bytes) {
     CollectionSpec spec = specOf(name);
+    var groups = new ArrayList<ShardSet>();
+    halve(0, spec.shards(), bytes / spec.shards(), groups);
     double overheads = 1 + 1.0 / StoredObject.BYTES_PER_MARK + 1.0 / ModelData.ROW_BYTES;
-    int rows = (int) Math.max(1, bytes / overheads / spec.shards() / ModelData.ROW_BYTES);
+    long length = (long) ((bytes - (2L * groups.size() + 1) * StoredObject.HEAP_BYTES) / overheads);
+    int rows = (int) Math.max(1, length / spec.shards() / ModelData.ROW_BYTES);
     List<Content> segments =
-        spec.allShards().stream()
-            .mapToObj(shard -> cluster.data.segment(spec, ShardSet.of(shard), rows, false))
+        groups.stream()
+            .map(group -> cluster.data.segment(spec, group, rows * group.size(), false))
             .toList();
     return cluster
         .planner
@@ -171,6 +175,15 @@ public final class PlannerBenchmark {
             _ -> fill(name, bytes),
             CompletableFuture.delayedExecutor(
                 Timing.TICK_MS, TimeUnit.MILLISECONDS, cluster.thread));
+  }
+
+  private static void halve(int from, int to, long shardBytes, List<ShardSet> groups) {
+    if (to - from == 1 || (to - from) * shardBytes < GROUP_BYTES) {
+      groups.add(ShardSet.range(from, to));
+    } else {
+      halve(from, (from + to) / 2, shardBytes, groups);
+      halve((from + to) / 2, to, shardBytes, groups);
+    }
   }
 
   private CollectionSpec specOf(String name) {
