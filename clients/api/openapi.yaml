@@ -1220,6 +1220,9 @@ components:
           description: What the loosest of the matches has of the query.
           type: string
           enum: [all_words, with_typos, some_words]
+        groups:
+          description: With group_by, how many groups the matches make. It is left out past 100,000 values.
+          $ref: '#/components/schemas/Count'
 
     MultiSearchResponse:
       type: object
@@ -1356,7 +1359,9 @@ components:
       oneOf:
         - type: object
           required: [analyzer]
-          properties: {analyzer: {type: string}}
+          properties:
+            analyzer: {type: string}
+            revision: {description: Left out for the first., type: integer}
         - type: object
           required: [m, ef_construction]
           properties: {m: {type: integer}, ef_construction: {type: integer}}

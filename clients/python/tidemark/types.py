@@ -46,6 +46,7 @@ class Answer(TypedDict):
     stats: NotRequired[dict[str, Json]]
     cursor: NotRequired[str]
     matched: NotRequired[Json]
+    groups: NotRequired[int]
 
 
 class EngineAnswer(TypedDict):

@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.Partial.Ranked;
@@ -18,6 +19,7 @@ import org.apache.lucene.store.DataOutput;
  * @param total how many this adds to the answer's total. The facets and ranges are of those rows.
  * @param hits the best, in order
  * @param ranges one for each of {@link Query#stats}
+ * @param groups those of the rows in the total, if the search has {@code group_by}
  */
 public record Matches(
     int level,
@@ -26,7 +28,8 @@ public record Matches(
     long total,
     List<Ranked> hits,
     List<FacetCounts> facets,
-    List<Range> ranges) {
+    List<Range> ranges,
+    @Nullable Groups groups) {
   /** The vector's side of a hybrid search, which always counts. */
   public static final int NEAREST = -1;
 
@@ -41,7 +44,7 @@ public record Matches(
   private static final int HIT_BYTES = 128;
 
   long heapBytes() {
-    long bytes = 0;
+    long bytes = groups == null ? 0 : groups.heapBytes();
     for (Ranked ranked : hits) {
       bytes += HIT_BYTES + ranked.position().length + ranked.bytes();
     }
@@ -75,6 +78,10 @@ public record Matches(
       Partial.writeOptional(out, range.min());
       Partial.writeOptional(out, range.max());
     }
+    out.writeByte((byte) (groups == null ? 0 : 1));
+    if (groups != null) {
+      groups.write(out);
+    }
   }
 
   static Matches read(DataInput in) throws IOException {
@@ -100,6 +107,7 @@ public record Matches(
     for (int left = in.readVInt(); left > 0; left--) {
       ranges.add(new Range(Partial.readOptional(in), Partial.readOptional(in)));
     }
-    return new Matches(level, unfiltered, passed, total, hits, facets, ranges);
+    Groups groups = in.readByte() == 0 ? null : Groups.read(in);
+    return new Matches(level, unfiltered, passed, total, hits, facets, ranges, groups);
   }
 }

@@ -78,7 +78,18 @@ final class Merge {
         more ? CursorText.write(query.ordering(), page.getLast().position()) : null,
         request.explain() ? views : null,
         query.stats().isEmpty() ? null : stats(),
-        request.query() == null ? null : matched());
+        request.query() == null ? null : matched(),
+        request.groupBy() == null ? null : groups());
+  }
+
+  private @Nullable Long groups() {
+    var all = new Groups();
+    for (Matches matches : settled) {
+      if (matches.groups() != null) {
+        all.addAll(matches.groups());
+      }
+    }
+    return all.count();
   }
 
   /** Drops the levels after the first that has enough rows with those before it. */

@@ -57,7 +57,7 @@ public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> exp
       List<ShardView> explain) {
     this(
         shards,
-        List.of(new Matches(Matches.ALL_WORDS, total, total, total, hits, facets, List.of())),
+        List.of(new Matches(Matches.ALL_WORDS, total, total, total, hits, facets, List.of(), null)),
         explain);
   }
 

@@ -97,6 +97,9 @@ final class Model {
   }
 
   static boolean passes(Row row, Filter filter) {
+    if (filter.any() != null) {
+      return filter.any().stream().anyMatch(part -> passes(row, part));
+    }
     List<Object> values = valuesOf(row, filter.field());
     return values.isEmpty()
         ? passes((Object) null, filter)
@@ -131,6 +134,9 @@ final class Model {
   }
 
   private static boolean holds(Object value, Object bound, IntPredicate test) {
+    if (bound instanceof DateValue day && day.isDay() && value instanceof DateValue date) {
+      return test.test(inUtc(date).toString().substring(0, 10).compareTo(day.text()));
+    }
     return bound == null || (value != null && test.test(compare(value, bound)));
   }
 

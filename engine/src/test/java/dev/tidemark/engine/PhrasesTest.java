@@ -34,6 +34,10 @@ class PhrasesTest {
           "chairs",
           "2",
           "15",
+"inch",
+" x ",
+"12 inch",
+"*",
           "330",
           "1,000",
           "-",
@@ -64,9 +68,8 @@ class PhrasesTest {
         .containsExactly("Solid", "oak", "table", "for the", "iPhone 15 Pro", "with", "glass");
   }
 
-  /** The stemming analyzers split as {@code folded} does. */
   @ParameterizedTest
-  @ValueSource(strings = {"folded", "standard", "english", "whitespace"})
+  @ValueSource(strings = {"folded", "folded@2", "french@2", "standard", "english", "whitespace"})
   void aTextHasTheTermsOfItsPhrases(String name) {
     Analysis analysis = Analysis.named(name);
     var random = new SplittableRandom(1);

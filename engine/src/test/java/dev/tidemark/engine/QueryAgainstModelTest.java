@@ -120,6 +120,8 @@ class QueryAgainstModelTest {
     assertThat(answer.hits().stream().map(Hit::id).toList())
         .as("%s", request)
         .isEqualTo(order.stream().skip(request.offset()).limit(request.limit()).toList());
+    assertThat(answer.groups())
+        .isEqualTo(request.groupBy() == null ? null : (long) leaders(request, counted.stream()).size());
     checkCounts(request, answer, counted.stream().map(rows::get).toList());
     answer.hits().forEach(hit -> checkHit(model, hit));
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.engine.analysis.Plurals;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
@@ -67,7 +68,11 @@ record QueryModel(SearchRequest request) {
         word.length() >= 8
             && term.charAt(0) == word.charAt(0)
             && edits(word.substring(1), term.substring(1)) <= 2;
-    return one || two ? 1 : 0;
+    boolean ofForm =
+        word.length() >= 4
+            && Plurals.otherNumber(word).stream()
+                .anyMatch(form -> form.length() >= 4 && edits(form, term) <= 1);
+    return one || two || ofForm ? 1 : 0;
   }
 
   List<String> words() {

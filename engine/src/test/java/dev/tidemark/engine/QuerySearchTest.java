@@ -23,8 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QuerySearchTest extends ShelfTest {
   @BeforeEach
   void useTheDefaultAnalyzer() {
-    shelf.want("title", new IndexSettings.Text("folded"));
-    shelf.want("notes", new IndexSettings.Text("folded"));
+    shelf.want("title", new IndexSettings.Text("folded", 2));
+    shelf.want("notes", new IndexSettings.Text("folded", 2));
   }
 
   @ParameterizedTest
@@ -151,6 +151,66 @@ class QuerySearchTest extends ShelfTest {
     assertThat(ids("{'query':'tv'}")).containsExactly("tv", "set");
     assertThat(ids("{'query':'television set'}")).containsExactly("set", "tv");
     assertThat(ids("{'text':'sofa'}")).containsExactly("sofa");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'pupies ', puppy",
+    "'botles ', bottle",
+    "'rasberry ', berries",
+    "'loafs ', loaves",
+    "'loaf ', loaves",
+    "'bookshelves ', shelf",
+    "'mice ', mouse",
+    "'knifes ', knives",
+    "'knfie ', knives"
+  })
+  void aCorrectionOrAnIrregularWordFindsItsOtherNumber(String query, String id) throws IOException {
+    for (String analyzer : List.of("folded", "english_folded")) {
+      shelf.want("title", new IndexSettings.Text(analyzer, 2));
+      shelf.seal(
+          rows(
+              "{'id':'puppy','title':'Puppy food'}",
+              "{'id':'bottle','title':'Glass bottle'}",
+              "{'id':'berries','title':'Frozen raspberries'}",
+              "{'id':'loaves','title':'Rye loaves'}",
+              "{'id':'shelf','title':'Pine bookshelf'}",
+              "{'id':'knives','title':'Steak knives'}",
+              "{'id':'mouse','title':'Wireless mouse'}"));
+      assertThat(ids("{'query':'%s'}".formatted(query))).as(analyzer).containsExactly(id);
+      shelf.summarize();
+      assertThat(ids("{'query':'%s'}".formatted(query))).as(analyzer).containsExactly(id);
+    }
+  }
+
+  @Test
+  void aTypoOrAnUnfinishedWordReachesSynonyms() throws IOException {
+    shelf.seal(
+        rows(
+            "{'id':'torch','title':'Pocket torch'}",
+            "{'id':'tv','title':'TV stand'}",
+            "{'id':'other','title':'Chess board'}"));
+    useSynonyms(List.of(List.of("torch", "flashlight"), List.of("tv", "television set")));
+    for (String typed : List.of("flashl", "flahslight ", "pocket falshlights", "flahslihgt ")) {
+      assertThat(ids("{'query':'%s'}".formatted(typed))).as(typed).containsExactly("torch");
+    }
+    assertThat(ids("{'query':'televsion set'}")).containsExactly("tv");
+    assertThat(search("{'query':'flashl'}").matched()).isEqualTo(Matched.ALL_WORDS);
+    assertThat(search("{'query':'flahslight '}").matched()).isEqualTo(Matched.WITH_TYPOS);
+  }
+
+  @Test
+  void aStartThatManySynonymsShareIsNotRefused() throws IOException {
+    shelf.seal(rows("{'id':'lamp','title':'Lamp'}"));
+    useSynonyms(
+        IntStream.range(0, 600).mapToObj(n -> List.of("light" + n, "lamp " + n)).toList());
+    assertThat(ids("{'query':'lamp ligh'}")).containsExactly("lamp");
+  }
+
+  @Test
+  void aSizeIsNotCorrectedToAnother() {
+    shelf.seal(rows("{'id':'a','title':'30x40cm'}", "{'id':'b','title':'30x50cm'}"));
+    assertThat(ids("{'query':'30x40cm'}")).containsExactly("a");
   }
 
   @Test

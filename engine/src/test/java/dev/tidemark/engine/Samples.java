@@ -106,7 +106,8 @@ final class Samples {
         random.nextInt(3) == 0 ? random.nextLong(++revisions / ids + 3) : Edit.NO_REVISION;
     var edit =
         new Edit(patch, removed, revision, random.nextInt(8) == 0 ? List.of(filter()) : List.of());
-    return parser.storedLine((patch ? parser.row(row.id(), values) : row).with(edit).line());
+    byte[] line = (patch ? parser.row(row.id(), values) : row).with(edit).line();
+    return parser.parseLine(line, 0, line.length);
   }
 
   private Row row() {

@@ -1,5 +1,7 @@
 package dev.tidemark.engine;
 
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.RowParser;
@@ -56,7 +58,7 @@ class SpellingTest extends ShelfTest {
       })
   void spellingsFindEachOther(String spellings) {
     List<String> all = List.of(spellings.split("\\|"));
-    for (String analyzer : List.of("folded", "english_folded")) {
+    for (String analyzer : List.of("folded", "folded@2", "english_folded@2")) {
       save(analyzer, all.stream().map(each -> "Fine " + each + " (new)").toList());
       all.forEach(each -> assertThat(find(each)).as(each).hasSameSizeAs(all));
     }
@@ -86,6 +88,7 @@ class SpellingTest extends ShelfTest {
       })
   void aPartFindsItsWhole(String pair) {
     assertThat(finds("folded", pair)).isTrue();
+    assertThat(finds("folded@2", pair)).isTrue();
   }
 
   @ParameterizedTest
@@ -112,6 +115,7 @@ class SpellingTest extends ShelfTest {
       })
   void otherWordsDoNotMatch(String pair) {
     assertThat(finds("folded", pair)).isFalse();
+    assertThat(finds("folded@2", pair)).isFalse();
   }
 
   @ParameterizedTest
@@ -136,7 +140,60 @@ class SpellingTest extends ShelfTest {
   void aLanguageFindsOtherForms(String example) {
     String[] parts = example.split(":", 2);
     assertThat(finds(parts[0], parts[1])).isTrue();
+    assertThat(finds(parts[0] + "@2", parts[1])).isTrue();
     assertThat(finds("folded", parts[1])).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "8x10|8 x 10|8\" x 10\"|8”×10”|8″ X 10″|8*10|8'' x 10''",
+        "30x40cm|30 x 40 cm|30cm x 40cm|30 cm × 40 cm",
+        "5x7 inch|5 inch x 7 inch|5 x 7 inch",
+        "60x1,5x90|60 x 1.5 x 90|60W x 1.5D x 90",
+        "2x3x4x5|2 x 3 x 4 x 5"
+      })
+  void aSizeIsOneThing(String spellings) {
+    List<String> all = List.of(spellings.split("\\|"));
+    save("folded@2", all.stream().map(each -> "Fine " + each + " frame").toList());
+    all.forEach(each -> assertThat(find(each)).as(each).hasSameSizeAs(all));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "8 x 8, 8 x 10, false",
+    "10 x 8, 8 x 10, false",
+    "2 x 50 cm, 2 m x 50 cm, false",
+    "10, 8 x 10, true",
+    "30cm, 30 cm x 40 cm, true",
+    "330 ml, 6 x 330 ml, true",
+    "20x30, 20 x 30 x 45, true",
+    "20x30x45, 20x30x45cm, true",
+    "8x10, 8in x 10in, true"
+  })
+  void aSizeIsFoundByItsSidesAndByNoOtherSize(String search, String title, boolean found) {
+    assertThat(finds("folded@2", search + "|" + title)).isEqualTo(found);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "spanish, decoración, decoraciones, decoracion",
+    "french, brodé, brodée, brode",
+    "french, l'été brodé, été brodées, ete brode",
+    "portuguese, iluminação, iluminações, iluminacao"
+  })
+  void aWordIsStemmedWithItsAccents(String language, String one, String other, String plain) {
+    save(language + "@2", List.of(one, other));
+    assertThat(find(other)).contains(one);
+    assertThat(find(one.replace("l'", ""))).contains(other);
+    assertThat(find(plain)).contains(one);
+  }
+
+  @Test
+  void anIndexOfTheFirstRevisionAnswersBesideOneOfTheSecond() {
+    save("folded", List.of("Old 8 x 10"));
+    save("folded@2", List.of("New 8x10"));
+    assertThat(find("8 x 10")).containsExactly("New 8x10", "Old 8 x 10");
   }
 
   private boolean finds(String analyzer, String pair) {
@@ -146,7 +203,7 @@ class SpellingTest extends ShelfTest {
   }
 
   private void save(String analyzer, List<String> titles) {
-    shelf.want("title", new IndexSettings.Text(analyzer));
+    shelf.want("title", IndexSettings.Text.named(analyzer));
     var parser = new RowParser(shelf.spec());
     shelf.seal(titles.stream().map(title -> parser.row(title, Map.of("title", title))).toList());
   }

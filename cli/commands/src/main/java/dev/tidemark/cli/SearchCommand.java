@@ -149,8 +149,9 @@ final class SearchCommand extends ClientCommand {
     text.add(
         String.format(
             Locale.ROOT,
-            "%,d found%s in version %d, through seal %d.\n",
+            "%,d found%s%s in version %d, through seal %d.\n",
             answer.total(),
+            answer.groups() == null ? "" : String.format(Locale.ROOT, " in %,d groups", answer.groups()),
             switch (Objects.requireNonNullElse(answer.matched(), Matched.ALL_WORDS)) {
               case ALL_WORDS -> "";
               case WITH_TYPOS -> ", allowing for typos,";

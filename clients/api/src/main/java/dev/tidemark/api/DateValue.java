@@ -54,6 +54,11 @@ public record DateValue(long micros, @JsonValue String text) {
     return new DateValue(micros, Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
   }
 
+  /** Whether it was written without a time. */
+  public boolean isDay() {
+    return text.length() == "2025-05-31".length();
+  }
+
   @Override
   public String toString() {
     return text;

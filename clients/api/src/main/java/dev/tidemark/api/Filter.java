@@ -1,5 +1,7 @@
 package dev.tidemark.api;
 
+import java.util.function.UnaryOperator;
+import java.util.function.DoubleUnaryOperator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -117,10 +119,15 @@ public record Filter(
     return any != null ? any : all != null ? all : not != null ? List.of(not) : List.of();
   }
 
+  /** The same {@code any}, {@code all} or {@code not}, of other parts. */
+  Filter withParts(UnaryOperator<Filter> change) {
+    List<Filter> parts = parts().stream().map(change).toList();
+    return any != null ? anyOf(parts) : all != null ? allOf(parts) : except(parts.getFirst());
+  }
+
   Filter check(CollectionSpec spec) {
     if (field == null) {
-      List<Filter> parts = parts().stream().map(part -> part.check(spec)).toList();
-      return any != null ? anyOf(parts) : all != null ? allOf(parts) : except(parts.getFirst());
+      return withParts(part -> part.check(spec));
     }
     Field on = SearchChecks.checkColumn(spec, "filter", field);
     boolean range = gt != null || gte != null || lt != null || lte != null;
@@ -131,19 +138,30 @@ public record Filter(
     if (on.type() == FieldType.BOOLEAN && range) {
       throw Checks.bad("filter: field \"" + field + "\" is a boolean, and has no ranges");
     }
-    List<Object> anyOf = in == null ? null : in.stream().map(v -> Values.of(on, v)).toList();
+    List<Object> listed =
+        in == null ? null : in.stream().filter(v -> !isFraction(on, v)).map(v -> Values.of(on, v)).toList();
+    boolean never = isFraction(on, eq);
     return new Filter(
         field,
-        typed(on, eq),
-        anyOf,
-        typed(on, gt),
-        typed(on, gte),
-        typed(on, lt),
-        typed(on, lte),
+        never ? null : typed(on, eq, Math::floor),
+        never ? List.of() : listed,
+        typed(on, gt, Math::floor),
+        typed(on, gte, Math::ceil),
+        typed(on, lt, Math::ceil),
+        typed(on, lte, Math::floor),
         exists);
   }
 
-  private static @Nullable Object typed(Field field, @Nullable Object value) {
+  /** Whole numbers can be compared with 12.5, although none equals it. */
+  private static boolean isFraction(Field field, @Nullable Object value) {
+    return field.type() == FieldType.LONG && value instanceof Double n && n != Math.rint(n);
+  }
+
+  private static @Nullable Object typed(
+      Field field, @Nullable Object value, DoubleUnaryOperator toWhole) {
+    if (value instanceof Double n && isFraction(field, n)) {
+      return Values.of(field, toWhole.applyAsDouble(n));
+    }
     return value == null ? null : Values.of(field, value);
   }
 }

@@ -31,6 +31,11 @@ public record IndexRequest(
           "english",
           "whitespace");
 
+  /** Asking for an analyzer is asking for its newest revision. */
+  private static final Integer NEWEST_REVISION = 2;
+
+  private static final List<String> NEVER_REVISED = List.of("standard", "english", "whitespace");
+
   static final IndexRequest DEFAULTS = new IndexRequest(null, null, null);
 
   public static IndexRequest of(IndexSettings settings) {
@@ -65,7 +70,7 @@ public record IndexRequest(
     if (!ANALYZERS.contains(name)) {
       throw Checks.bad("analyzer must be one of " + ANALYZERS + ", not " + Checks.quote(name));
     }
-    return new IndexSettings.Text(name);
+    return new IndexSettings.Text(name, NEVER_REVISED.contains(name) ? null : NEWEST_REVISION);
   }
 
   private IndexSettings vector(String field) {

@@ -1,5 +1,6 @@
 package dev.tidemark.api;
 
+import java.util.function.UnaryOperator;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
@@ -119,20 +120,20 @@ public final class RowParser {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE, "a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
     }
-    return line(bytes, offset, length);
+    return line(bytes, offset, length, WholeDays::spelledOut);
   }
 
   /** A row again, from the {@link Row#line} that a segment kept. That may be of any length. */
   public Row storedLine(byte[] line) {
-    return line(line, 0, line.length);
+    return line(line, 0, line.length, UnaryOperator.identity());
   }
 
-  private Row line(byte[] bytes, int offset, int length) {
+  private Row line(byte[] bytes, int offset, int length, UnaryOperator<Filter> days) {
     CharBuffer text = Json.decode(bytes, offset, length);
     try (JsonParser in =
         RowJson.TOKENS.createParser(
             ObjectReadContext.empty(), text.array(), text.arrayOffset(), text.limit())) {
-      return line(in);
+      return line(in, days);
     } catch (JacksonException e) {
       throw Checks.bad(JsonErrors.describe(e));
     }
@@ -161,7 +162,7 @@ public final class RowParser {
     return values;
   }
 
-  private Row line(JsonParser in) {
+  private Row line(JsonParser in, UnaryOperator<Filter> days) {
     var values = new RowValues(fields, places);
     @Nullable Object[] keys = new Object[KEYS.size()];
     var seen = new BitSet(linePlaces.size());
@@ -193,7 +194,7 @@ public final class RowParser {
                 patch,
                 patch ? nulls(seen, values) : List.of(),
                 revision(keys[3]),
-                condition(keys[4]))
+                condition(keys[4]).stream().map(days).toList())
             : Edit.NONE;
     return new Row(id, delete, delete ? RowValues.NONE : values, edit);
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor asks for the next page, if there may be one
  * @param explain what each shard really read, if that was asked for
  * @param matched what a {@code query} settled on
+ * @param groups how many groups the matches of a search with {@code group_by} make
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record SearchResponse(
@@ -25,7 +26,8 @@ public record SearchResponse(
     @Nullable String cursor,
     @Nullable List<ShardView> explain,
     @Nullable Map<String, Stats> stats,
-    @Nullable Matched matched) {
+    @Nullable Matched matched,
+    @Nullable Long groups) {
 
   /** What the loosest of the matches has of the query. */
   public enum Matched {
@@ -45,11 +47,11 @@ public record SearchResponse(
       Map<String, List<FacetCount>> facets,
       @Nullable String cursor,
       @Nullable List<ShardView> explain) {
-    this(version, through, total, hits, facets, cursor, explain, null, null);
+    this(version, through, total, hits, facets, cursor, explain, null, null, null);
   }
 
   public SearchResponse withCursor(String other) {
     return new SearchResponse(
-        version, through, total, hits, facets, other, explain, stats, matched);
+        version, through, total, hits, facets, other, explain, stats, matched, groups);
   }
 }

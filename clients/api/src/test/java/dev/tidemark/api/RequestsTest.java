@@ -121,7 +121,7 @@ class RequestsTest {
         .isEqualTo(
             Map.of(
                 "title",
-                new IndexSettings.Text("folded"),
+                new IndexSettings.Text("folded", 2),
                 "look",
                 new IndexSettings.Vector(16, 100)));
   }

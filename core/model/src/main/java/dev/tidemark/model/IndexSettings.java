@@ -1,5 +1,7 @@
 package dev.tidemark.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** How a field's index is built. A change of settings rolls through the live segments. */
@@ -10,7 +12,29 @@ public sealed interface IndexSettings {
     return false;
   }
 
-  record Text(String analyzer) implements IndexSettings {}
+  /**
+   * The terms of one revision of an analyzer never change.
+   *
+   * @param revision null for the first, which is how releases up to 0.3.0 stored all of them
+   */
+  record Text(
+      String analyzer, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer revision)
+      implements IndexSettings {
+    public Text(String analyzer) {
+      this(analyzer, null);
+    }
+
+    /** Reads a {@link #fullName}. */
+    public static Text named(String fullName) {
+      String[] parts = fullName.split("@(?=\\d{1,9}$)", 2);
+      return new Text(parts[0], parts.length == 1 ? null : Integer.valueOf(parts[1]));
+    }
+
+    /** The analyzer and its revision as an index object names them, such as {@code folded@2}. */
+    public String fullName() {
+      return revision == null ? analyzer : analyzer + "@" + revision;
+    }
+  }
 
   /** An HNSW graph with {@code m} links a row, compared by cosine similarity. */
   record Vector(int m, int efConstruction) implements IndexSettings {

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.analysis;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.api.Checks;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,7 +8,7 @@ import java.util.List;
 
 /**
  * An analyzer. A stored index names the one that built it, so <b>a name's terms never change</b>:
- * new behaviour takes a new name. {@code FrozenAnalyzersTest} fails if an edit or an upgrade of a
+ * new behaviour takes a new revision, as in {@code folded@2}. {@code FrozenAnalyzersTest} fails if an edit or an upgrade of a
  * library changes any.
  */
 public interface Analysis {
@@ -20,13 +21,25 @@ public interface Analysis {
     /** Neighbouring words written as one, such as {@code kxt450} for {@code KX-T450}. */
     JOINED,
     /** A part of a word, such as the {@code 18} of {@code 18V}, which no search needs. */
-    PART
+    PART,
+    /** One more stem of the term with the same characters. It is not stemmed again. */
+    STEM
   }
 
   /** A term, and the characters of the text that it came from. */
   record Token(String term, Role role, int start, int end) {
     public boolean spans(Token other) {
       return start <= other.start && other.end <= end;
+    }
+
+    /** The {@link Role#STEM} that it has among a text's tokens, if any. */
+    public @Nullable String stemIn(List<Token> tokens) {
+      for (Token other : tokens) {
+        if (other.role == Role.STEM && other.start == start && other.end == end) {
+          return other.term;
+        }
+      }
+      return null;
     }
   }
 
@@ -54,6 +67,11 @@ public interface Analysis {
   /** Whether all forms of a word have a term in common. */
   default boolean stems() {
     return false;
+  }
+
+  /** Whether its terms are words, whose other number is found as in English. */
+  default boolean takesEnglishPlurals() {
+    return !stems();
   }
 
   /** Whether a row that has {@code milk12} as a term has {@code milk} too. */

@@ -2,6 +2,8 @@ package dev.tidemark.engine.analysis;
 
 import static java.util.Map.entry;
 
+import dev.tidemark.model.IndexSettings;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
@@ -21,34 +23,77 @@ import org.tartarus.snowball.ext.RussianStemmer;
 import org.tartarus.snowball.ext.SpanishStemmer;
 import org.tartarus.snowball.ext.SwedishStemmer;
 
-/** Every analyzer that an index can name. */
+/**
+ * Every analyzer that an index can name, in every revision. The second makes one word of a size,
+ * and stems a word with its accents too.
+ */
 final class Analyzers {
-  static final Map<String, Analysis> BY_NAME =
+  private static final String ENGLISH = "english_folded";
+
+  private static final Map<String, Supplier<SnowballStemmer>> LANGUAGES =
       Map.ofEntries(
-          entry("folded", Analysis.FOLDED),
-          entry("english_folded", new Stemmed(EnglishStemmer::new)),
-          entry("danish", new Stemmed(DanishStemmer::new)),
-          entry("dutch", new Stemmed(DutchStemmer::new)),
-          entry("finnish", new Stemmed(FinnishStemmer::new)),
-          entry("french", new Stemmed(FrenchStemmer::new)),
-          entry("german", new Stemmed(GermanStemmer::new)),
-          entry("italian", new Stemmed(ItalianStemmer::new)),
-          entry("norwegian", new Stemmed(NorwegianStemmer::new)),
-          entry("portuguese", new Stemmed(PortugueseStemmer::new)),
-          entry("russian", new Stemmed(RussianStemmer::new)),
-          entry("spanish", new Stemmed(SpanishStemmer::new)),
-          entry("swedish", new Stemmed(SwedishStemmer::new)),
-          entry("standard", new LuceneAnalysis(new StandardAnalyzer(), false)),
-          entry("english", new LuceneAnalysis(new EnglishAnalyzer(), true)),
-          entry("whitespace", new LuceneAnalysis(new WhitespaceAnalyzer(), false)));
+          entry(ENGLISH, EnglishStemmer::new),
+          entry("danish", DanishStemmer::new),
+          entry("dutch", DutchStemmer::new),
+          entry("finnish", FinnishStemmer::new),
+          entry("french", FrenchStemmer::new),
+          entry("german", GermanStemmer::new),
+          entry("italian", ItalianStemmer::new),
+          entry("norwegian", NorwegianStemmer::new),
+          entry("portuguese", PortugueseStemmer::new),
+          entry("russian", RussianStemmer::new),
+          entry("spanish", SpanishStemmer::new),
+          entry("swedish", SwedishStemmer::new));
+
+  /** By {@link IndexSettings.Text#fullName}. */
+  static final Map<String, Analysis> BY_NAME = all();
 
   private Analyzers() {}
 
-  /** Folded words, stemmed after folding so that a word typed without accents has the same stem. */
-  private record Stemmed(Supplier<SnowballStemmer> language) implements Analysis {
+  private static Map<String, Analysis> all() {
+    var all = new HashMap<String, Analysis>();
+    all.put("standard", new LuceneAnalysis(new StandardAnalyzer(), false));
+    all.put("english", new LuceneAnalysis(new EnglishAnalyzer(), true));
+    all.put("whitespace", new LuceneAnalysis(new WhitespaceAnalyzer(), false));
+    all.put("folded", Analysis.FOLDED);
+    all.put(second("folded"), WordSplitter::splitWithSizes);
+    LANGUAGES.forEach(
+        (name, language) -> {
+          all.put(name, new Stemmed(language, name.equals(ENGLISH), false));
+          all.put(second(name), new Stemmed(language, name.equals(ENGLISH), true));
+        });
+    return Map.copyOf(all);
+  }
+
+  private static String second(String name) {
+    return new IndexSettings.Text(name, 2).fullName();
+  }
+
+  /**
+   * Folded words, stemmed after folding so that a word typed without accents has the same stem.
+   * Snowball's rules need the accents, though: only with them is iluminación a form of
+   * iluminaciones ({@code SpellingTest}). So the second revision adds that stem as well.
+   */
+  private record Stemmed(Supplier<SnowballStemmer> language, boolean takesEnglishPlurals, boolean second)
+      implements Analysis {
     @Override
     public void split(String text, Sink sink) {
-      WordSplitter.split(text, sink);
+      if (!second) {
+        WordSplitter.split(text, sink);
+        return;
+      }
+      WordSplitter.splitWithSizes(
+          text,
+          (term, role, start, end) -> {
+            sink.add(term, role, start, end);
+            String written = role == Role.JOINED ? null : FoldedText.withAccents(text, start, end);
+            if (written != null && !written.contentEquals(term)) {
+              String stem = FoldedText.of(stem(written)).text();
+              if (!stem.isEmpty() && !stem.contentEquals(term) && !stem.equals(stem(term.toString()))) {
+                sink.add(stem, Role.STEM, start, end);
+              }
+            }
+          });
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.analysis;
 
+import java.util.List;
 import java.util.Arrays;
 
 /** Distinct terms as UTF-8, numbered in order of their bytes. */
@@ -56,21 +57,22 @@ public interface Dictionary {
     return low;
   }
 
-  static Dictionary of(byte[] only) {
+  /** {@code terms} are in order. */
+  static Dictionary of(List<byte[]> terms) {
     return new Dictionary() {
       @Override
       public int size() {
-        return 1;
+        return terms.size();
       }
 
       @Override
       public byte[] term(int number) {
-        return only;
+        return terms.get(number);
       }
 
       @Override
       public int compare(int number, byte[] other) {
-        return Arrays.compareUnsigned(only, other);
+        return Arrays.compareUnsigned(terms.get(number), other);
       }
     };
   }

@@ -22,7 +22,7 @@ public final class EnglishForms {
 
   /** Null for what is no English word. */
   public static @Nullable EnglishForms of(String word) {
-    if (word.length() <= SHORTEST || !word.chars().allMatch(c -> c >= 'a' && c <= 'z')) {
+    if (word.length() <= SHORTEST || !isLetters(word)) {
       return null;
     }
     String stem = stemOf(word);
@@ -30,6 +30,20 @@ public final class EnglishForms {
     boolean changed = "eiy".indexOf(stem.charAt(stem.length() - 1)) >= 0;
     int length = Math.min(stem.length(), Math.max(SHORTEST, stem.length() - (changed ? 1 : 0)));
     return new EnglishForms(stem, Arrays.copyOf(stem.getBytes(StandardCharsets.US_ASCII), length));
+  }
+
+  /** Whether it has only the letters from a to z. */
+  public static boolean isLetters(String word) {
+    for (int at = 0; at < word.length(); at++) {
+      if (word.charAt(at) < 'a' || word.charAt(at) > 'z') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public static boolean areForms(String one, String other) {
+    return stemOf(one).equals(stemOf(other));
   }
 
   static String stemOf(String word) {

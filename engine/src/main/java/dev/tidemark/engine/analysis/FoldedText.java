@@ -1,5 +1,6 @@
 package dev.tidemark.engine.analysis;
 
+import org.jspecify.annotations.Nullable;
 import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
@@ -27,6 +28,16 @@ record FoldedText(String text, IntUnaryOperator origin) {
       }
     }
     return new FoldedText(original.toLowerCase(Locale.ROOT), IntUnaryOperator.identity());
+  }
+
+  /** Some characters in lower case and one encoding, with their accents. Null if they are ASCII. */
+  static @Nullable String withAccents(String original, int start, int end) {
+    for (int i = start; i < end; i++) {
+      if (original.charAt(i) >= 0x80) {
+        return Normalizer2.getNFKCCasefoldInstance().normalize(original.substring(start, end));
+      }
+    }
+    return null;
   }
 
   /** A class of its own, so that a process that sees only ASCII never loads ICU's tables. */

@@ -20,7 +20,7 @@ final class Joiner {
   private static final int MOST_CHAINS = 4;
 
   /** And no more letters together than this. */
-  private static final int SHORT = 3;
+  static final int SHORT = 3;
 
   private static final Pattern THOUSANDS =
       Pattern.compile("[1-9][0-9]{0,2}(,[0-9]{3})+(\\.[0-9]+)?");
@@ -136,14 +136,19 @@ final class Joiner {
     return false;
   }
 
+  /** 1,000 is 1000, and 1,5 is 1.5. */
+  static String plainNumber(String number) {
+    return number.indexOf(',') < 0 ? number : number.replace(",", THOUSANDS.matcher(number).matches() ? "" : ".");
+  }
+
   private void add(int from, int to, Role role) {
     term.setLength(0);
     for (int a = from; a < to; a++) {
       Atom atom = atoms.get(a);
-      if (atom.number() && text.indexOf(',', atom.start(), atom.end()) >= 0) {
-        // 1,000 is 1000, and 1,5 is 1.5.
-        String number = text.substring(atom.start(), atom.end());
-        term.append(number.replace(",", THOUSANDS.matcher(number).matches() ? "" : "."));
+      if (atom.size() != null) {
+        term.append(atom.size());
+      } else if (atom.number() && text.indexOf(',', atom.start(), atom.end()) >= 0) {
+        term.append(plainNumber(text.substring(atom.start(), atom.end())));
       } else {
         term.append(text, atom.start(), atom.end());
       }

@@ -37,7 +37,9 @@ public final class Phrases {
     while (after < wanted && space + after + 1 < to && isLetter(utf8[space + after + 1])) {
       after++;
     }
-    return before > 0 && after == wanted;
+    // The x of 12 inch x 16 inch belongs to the size.
+    boolean times = space + 2 < to && (utf8[space + 1] | 0x20) == 'x' && !isLetter(utf8[space + 2]);
+    return before > 0 && after == wanted && !times;
   }
 
   private static boolean isPlainWord(byte[] utf8, int from, int to) {

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.analysis;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Atom.Gap;
 import java.util.ArrayList;
@@ -18,24 +19,40 @@ final class WordSplitter {
 
   private final FoldedText folded;
   private final String text;
+  private final boolean joinsSizes;
   private final Analysis.Sink sink;
   private final List<Atom> atoms = new ArrayList<>();
   private int chainStart;
 
-  private WordSplitter(FoldedText folded, Analysis.Sink sink) {
+  private WordSplitter(FoldedText folded, boolean joinsSizes, Analysis.Sink sink) {
     this.folded = folded;
     this.text = folded.text();
+    this.joinsSizes = joinsSizes;
     this.sink = sink;
   }
 
   static void split(String text, Analysis.Sink sink) {
-    var splitter = new WordSplitter(FoldedText.of(text), sink);
-    splitter.scan();
-    new Joiner(splitter.text, splitter.atoms, splitter::add).addAll();
+    new WordSplitter(FoldedText.of(text), false, sink).run();
+  }
+
+  static void splitWithSizes(String text, Analysis.Sink sink) {
+    new WordSplitter(FoldedText.of(text), true, sink).run();
+  }
+
+  private void run() {
+    scan();
+    new Joiner(text, atoms, this::add).addAll();
   }
 
   private void scan() {
     for (int at = 0; at < text.length(); ) {
+      Sizes.Size size = joinsSizes && startsNumber(at) ? Sizes.at(text, at) : null;
+      if (size != null) {
+        addAtom(at, size.end(), true, size.term());
+        size.parts().forEach(part -> add(part.term(), Role.PART, part.start(), part.end()));
+        at = size.end();
+        continue;
+      }
       Letters kind = kindAt(at);
       int end =
           switch (kind) {
@@ -43,13 +60,18 @@ final class WordSplitter {
             case PICTURE, OTHER -> after(at);
           };
       switch (kind) {
-        case LETTER, DIGIT -> addAtom(at, end, kind == Letters.DIGIT);
+        case LETTER, DIGIT -> addAtom(at, end, kind == Letters.DIGIT, null);
         case UNSPACED -> addPairs(at, end);
         case PICTURE -> add(text.substring(at, end), Role.WORD, at, end);
         case OTHER -> {}
       }
       at = end;
     }
+  }
+
+  /** Whether digits start a word here. Those inside a code such as T12X4 are no size. */
+  private boolean startsNumber(int at) {
+    return kindAt(at) == Letters.DIGIT && (atoms.isEmpty() || atoms.getLast().end() < at);
   }
 
   private int endOfRun(int start, Letters kind) {
@@ -65,10 +87,10 @@ final class WordSplitter {
     return kindAt(at + 1) == Letters.DIGIT && (text.charAt(at) == '.' || text.charAt(at) == ',');
   }
 
-  private void addAtom(int start, int end, boolean number) {
+  private void addAtom(int start, int end, boolean number, @Nullable String size) {
     Gap gap = atoms.isEmpty() || end - chainStart > LONGEST ? Gap.BREAK : gapTo(start, number);
     chainStart = gap.startsChain() ? start : chainStart;
-    atoms.add(new Atom(number, gap, start, end));
+    atoms.add(new Atom(number, gap, start, end, size));
   }
 
   private Gap gapTo(int start, boolean number) {

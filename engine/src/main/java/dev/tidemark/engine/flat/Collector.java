@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.WholeDays;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.VectorQuery;
 import dev.tidemark.engine.FacetCounts;
@@ -39,6 +40,7 @@ final class Collector {
   private final List<FacetCounter> facets = new ArrayList<>();
   private final List<FacetCounts> counts;
   private final List<RangeFinder> ranges = new ArrayList<>(0);
+  private final @Nullable GroupCounter grouping;
   private final TopHits top;
   private final IdMerge byId;
   private final @Nullable NearestRows nearest;
@@ -50,12 +52,14 @@ final class Collector {
   Collector(SearchContext context, int level) {
     this.query = context.query;
     this.level = level;
-    query.request().filter().forEach(this::require);
+    query.request().filter().forEach(filter -> require(WholeDays.spelledOut(filter)));
     counts = FacetCounts.forSearch(query.facets().size());
     for (int f = 0; f < counts.size(); f++) {
       facets.add(new FacetCounter(placeOf(query.facets().get(f)), counts.get(f), context.heap));
     }
     query.stats().forEach(field -> ranges.add(new RangeFinder(placeOf(field))));
+    String groupBy = query.request().groupBy();
+    grouping = groupBy == null ? null : new GroupCounter(RowsObject.placeOf(query.spec(), groupBy), context.heap);
     top = new TopHits(context);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
@@ -130,6 +134,9 @@ final class Collector {
     RowsObject rows = pass.segment.rows;
     facets.forEach(facet -> facet.leave(rows));
     ranges.forEach(range -> range.leave(rows));
+    if (grouping != null) {
+      grouping.leave(rows);
+    }
     if (nearest != null) {
       nearest.leave(block);
     }
@@ -143,7 +150,7 @@ final class Collector {
   Matches finish(long unfiltered) {
     byId.offerPage(block);
     List<Range> found = ranges.stream().map(RangeFinder::range).toList();
-    return new Matches(level, unfiltered, passed, total, top.fetch(), counts, found);
+    return new Matches(level, unfiltered, passed, total, top.fetch(), counts, found, grouping == null ? null : grouping.groups);
   }
 
   private void require(Filter filter) {
@@ -202,6 +209,9 @@ final class Collector {
       }
       for (RangeFinder range : ranges) {
         range.add(segment.rows, block);
+      }
+      if (grouping != null) {
+        grouping.count(segment.rows, block);
       }
     }
 

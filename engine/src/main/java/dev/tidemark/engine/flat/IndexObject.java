@@ -52,7 +52,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
       switch (label.settings()) {
         case IndexSettings.Opaque _ -> throw new InvalidObjectException("an opaque index");
         case IndexSettings.Text text ->
-            TextIndexWriter.write(out, text.analyzer(), values, earlier, format == FORMAT_2);
+            TextIndexWriter.write(out, text.fullName(), values, earlier, format == FORMAT_2);
         case IndexSettings.Vector vector when format == FORMAT_2 ->
             LuceneVectorIndex.write(out, vector, values, VectorIndex.wantsGraph(label, urgent));
         case IndexSettings.Vector vector ->
@@ -122,7 +122,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     out.writeVInt(label.field().dimensions());
     switch (label.settings()) {
       case IndexSettings.Opaque _ -> throw new InvalidObjectException("an opaque index");
-      case IndexSettings.Text text -> out.writeString(text.analyzer());
+      case IndexSettings.Text text -> out.writeString(text.fullName());
       case IndexSettings.Vector vector -> {
         out.writeVInt(vector.m());
         out.writeVInt(vector.efConstruction());
@@ -141,7 +141,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
     return new IndexLabel(
         new Field(name, text ? FieldType.TEXT : FieldType.VECTOR, dimensions),
         text
-            ? new IndexSettings.Text(PackedDirectory.readName(in))
+            ? IndexSettings.Text.named(PackedDirectory.readName(in))
             : new IndexSettings.Vector(in.readVInt(), in.readVInt()),
         in.readVLong(),
         in.readInt(),

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A piece with its open objects, which have been checked to belong together. */
 final class OpenSegment implements Patcher.Opened {
-  static final String KEYWORD_ANALYZER = "folded";
+  static final String KEYWORD_ANALYZER = "folded@2";
 
   final Piece piece;
   final RowsObject rows;
@@ -143,7 +143,7 @@ final class OpenSegment implements Patcher.Opened {
     TextIndex index = textOf(field);
     return (index == null ? defined.get(field.name()) : index.label().settings())
             instanceof IndexSettings.Text settings
-        ? settings.analyzer()
+        ? settings.fullName()
         : KEYWORD_ANALYZER;
   }
 

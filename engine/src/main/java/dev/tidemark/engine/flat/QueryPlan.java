@@ -114,9 +114,10 @@ final class QueryPlan {
     if (sought.synonym()) {
       TextMatcher rows = allOf(each.wanted.terms(), index);
       if (rows != null) {
-        float factor = share * Closeness.FORM.share * synonymRarity(each.wanted);
+        Closeness closeness = each.wanted.closeness();
+        float factor = share * closeness.share * synonymRarity(each.wanted);
         add(
-            new Postings(RowSource.scoredAlike(rows), Closeness.FORM, factor),
+            new Postings(RowSource.scoredAlike(rows), closeness, factor),
             rows,
             values,
             postings);

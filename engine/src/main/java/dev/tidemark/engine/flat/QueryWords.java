@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.analysis.EnglishForms;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
@@ -29,6 +30,8 @@ final class QueryWords {
   /** The words that a row can have or lack, whatever its analyzers. */
   private final List<Token> words;
 
+  private final List<String> terms;
+
   private final Map<String, List<Wanted>> byAnalyzer = new HashMap<>();
 
   QueryWords(SearchRequest request, TermCounts table, Synonyms synonyms) {
@@ -37,6 +40,7 @@ final class QueryWords {
     this.table = table;
     this.synonyms = synonyms;
     words = Analysis.FOLDED.words(text);
+    terms = words.stream().map(Token::term).toList();
     checkLimit(words.size(), Limits.MAX_QUERY_WORDS, "words");
   }
 
@@ -64,25 +68,32 @@ final class QueryWords {
     for (Token token : tokens) {
       if (token.role() == Role.PART) {
         if (!strict && token.end() - token.start() > 1) {
-          wanted.add(
-              one(token, 0, new Variants(token.term(), analysis, Reach.STRICT, false, table)));
+          wanted.add(one(token, 0, variants(token, tokens, analysis, Reach.STRICT, false)));
         }
-      } else {
+      } else if (token.role() != Role.STEM) {
         Reach reach = strict ? Reach.STRICT : token.role() == Role.WORD ? Reach.TYPOS : Reach.FORMS;
         boolean unfinished = !strict && token.end() == text.length();
-        var variants = new Variants(token.term(), analysis, reach, unfinished, table);
-        wanted.add(one(token, wordsOf(token), variants));
+        wanted.add(one(token, wordsOf(token), variants(token, tokens, analysis, reach, unfinished)));
       }
     }
     if (!strict) {
+      List<Wanted> asTyped = List.copyOf(wanted);
       addSynonyms(analysis, wanted);
+      if (synonyms.longest() > 0) {
+        addGuessedSynonyms(asTyped, analysis, wanted);
+      }
     }
     return wanted;
   }
 
+  private Variants variants(
+      Token token, List<Token> tokens, Analysis analysis, Reach reach, boolean unfinished) {
+    return new Variants(token.term(), token.stemIn(tokens), analysis, reach, unfinished, table);
+  }
+
   private static Wanted one(Token token, long words, Variants variants) {
     var sought = new Wanted.Sought(token.start(), token.end(), words, token.role(), false);
-    return new Wanted(sought, List.of(variants));
+    return new Wanted(sought, List.of(variants), Closeness.EXACT);
   }
 
   private long wordsOf(Token token) {
@@ -96,40 +107,68 @@ final class QueryWords {
   private void addSynonyms(Analysis analysis, List<Wanted> wanted) {
     int longest = Math.max(2, synonyms.longest());
     for (int from = 0; from < words.size(); from++) {
-      long bits = 0;
-      for (int to = from; to < Math.min(words.size(), from + longest); to++) {
-        bits |= 1L << to;
-        List<Token> typed = words.subList(from, to + 1);
-        int start = typed.getFirst().start();
-        int end = typed.getLast().end();
-        for (String phrase : synonyms.of(typed)) {
-          add(new Wanted.Sought(start, end, bits, Role.WORD, true), phrase, analysis, wanted);
+      for (int to = from + 1; to <= Math.min(words.size(), from + longest); to++) {
+        for (String phrase : synonyms.of(terms.subList(from, to))) {
+          add(phrase(from, to, Role.WORD, phrase, Closeness.FORM, analysis), wanted);
         }
-        String compound = compoundOf(typed);
+        String compound = compoundOf(words.subList(from, to));
         if (compound != null) {
-          add(new Wanted.Sought(start, end, bits, Role.JOINED, true), compound, analysis, wanted);
+          add(phrase(from, to, Role.JOINED, compound, Closeness.FORM, analysis), wanted);
         }
       }
     }
   }
 
-  private void add(Wanted.Sought sought, String phrase, Analysis analysis, List<Wanted> wanted) {
-    List<Token> tokens = analysis.words(phrase);
-    checkExpansions(wanted.stream().mapToInt(each -> each.terms().size()).sum() + tokens.size());
-    List<Variants> terms =
-        tokens.stream()
-            .map(word -> new Variants(word.term(), analysis, Reach.FORMS, false, table))
-            .toList();
-    if (!terms.isEmpty()) {
-      wanted.add(new Wanted(sought, terms));
+  private void add(Wanted phrase, List<Wanted> wanted) {
+    checkExpansions(termsOf(wanted) + phrase.terms().size());
+    if (!phrase.terms().isEmpty()) {
+      wanted.add(phrase);
     }
+  }
+
+  /**
+   * Adds the synonyms of what each word may have been meant to be. The shopper did not ask for so
+   * many terms, so those past the limit are left out, and the search is not refused.
+   */
+  private void addGuessedSynonyms(List<Wanted> asTyped, Analysis analysis, List<Wanted> wanted) {
+    var guesses = new SynonymGuesses(synonyms, terms);
+    for (Wanted each : asTyped) {
+      if (each.sought().role() == Role.WORD && Long.bitCount(each.sought().words()) == 1) {
+        guesses.add(Long.numberOfTrailingZeros(each.sought().words()), each.terms().getFirst());
+      }
+    }
+    for (SynonymGuesses.Guess guess : guesses.best()) {
+      Wanted phrase =
+          phrase(guess.from(), guess.to(), Role.WORD, guess.phrase(), guess.closeness(), analysis);
+      if (!phrase.terms().isEmpty() && termsOf(wanted) + phrase.terms().size() <= Limits.MAX_EXPANSIONS) {
+        wanted.add(phrase);
+      }
+    }
+  }
+
+  /** A phrase that stands for the query's words {@code from} up to {@code to}. */
+  private Wanted phrase(
+      int from, int to, Role role, String phrase, Closeness closeness, Analysis analysis) {
+    long bits = (-1L >>> (Long.SIZE - (to - from))) << from;
+    var sought = new Wanted.Sought(words.get(from).start(), words.get(to - 1).end(), bits, role, true);
+    List<Token> tokens = analysis.tokens(phrase);
+    List<Variants> all =
+        tokens.stream()
+            .filter(token -> token.role() == Role.WORD)
+            .map(word -> variants(word, tokens, analysis, Reach.FORMS, false))
+            .toList();
+    return new Wanted(sought, all, closeness);
+  }
+
+  private static int termsOf(List<Wanted> wanted) {
+    return wanted.stream().mapToInt(each -> each.terms().size()).sum();
   }
 
   /** A compound as the rows write it, if that is otherwise: toothpaste, but ice cream. */
   private @Nullable String compoundOf(List<Token> typed) {
     String first = typed.getFirst().term();
     String whole = typed.size() == 1 ? first : first + typed.getLast().term();
-    if (typed.size() > 2 || !isLetters(whole)) {
+    if (typed.size() > 2 || !EnglishForms.isLetters(whole)) {
       return null;
     }
     if (typed.size() == 2) {
@@ -143,10 +182,6 @@ final class QueryWords {
       }
     }
     return null;
-  }
-
-  private static boolean isLetters(String term) {
-    return term.chars().allMatch(c -> c >= 'a' && c <= 'z');
   }
 
   private long count(String term) {

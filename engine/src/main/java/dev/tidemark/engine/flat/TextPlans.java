@@ -113,9 +113,15 @@ final class TextPlans {
       int end = start + words.get(w).length();
       var terms = new LinkedHashSet<Plan>();
       for (Token token : tokens) {
-        if (token.role() == Role.WORD && token.start() >= start && token.start() <= end) {
+        // A size such as 12 x 16 is one term, and each of its three words needs that.
+        boolean touches = token.start() <= end && (token.start() >= start || token.end() > start);
+        if (token.role() == Role.WORD && touches) {
           var ways = new ArrayList<Plan>();
           addFields(analysis.stem(token.term()), analyzer, analyzers, ways);
+          String accented = token.stemIn(tokens);
+          if (accented != null) {
+            addFields(accented, analyzer, analyzers, ways);
+          }
           for (Token joined : tokens) {
             if (joined.role() == Role.JOINED && joined.spans(token)) {
               addFields(analysis.stem(joined.term()), analyzer, analyzers, ways);

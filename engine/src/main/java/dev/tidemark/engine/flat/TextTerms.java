@@ -88,7 +88,7 @@ final class TextTerms implements Analysis.Sink {
     words += role == Analysis.Role.WORD ? 1 : 0;
     int term = numberOf(text);
     keep(term);
-    if (analysis.stems()) {
+    if (analysis.stems() && role != Analysis.Role.STEM) {
       stems = term < stems.length ? stems : Arrays.copyOf(stems, 2 * term + 8);
       if (stems[term] == 0) {
         stems[term] = numberOf(analysis.stem(text.toString())) + 1;

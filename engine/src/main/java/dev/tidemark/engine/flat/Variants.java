@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import java.util.regex.Pattern;
+import dev.tidemark.engine.analysis.Plurals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.engine.Matches;
@@ -24,6 +26,7 @@ final class Variants {
   private static final int ONE_TYPO_LETTERS = 4;
   private static final int UNFINISHED_TYPO_LETTERS = 5;
   private static final int TWO_TYPOS_LETTERS = 8;
+  private static final Pattern SIZE = Pattern.compile("[\\d.]+x\\d");
 
   /** How far from the word as typed a match may be. Each includes the last. */
   enum Reach {
@@ -36,12 +39,16 @@ final class Variants {
   private record Listed(byte[] term, Closeness closeness) {}
 
   private final TermCounts table;
+  private final Analysis analysis;
   private final byte[] word;
   private final boolean unfinished;
   private final boolean skipsCodes;
   private final List<Listed> listed = new ArrayList<>(2);
   private final @Nullable EnglishForms forms;
-  private @Nullable Typos oneTypo;
+
+  /** One typo from the word, and then from each of its other forms. */
+  private final List<Typos> oneTypo = new ArrayList<>(0);
+
   private @Nullable Typos twoTypos;
 
   /** About how many rows have the word in any form, or else finished, or else with typos too. */
@@ -50,17 +57,25 @@ final class Variants {
   private long finished;
   private long corrected;
 
-  Variants(String term, Analysis analysis, Reach reach, boolean unfinished, TermCounts table) {
+  /** {@code accentedStem} is the term's {@link Analysis.Role#STEM}, if it has one. */
+  Variants(
+      String term,
+      @Nullable String accentedStem,
+      Analysis analysis,
+      Reach reach,
+      boolean unfinished,
+      TermCounts table) {
     this.table = table;
+    this.analysis = analysis;
     this.word = term.getBytes(UTF_8);
     this.unfinished = unfinished;
     skipsCodes = analysis.splitsCodes() && lettersOf(word) == word.length;
     listed.add(new Listed(word, Closeness.EXACT));
-    byte[] stem = analysis.stem(term).getBytes(UTF_8);
-    if (!Arrays.equals(stem, word)) {
-      listed.add(new Listed(stem, Closeness.FORM));
+    String stem = analysis.stem(term);
+    inForms = list(stem, Closeness.FORM);
+    if (accentedStem != null) {
+      inForms = Math.max(inForms, list(accentedStem, Closeness.FORM));
     }
-    inForms = table.count(stem);
     forms = reach == Reach.STRICT || analysis.stems() ? null : EnglishForms.of(term);
     scanForms(
         table,
@@ -68,34 +83,94 @@ final class Variants {
           inForms += table.count(t);
           listed.add(new Listed(table.term(t), Closeness.FORM));
         });
+    inForms += reach == Reach.STRICT ? 0 : listIrregular(term, Closeness.FORM);
     finished = inForms;
     scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
     corrected = finished;
     // A word that enough rows have is taken to be spelt right, so table does not find cable.
-    if (reach == Reach.TYPOS && finished < Matches.ENOUGH_ROWS) {
-      allowTypos(term);
+    if (reach == Reach.TYPOS && finished < Matches.ENOUGH_ROWS && mayHaveTypos(term)) {
+      allowTypos(term, stem);
     }
   }
 
-  private void allowTypos(String term) {
+  /** A number or size that is one digit off is another one, and no misspelling. */
+  private static boolean mayHaveTypos(String term) {
+    return term.codePoints().filter(c -> c < '.' || c > '9').count() >= ONE_TYPO_LETTERS - 1
+        && term.codePointCount(0, term.length()) >= ONE_TYPO_LETTERS
+        && !SIZE.matcher(term).lookingAt();
+  }
+
+  private void allowTypos(String term, String stem) {
     int length = term.codePointCount(0, term.length());
-    // A number or size that is one digit off is another one, and no misspelling.
-    if (term.codePoints().filter(c -> c < '.' || c > '9').count() < ONE_TYPO_LETTERS - 1
-        || length < ONE_TYPO_LETTERS) {
-      return;
+    boolean byStart = unfinished && length >= UNFINISHED_TYPO_LETTERS;
+    allowOneTypo(Typos.one(term, byStart));
+    // No row need have the form that was meant: bateries is three typos from battery.
+    if (finished == 0 && corrected < Matches.ENOUGH_ROWS) {
+      for (String form : otherForms(term, stem)) {
+        if (mayHaveTypos(form) && !(byStart && form.startsWith(term))) {
+          allowOneTypo(Typos.one(form, false));
+        }
+      }
     }
-    oneTypo = Typos.one(term, unfinished && length >= UNFINISHED_TYPO_LETTERS);
-    scanTypos(table, Closeness.ONE_TYPO, oneTypo, t -> list(t, Closeness.ONE_TYPO));
     // As with the word itself, a correction that enough rows have is taken to be the right one.
     if (length >= TWO_TYPOS_LETTERS && corrected < Matches.ENOUGH_ROWS) {
       twoTypos = Typos.two(term);
-      scanTypos(table, Closeness.TWO_TYPOS, twoTypos, t -> list(t, Closeness.TWO_TYPOS));
+      scanTypos(table, Closeness.TWO_TYPOS, twoTypos, t -> correct(t, Closeness.TWO_TYPOS));
     }
   }
 
-  private void list(int number, Closeness closeness) {
+  private List<String> otherForms(String term, String stem) {
+    if (analysis.stems() && !stem.equals(term)) {
+      return List.of(stem);
+    }
+    return analysis.takesEnglishPlurals() && EnglishForms.isLetters(term)
+        ? Plurals.otherNumber(term)
+        : List.of();
+  }
+
+  private void allowOneTypo(Typos typos) {
+    oneTypo.add(typos);
+    scanTypos(table, Closeness.ONE_TYPO, typos, t -> correct(t, Closeness.ONE_TYPO));
+  }
+
+  /** Lists a correction, with its other forms if the word that was typed is none of the rows'. */
+  private void correct(int number, Closeness closeness) {
     corrected = Math.max(corrected, table.count(number));
-    listed.add(new Listed(table.term(number), closeness));
+    String term = new String(table.term(number), UTF_8);
+    list(term, closeness);
+    if (finished == 0) {
+      listIrregular(term, closeness);
+      if (analysis.stems()) {
+        list(analysis.stem(term), closeness);
+      } else if (EnglishForms.isLetters(term)) {
+        Plurals.otherNumber(term).stream()
+            .filter(form -> EnglishForms.areForms(form, term))
+            .forEach(form -> list(form, closeness));
+      }
+    }
+  }
+
+  private long listIrregular(String term, Closeness closeness) {
+    String other = analysis.takesEnglishPlurals() ? Plurals.irregular(term) : null;
+    return other == null ? 0 : list(analysis.stem(other), closeness);
+  }
+
+  /** Lists a term unless it is listed, and returns about how many rows have it. */
+  private long list(String term, Closeness closeness) {
+    byte[] bytes = term.getBytes(UTF_8);
+    if (!isListed(bytes)) {
+      listed.add(new Listed(bytes, closeness));
+    }
+    return table.count(bytes);
+  }
+
+  private boolean isListed(byte[] term) {
+    for (Listed each : listed) {
+      if (Arrays.equals(each.term, term)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -115,7 +190,7 @@ final class Variants {
       }
     }
     scanCompletions(index, t -> found.accept(Closeness.COMPLETION, index.rowsOf(t)));
-    Dictionary others = forms == null && oneTypo == null ? null : index.unlistedIn(table);
+    Dictionary others = forms == null && oneTypo.isEmpty() ? null : index.unlistedIn(table);
     if (others != null) {
       scanForms(others, t -> found.accept(Closeness.FORM, index.rowsOf(t)));
       scanTypos(others, (closeness, t) -> found.accept(closeness, index.rowsOf(t)));
@@ -124,11 +199,20 @@ final class Variants {
 
   boolean includes(byte[] term) {
     var found = new ArrayList<Integer>(0);
-    Dictionary alone = Dictionary.of(term);
+    Dictionary alone = Dictionary.of(List.of(term));
     scanCompletions(alone, found::add);
     scanForms(alone, found::add);
     scanTypos(alone, (_, t) -> found.add(t));
-    return !found.isEmpty() || listed.stream().anyMatch(each -> Arrays.equals(each.term, term));
+    return !found.isEmpty() || isListed(term);
+  }
+
+  /** Gives the numbers of the terms that the word is the start of, or a misspelling of. */
+  void scanGuesses(Dictionary terms, ObjIntConsumer<Closeness> found) {
+    scanCompletions(terms, t -> found.accept(Closeness.COMPLETION, t));
+    for (Typos typos : oneTypo) {
+      typos.scan(terms, false, others(terms, t -> found.accept(Closeness.ONE_TYPO, t)));
+    }
+    scanTypos(terms, Closeness.TWO_TYPOS, twoTypos, t -> found.accept(Closeness.TWO_TYPOS, t));
   }
 
   private void scanCompletions(Dictionary terms, IntConsumer found) {
@@ -180,7 +264,9 @@ final class Variants {
   }
 
   private void scanTypos(Dictionary terms, ObjIntConsumer<Closeness> found) {
-    scanTypos(terms, Closeness.ONE_TYPO, oneTypo, t -> found.accept(Closeness.ONE_TYPO, t));
+    for (Typos typos : oneTypo) {
+      scanTypos(terms, Closeness.ONE_TYPO, typos, t -> found.accept(Closeness.ONE_TYPO, t));
+    }
     scanTypos(terms, Closeness.TWO_TYPOS, twoTypos, t -> found.accept(Closeness.TWO_TYPOS, t));
   }
 

@@ -8,8 +8,9 @@ import java.util.List;
  *
  * @param sought what it is in the query, which its readings by other analyzers share
  * @param terms one, or for a synonym of several words one for each, all in the same field
+ * @param closeness of a synonym: how the words that were typed stand to the phrase that led to it
  */
-record Wanted(Sought sought, List<Variants> terms) {
+record Wanted(Sought sought, List<Variants> terms, Closeness closeness) {
   /**
    * A word, some words joined, a part of a word, or the synonyms of some words.
    *

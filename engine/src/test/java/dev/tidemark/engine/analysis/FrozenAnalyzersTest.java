@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Stored indexes are searched with the analyzer that they name, so its terms must never change. If
  * this fails after an upgrade of Lucene, ICU or the JDK, do not change a fingerprint: keep the old
- * behaviour under the old name, and give the new one a new name.
+ * behaviour under the old revision, and give the new one a new revision.
  */
 class FrozenAnalyzersTest {
   private static final Map<String, Long> FINGERPRINTS =
@@ -45,18 +45,26 @@ class FrozenAnalyzersTest {
                   + " tje the is ст ол кр ая ый ов ами ть 1 45 000 - . , ' ’ / & : 茶 パ 한")
               .split(" ", -1));
 
+  private static final List<String> PIECES_OF_SIZES =
+      List.of("2 12 30 1,5 x x x X × * \" ' ″ cm mm m in inch ft W H ml . -".split(" ", -1));
+
   @Test
   void noAnalyzerHasChanged() {
-    List<String> words = madeUpWords();
+    List<String> words = madeUp(PIECES, 20_000);
+    List<String> sizes = madeUp(PIECES_OF_SIZES, 2_000);
     List<String> characters = everyCharacter();
     var found = new TreeMap<String, Long>();
-    for (String name : IndexRequest.ANALYZERS) {
+    assertThat(Analyzers.BY_NAME).containsKeys(IndexRequest.ANALYZERS.toArray(String[]::new));
+    for (String name : Analyzers.BY_NAME.keySet()) {
       Analysis analysis = Analysis.named(name);
       var crc = new CRC32C();
       Analysis.Sink sink =
           (term, role, _, _) ->
               crc.update((role + term.toString() + analysis.stem(term.toString())).getBytes(UTF_8));
       words.forEach(text -> analysis.split(text, sink));
+      if (name.contains("@")) {
+        sizes.forEach(text -> analysis.split(text, sink));
+      }
       // The languages fold characters with the very code of "folded".
       if (name.equals("folded") || analysis instanceof LuceneAnalysis) {
         characters.forEach(text -> analysis.split(text, sink));
@@ -66,13 +74,13 @@ class FrozenAnalyzersTest {
     assertThat(found).isEqualTo(FINGERPRINTS);
   }
 
-  private static List<String> madeUpWords() {
+  private static List<String> madeUp(List<String> pieces, int count) {
     var random = new SplittableRandom(1);
     var texts = new ArrayList<String>();
-    for (int t = 0; t < 20_000; t++) {
+    for (int t = 0; t < count; t++) {
       var text = new StringBuilder();
       for (int p = 0; p < 20; p++) {
-        text.append(PIECES.get(random.nextInt(PIECES.size())));
+        text.append(pieces.get(random.nextInt(pieces.size())));
         text.append(random.nextInt(4) == 0 ? " " : "");
       }
       texts.add(text.toString());
