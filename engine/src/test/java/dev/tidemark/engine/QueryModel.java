@@ -71,7 +71,8 @@ record QueryModel(SearchRequest request) {
     boolean ofForm =
         word.length() >= 4
             && Plurals.otherNumber(word).stream()
-                .anyMatch(form -> form.length() >= 4 && edits(form, term) <= 1);
+                .filter(form -> shortest > 0 || !form.startsWith(word))
+.anyMatch(form -> form.length() >= 4 && edits(form, term) <= 1);
     return one || two || ofForm ? 1 : 0;
   }
 

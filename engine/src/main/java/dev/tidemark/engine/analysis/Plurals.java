@@ -1,5 +1,6 @@
 package dev.tidemark.engine.analysis;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,14 @@ public final class Plurals {
 
   private static final Map<String, String> BY_ENDING = bothWays(ENDINGS);
   private static final Map<String, String> BY_WORD = bothWays(WORDS);
+
+  /** Every irregular singular and plural. */
+  public static final Dictionary IRREGULAR =
+      Dictionary.of(
+          Stream.concat(BY_ENDING.keySet().stream(), BY_WORD.keySet().stream())
+              .sorted()
+              .map(word -> word.getBytes(StandardCharsets.UTF_8))
+              .toList());
 
   private Plurals() {}
 

@@ -111,6 +111,8 @@ final class Variants {
           allowOneTypo(Typos.one(form, false));
         }
       }
+      Dictionary irregular = Plurals.IRREGULAR;
+      oneTypo.getFirst().scan(irregular, true, t -> listIrregular(new String(irregular.term(t), UTF_8), Closeness.ONE_TYPO));
     }
     // As with the word itself, a correction that enough rows have is taken to be the right one.
     if (length >= TWO_TYPOS_LETTERS && corrected < Matches.ENOUGH_ROWS) {

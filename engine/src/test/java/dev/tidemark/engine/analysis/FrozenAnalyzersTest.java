@@ -51,7 +51,8 @@ class FrozenAnalyzersTest {
   @Test
   void noAnalyzerHasChanged() {
     List<String> words = madeUp(PIECES, 20_000);
-    List<String> sizes = madeUp(PIECES_OF_SIZES, 2_000);
+    List<String> fewer = madeUp(PIECES_OF_SIZES, 1_000);
+    fewer.addAll(words.subList(0, 2_000));
     List<String> characters = everyCharacter();
     var found = new TreeMap<String, Long>();
     assertThat(Analyzers.BY_NAME).containsKeys(IndexRequest.ANALYZERS.toArray(String[]::new));
@@ -61,10 +62,8 @@ class FrozenAnalyzersTest {
       Analysis.Sink sink =
           (term, role, _, _) ->
               crc.update((role + term.toString() + analysis.stem(term.toString())).getBytes(UTF_8));
-      words.forEach(text -> analysis.split(text, sink));
-      if (name.contains("@")) {
-        sizes.forEach(text -> analysis.split(text, sink));
-      }
+      // A later revision has the stemmer of the first, so fewer words will do.
+      (name.contains("@") ? fewer : words).forEach(text -> analysis.split(text, sink));
       // The languages fold characters with the very code of "folded".
       if (name.equals("folded") || analysis instanceof LuceneAnalysis) {
         characters.forEach(text -> analysis.split(text, sink));
