@@ -1,6 +1,5 @@
 package dev.tidemark.engine;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.engine.Partial.Ranked;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of some shards that match at one <em>level</em>. A {@code query} has many levels, each

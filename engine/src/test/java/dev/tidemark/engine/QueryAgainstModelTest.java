@@ -51,12 +51,14 @@ class QueryAgainstModelTest {
     random = new SplittableRandom(seed);
     CollectionSpec spec = Samples.spec(List.of(2, 3, 8, 30).get(seed % 4));
     samples = new ShopSamples(random, spec);
-    var rules = new BuildRules(spec.withSynonyms(ShopSamples.SYNONYMS), 0, 1 << 20, 120_000);
+    var rules = new BuildRules(spec, 0, 1 << 20, 120_000);
     try (var opened = new Shelf(Engine.configured(), rules, folder)) {
       shelf = opened;
       for (int step = 0; step < 20; step++) {
         change();
         if (step >= 12 && step % 4 == 0) {
+          shelf.rules =
+              new BuildRules(shelf.spec().withSynonyms(ShopSamples.SYNONYMS), 0, 1 << 20, 120_000);
           shelf.summarize();
         }
         ShardSet some = someShards();
@@ -121,7 +123,8 @@ class QueryAgainstModelTest {
         .as("%s", request)
         .isEqualTo(order.stream().skip(request.offset()).limit(request.limit()).toList());
     assertThat(answer.groups())
-        .isEqualTo(request.groupBy() == null ? null : (long) leaders(request, counted.stream()).size());
+        .isEqualTo(
+            request.groupBy() == null ? null : (long) leaders(request, counted.stream()).size());
     checkCounts(request, answer, counted.stream().map(rows::get).toList());
     answer.hits().forEach(hit -> checkHit(model, hit));
   }

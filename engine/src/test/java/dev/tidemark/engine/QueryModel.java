@@ -1,10 +1,10 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.engine.analysis.Plurals;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.analysis.Analysis;
+import dev.tidemark.engine.analysis.Plurals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -72,7 +72,7 @@ record QueryModel(SearchRequest request) {
         word.length() >= 4
             && Plurals.otherNumber(word).stream()
                 .filter(form -> shortest > 0 || !form.startsWith(word))
-.anyMatch(form -> form.length() >= 4 && edits(form, term) <= 1);
+                .anyMatch(form -> form.length() >= 4 && edits(form, term) <= 1);
     return one || two || ofForm ? 1 : 0;
   }
 

@@ -202,8 +202,7 @@ class QuerySearchTest extends ShelfTest {
   @Test
   void aStartThatManySynonymsShareIsNotRefused() throws IOException {
     shelf.seal(rows("{'id':'lamp','title':'Lamp'}"));
-    useSynonyms(
-        IntStream.range(0, 600).mapToObj(n -> List.of("light" + n, "lamp " + n)).toList());
+    useSynonyms(IntStream.range(0, 600).mapToObj(n -> List.of("light" + n, "lamp " + n)).toList());
     assertThat(ids("{'query':'lamp ligh'}")).containsExactly("lamp");
   }
 

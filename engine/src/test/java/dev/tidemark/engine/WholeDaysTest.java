@@ -54,7 +54,9 @@ class WholeDaysTest extends ShelfTest {
     shelf.seal(
         rows(
             Stream.of("a", "b", "c", "d")
-                .map(id -> "{'id':'%s','brand':'x','_patch':true,'_if':[{%s}]}".formatted(id, filter))
+                .map(
+                    id ->
+                        "{'id':'%s','brand':'x','_patch':true,'_if':[{%s}]}".formatted(id, filter))
                 .toArray(String[]::new)));
     assertThat(passing(Filter.eq("brand", "x"))).isEqualTo(ids);
   }
@@ -62,7 +64,10 @@ class WholeDaysTest extends ShelfTest {
   @Test
   void aListMayHoldAsManyDaysAsOtherValues() {
     List<String> days =
-        LocalDate.of(2024, 2, 29).datesUntil(LocalDate.of(2026, 11, 1)).map(Object::toString).toList();
+        LocalDate.of(2024, 2, 29)
+            .datesUntil(LocalDate.of(2026, 11, 1))
+            .map(Object::toString)
+            .toList();
     assertThat(passing(Filter.in("added", days))).isEqualTo("bcd");
   }
 
@@ -79,6 +84,7 @@ class WholeDaysTest extends ShelfTest {
 
   private String passing(Filter filter) {
     SearchRequest request = SearchRequest.builder().filter(List.of(filter)).build();
-    return String.join("", shelf.search(shelf.slice(), request).hits().stream().map(Hit::id).toList());
+    return String.join(
+        "", shelf.search(shelf.slice(), request).hits().stream().map(Hit::id).toList());
   }
 }

@@ -151,7 +151,9 @@ final class SearchCommand extends ClientCommand {
             Locale.ROOT,
             "%,d found%s%s in version %d, through seal %d.\n",
             answer.total(),
-            answer.groups() == null ? "" : String.format(Locale.ROOT, " in %,d groups", answer.groups()),
+            answer.groups() == null
+                ? ""
+                : String.format(Locale.ROOT, " in %,d groups", answer.groups()),
             switch (Objects.requireNonNullElse(answer.matched(), Matched.ALL_WORDS)) {
               case ALL_WORDS -> "";
               case WITH_TYPOS -> ", allowing for typos,";

@@ -1,7 +1,5 @@
 package dev.tidemark.api;
 
-import java.util.function.UnaryOperator;
-import java.util.function.DoubleUnaryOperator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -9,6 +7,8 @@ import dev.tidemark.model.FieldType;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +139,9 @@ public record Filter(
       throw Checks.bad("filter: field \"" + field + "\" is a boolean, and has no ranges");
     }
     List<Object> listed =
-        in == null ? null : in.stream().filter(v -> !isFraction(on, v)).map(v -> Values.of(on, v)).toList();
+        in == null
+            ? null
+            : in.stream().filter(v -> !isFraction(on, v)).map(v -> Values.of(on, v)).toList();
     boolean never = isFraction(on, eq);
     return new Filter(
         field,

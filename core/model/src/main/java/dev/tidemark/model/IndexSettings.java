@@ -1,8 +1,8 @@
 package dev.tidemark.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
 
 /** How a field's index is built. A change of settings rolls through the live segments. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)

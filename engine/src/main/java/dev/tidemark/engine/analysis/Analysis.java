@@ -1,15 +1,15 @@
 package dev.tidemark.engine.analysis;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.api.Checks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An analyzer. A stored index names the one that built it, so <b>a name's terms never change</b>:
- * new behaviour takes a new revision, as in {@code folded@2}. {@code FrozenAnalyzersTest} fails if an edit or an upgrade of a
- * library changes any.
+ * new behaviour takes a new revision, as in {@code folded@2}. {@code FrozenAnalyzersTest} fails if
+ * an edit or an upgrade of a library changes any.
  */
 public interface Analysis {
   Analysis FOLDED = WordSplitter::split;

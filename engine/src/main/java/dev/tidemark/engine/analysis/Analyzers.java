@@ -74,7 +74,8 @@ final class Analyzers {
    * Snowball's rules need the accents, though: only with them is iluminación a form of
    * iluminaciones ({@code SpellingTest}). So the second revision adds that stem as well.
    */
-  private record Stemmed(Supplier<SnowballStemmer> language, boolean takesEnglishPlurals, boolean second)
+  private record Stemmed(
+      Supplier<SnowballStemmer> language, boolean takesEnglishPlurals, boolean second)
       implements Analysis {
     @Override
     public void split(String text, Sink sink) {
@@ -89,7 +90,9 @@ final class Analyzers {
             String written = role == Role.JOINED ? null : FoldedText.withAccents(text, start, end);
             if (written != null && !written.contentEquals(term)) {
               String stem = FoldedText.of(stem(written)).text();
-              if (!stem.isEmpty() && !stem.contentEquals(term) && !stem.equals(stem(term.toString()))) {
+              if (!stem.isEmpty()
+                  && !stem.contentEquals(term)
+                  && !stem.equals(stem(term.toString()))) {
                 sink.add(stem, Role.STEM, start, end);
               }
             }

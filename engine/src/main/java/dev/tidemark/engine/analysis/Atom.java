@@ -1,6 +1,7 @@
 package dev.tidemark.engine.analysis;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A run of letters, or a number, in a folded text. {@code KX-T450} has three atoms, which make the
  * two <em>words</em> {@code kx} and {@code t450}, and one <em>chain</em>.

@@ -1,7 +1,7 @@
 package dev.tidemark.engine.analysis;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 
 /** Distinct terms as UTF-8, numbered in order of their bytes. */
 public interface Dictionary {

@@ -1,6 +1,5 @@
 package dev.tidemark.engine.analysis;
 
-import org.jspecify.annotations.Nullable;
 import com.ibm.icu.text.FilteredNormalizer2;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.UnicodeSet;
@@ -14,6 +13,7 @@ import org.apache.lucene.analysis.charfilter.MappingCharFilter;
 import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
 import org.apache.lucene.analysis.icu.ICUFoldingFilter;
 import org.apache.lucene.analysis.icu.ICUNormalizer2CharFilter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A text with one spelling for each character, whatever its encoding, width, case or accent.

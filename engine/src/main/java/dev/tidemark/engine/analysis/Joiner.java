@@ -138,7 +138,9 @@ final class Joiner {
 
   /** 1,000 is 1000, and 1,5 is 1.5. */
   static String plainNumber(String number) {
-    return number.indexOf(',') < 0 ? number : number.replace(",", THOUSANDS.matcher(number).matches() ? "" : ".");
+    return number.indexOf(',') < 0
+        ? number
+        : number.replace(",", THOUSANDS.matcher(number).matches() ? "" : ".");
   }
 
   private void add(int from, int to, Role role) {

@@ -47,7 +47,9 @@ public final class Plurals {
   /** The plural of an irregular singular, or the singular of an irregular plural. */
   public static @Nullable String irregular(String word) {
     String other = BY_WORD.getOrDefault(word, BY_ENDING.get(word));
-    for (int cut = SHORTEST_FIRST_PART; other == null && cut <= word.length() - SHORTEST_ENDING; cut++) {
+    for (int cut = SHORTEST_FIRST_PART;
+        other == null && cut <= word.length() - SHORTEST_ENDING;
+        cut++) {
       String ending = BY_ENDING.get(word.substring(cut));
       other = ending == null ? null : word.substring(0, cut) + ending;
     }
@@ -63,13 +65,16 @@ public final class Plurals {
       return List.of(cut(word, 3) + "y", cut(word, 1));
     } else if (word.endsWith("ves")) {
       return List.of(cut(word, 3) + "f", cut(word, 3) + "fe", cut(word, 1));
-    } else if (word.endsWith("es") && (word.endsWith("oes") || SIBILANT.matcher(cut(word, 2)).find())) {
+    } else if (word.endsWith("es")
+        && (word.endsWith("oes") || SIBILANT.matcher(cut(word, 2)).find())) {
       return List.of(cut(word, 2), cut(word, 1));
     } else if (word.endsWith("s") && !word.endsWith("ss")) {
       return List.of(cut(word, 1));
     } else if (word.endsWith("f") || word.endsWith("fe")) {
       return List.of(word.substring(0, word.lastIndexOf('f')) + "ves", word + "s");
-    } else if (word.length() > 1 && word.endsWith("y") && "aeou".indexOf(word.charAt(word.length() - 2)) < 0) {
+    } else if (word.length() > 1
+        && word.endsWith("y")
+        && "aeou".indexOf(word.charAt(word.length() - 2)) < 0) {
       return List.of(cut(word, 1) + "ies");
     }
     return List.of(word + (SIBILANT.matcher(word).find() ? "es" : "s"));

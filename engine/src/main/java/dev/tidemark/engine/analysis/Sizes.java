@@ -6,7 +6,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Finds sizes in folded text: {@code 12x12}, {@code 12" x 12"} and {@code 12 in x 12 in} are one. */
+/**
+ * Finds sizes in folded text: {@code 12x12}, {@code 12" x 12"} and {@code 12 in x 12 in} are one.
+ */
 final class Sizes {
   private static final String NUMBER = "(?<number>\\d{1,9}+(?:[.,]\\d{1,9}+){0,2}+)";
   private static final String UNIT = "(?<unit>mm|cm|m|inches|inch|in|feet|foot|ft)";
@@ -15,20 +17,24 @@ final class Sizes {
   private static final String AXIS = "(?<axis>[whdl])";
 
   private static final Pattern SIDE =
-      Pattern.compile(NUMBER + "(?:[\"']{1,2}| ?" + UNIT + "\\.?)?(?: ?" + AXIS + ")? {0,2}[x*] {0,2}(?=\\d)");
+      Pattern.compile(
+          NUMBER + "(?:[\"']{1,2}| ?" + UNIT + "\\.?)?(?: ?" + AXIS + ")? {0,2}[x*] {0,2}(?=\\d)");
   private static final Pattern LAST_SIDE = Pattern.compile(NUMBER + "(?: ?" + UNIT + "(?![a-z]))?");
   private static final int MOST_SIDES = 4;
 
   /** The x after a side starts within this many characters of it. */
   private static final int LONGEST_SIDE = 40;
 
-  /** A piece of a size that finds it too, as {@code 30} and {@code 30cm} find {@code 30cm x 40cm}. */
+  /**
+   * A piece of a size that finds it too, as {@code 30} and {@code 30cm} find {@code 30cm x 40cm}.
+   */
   record Part(String term, int start, int end) {}
 
   /** It ends with its last number. A unit after that is an atom of its own. */
   record Size(String term, int end, List<Part> parts) {}
 
-  private record Side(String number, @Nullable String unit, @Nullable String axis, int start, int end) {
+  private record Side(
+      String number, @Nullable String unit, @Nullable String axis, int start, int end) {
     static Side of(Matcher found, @Nullable String axis) {
       String number = Joiner.plainNumber(found.group("number"));
       return new Side(number, found.group("unit"), axis, found.start(), found.end("number"));
@@ -46,7 +52,9 @@ final class Sizes {
     var sides = new ArrayList<Side>();
     Matcher side = SIDE.matcher(text);
     int at = start;
-    for (; sides.size() < MOST_SIDES - 1 && side.region(at, text.length()).lookingAt(); at = side.end()) {
+    for (;
+        sides.size() < MOST_SIDES - 1 && side.region(at, text.length()).lookingAt();
+        at = side.end()) {
       sides.add(Side.of(side, side.group("axis")));
     }
     Matcher last = LAST_SIDE.matcher(text).region(at, text.length());

@@ -1,10 +1,10 @@
 package dev.tidemark.engine.analysis;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Atom.Gap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits folded text into {@link Atom atoms}, which {@link Joiner} makes terms of. Unspaced scripts

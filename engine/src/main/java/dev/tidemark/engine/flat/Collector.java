@@ -1,8 +1,8 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.api.WholeDays;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.VectorQuery;
+import dev.tidemark.api.WholeDays;
 import dev.tidemark.engine.FacetCounts;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
@@ -59,7 +59,10 @@ final class Collector {
     }
     query.stats().forEach(field -> ranges.add(new RangeFinder(placeOf(field))));
     String groupBy = query.request().groupBy();
-    grouping = groupBy == null ? null : new GroupCounter(RowsObject.placeOf(query.spec(), groupBy), context.heap);
+    grouping =
+        groupBy == null
+            ? null
+            : new GroupCounter(RowsObject.placeOf(query.spec(), groupBy), context.heap);
     top = new TopHits(context);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
@@ -150,7 +153,15 @@ final class Collector {
   Matches finish(long unfiltered) {
     byId.offerPage(block);
     List<Range> found = ranges.stream().map(RangeFinder::range).toList();
-    return new Matches(level, unfiltered, passed, total, top.fetch(), counts, found, grouping == null ? null : grouping.groups);
+    return new Matches(
+        level,
+        unfiltered,
+        passed,
+        total,
+        top.fetch(),
+        counts,
+        found,
+        grouping == null ? null : grouping.groups);
   }
 
   private void require(Filter filter) {

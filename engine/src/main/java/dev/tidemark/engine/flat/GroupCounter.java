@@ -31,7 +31,9 @@ final class GroupCounter {
 
   /** Adds what has been noted of one segment. */
   void leave(RowsObject rows) {
-    for (int at = seen.nextSetBit(0); at >= 0 && !groups.isPastLimit(); at = seen.nextSetBit(at + 1)) {
+    for (int at = seen.nextSetBit(0);
+        at >= 0 && !groups.isPastLimit();
+        at = seen.nextSetBit(at + 1)) {
       if (groups.add(rows.column(field).values().get(at - 1))) {
         heap.take(Groups.VALUE_BYTES);
       }

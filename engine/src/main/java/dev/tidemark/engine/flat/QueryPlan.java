@@ -116,11 +116,7 @@ final class QueryPlan {
       if (rows != null) {
         Closeness closeness = each.wanted.closeness();
         float factor = share * closeness.share * synonymRarity(each.wanted);
-        add(
-            new Postings(RowSource.scoredAlike(rows), closeness, factor),
-            rows,
-            values,
-            postings);
+        add(new Postings(RowSource.scoredAlike(rows), closeness, factor), rows, values, postings);
       }
       return;
     }

@@ -1,12 +1,12 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.analysis.EnglishForms;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Analysis.Token;
+import dev.tidemark.engine.analysis.EnglishForms;
 import dev.tidemark.engine.analysis.Synonyms;
 import dev.tidemark.engine.flat.Variants.Reach;
 import java.nio.charset.StandardCharsets;
@@ -73,7 +73,8 @@ final class QueryWords {
       } else if (token.role() != Role.STEM) {
         Reach reach = strict ? Reach.STRICT : token.role() == Role.WORD ? Reach.TYPOS : Reach.FORMS;
         boolean unfinished = !strict && token.end() == text.length();
-        wanted.add(one(token, wordsOf(token), variants(token, tokens, analysis, reach, unfinished)));
+        wanted.add(
+            one(token, wordsOf(token), variants(token, tokens, analysis, reach, unfinished)));
       }
     }
     if (!strict) {
@@ -140,7 +141,8 @@ final class QueryWords {
     for (SynonymGuesses.Guess guess : guesses.best()) {
       Wanted phrase =
           phrase(guess.from(), guess.to(), Role.WORD, guess.phrase(), guess.closeness(), analysis);
-      if (!phrase.terms().isEmpty() && termsOf(wanted) + phrase.terms().size() <= Limits.MAX_EXPANSIONS) {
+      if (!phrase.terms().isEmpty()
+          && termsOf(wanted) + phrase.terms().size() <= Limits.MAX_EXPANSIONS) {
         wanted.add(phrase);
       }
     }
@@ -150,7 +152,8 @@ final class QueryWords {
   private Wanted phrase(
       int from, int to, Role role, String phrase, Closeness closeness, Analysis analysis) {
     long bits = (-1L >>> (Long.SIZE - (to - from))) << from;
-    var sought = new Wanted.Sought(words.get(from).start(), words.get(to - 1).end(), bits, role, true);
+    var sought =
+        new Wanted.Sought(words.get(from).start(), words.get(to - 1).end(), bits, role, true);
     List<Token> tokens = analysis.tokens(phrase);
     List<Variants> all =
         tokens.stream()

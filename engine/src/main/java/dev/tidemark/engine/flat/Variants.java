@@ -1,13 +1,12 @@
 package dev.tidemark.engine.flat;
 
-import java.util.regex.Pattern;
-import dev.tidemark.engine.analysis.Plurals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Dictionary;
 import dev.tidemark.engine.analysis.EnglishForms;
+import dev.tidemark.engine.analysis.Plurals;
 import dev.tidemark.engine.analysis.Typos;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +112,12 @@ final class Variants {
         }
       }
       Dictionary irregular = Plurals.IRREGULAR;
-      oneTypo.getFirst().scan(irregular, true, t -> listIrregular(new String(irregular.term(t), UTF_8), Closeness.ONE_TYPO));
+      oneTypo
+          .getFirst()
+          .scan(
+              irregular,
+              true,
+              t -> listIrregular(new String(irregular.term(t), UTF_8), Closeness.ONE_TYPO));
     }
     // As with the word itself, a correction that enough rows have is taken to be the right one.
     if (length >= TWO_TYPOS_LETTERS && corrected < Matches.ENOUGH_ROWS) {

@@ -36,7 +36,20 @@ class FrozenAnalyzersTest {
           entry("spanish", 3721163471L),
           entry("standard", 1805993720L),
           entry("swedish", 4162606601L),
-          entry("whitespace", 2902553051L));
+          entry("whitespace", 2902553051L),
+          entry("danish@2", 3038762443L),
+          entry("dutch@2", 1996330652L),
+          entry("english_folded@2", 3969220875L),
+          entry("finnish@2", 2549857258L),
+          entry("folded@2", 4228795799L),
+          entry("french@2", 1927150305L),
+          entry("german@2", 2277609097L),
+          entry("italian@2", 1283859563L),
+          entry("norwegian@2", 2947518322L),
+          entry("portuguese@2", 3752438213L),
+          entry("russian@2", 2999130375L),
+          entry("spanish@2", 1925234015L),
+          entry("swedish@2", 166297573L));
 
   private static final List<String> PIECES =
       List.of(

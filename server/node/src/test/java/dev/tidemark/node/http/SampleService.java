@@ -118,7 +118,7 @@ class SampleService implements HttpService {
           ShardView.of(ShardSet.all(2), "n1", PIECES),
           Map.of("price", new Stats(12.5, 12.5), "rev", new Stats(null, null)),
           SearchResponse.Matched.WITH_TYPOS,
- 1L);
+          1L);
 
   /** Each call, search, or write's key and body. */
   final List<Object> asked = new CopyOnWriteArrayList<>();
