@@ -1,0 +1,151 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.sim.reference.Feature;
+import dev.tidemark.sim.reference.Request;
+import dev.tidemark.sim.reference.Trial;
+import dev.tidemark.sim.reference.Verdict;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One trial of the model-based test in the simulator: a round under faults with a backup in it, a
+ * restore, and a shorter round.
+ */
+public final class ModelRun {
+  /**
+   * What cannot exist here. A model row has no values, so nothing filters it, and it stands for
+   * many real rows, so no share of rows can be foretold.
+   */
+  private static final Set<Feature> ABSENT =
+      Set.of(Feature.CONDITIONS, Feature.ADDED_VALUES, Feature.ROW_SHARES);
+
+  /** All but the loss of objects, which only an operator can mend. */
+  private static final List<Faults.Kind> FAULTS =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Faults.Kind.LOST_OBJECT, Faults.Kind.CLOCK_JUMP)));
+
+  private static final long MB = 1 << 20;
+  private static final long FAULTY_MS = 20_000;
+  private static final long ROUND_LIMIT_MS = 600_000;
+
+  private final long seed;
+  private final Dice dice;
+  private final Simulation sim;
+  private final Trial trial;
+  private final SimDriver driver;
+  private final Faults faults;
+  private CatalogImage backup = new Catalog().image();
+  private int backUpAtCall;
+
+  private ModelRun(long seed, Set<Feature> features) {
+    this.seed = seed;
+    dice = new Dice(seed);
+    sim = new Simulation(dice, PlannerSettings.DEFAULTS);
+    var possible = EnumSet.allOf(Feature.class);
+    possible.removeIf(feature -> !features.contains(feature) || ABSENT.contains(feature));
+    trial = new Trial(seed, possible);
+    driver = new SimDriver(sim, trial);
+    faults = new Faults(sim);
+  }
+
+  /** Runs one seed. {@code tracer}, if there is one, is given a line for all that happens. */
+  public static Verdict run(long seed, Set<Feature> features, @Nullable Consumer<String> tracer) {
+    var run = new ModelRun(seed, features);
+    run.sim.tracer = tracer;
+    try {
+      run.run();
+    } catch (RuntimeException | AssertionError e) {
+      var trace = new StringWriter();
+      e.printStackTrace(new PrintWriter(trace));
+      return run.trial.abandon(String.join("\n", trace.toString().lines().limit(6).toList()));
+    }
+    return run.trial.check(SimReads::shown);
+  }
+
+  private void run() {
+    for (int nodes = dice.between(2, 4); nodes > 0; nodes--) {
+      sim.addNode(256 * MB);
+    }
+    sim.addWorker();
+    sim.store.slow = dice.chance(0.5);
+    sim.clock.run(300);
+    backUpAtCall = dice.between(5, 45);
+    round(Trial.FIRST_BURSTS);
+    restore();
+    round(Trial.LATER_BURSTS);
+  }
+
+  private void round(int bursts) {
+    trial.beginRound(bursts);
+    long healAtMs = sim.clock.nowMs() + FAULTY_MS;
+    var over = new boolean[1];
+    long faultGapMs = dice.spread(200, 10_000);
+    sim.repeatUntil(
+        () -> over[0] || sim.clock.nowMs() >= healAtMs,
+        faultGapMs,
+        () -> faults.inject(dice.pick(FAULTS)));
+    int thinkMs = (int) dice.spread(1, 500);
+    for (int user = 0; user < Trial.USERS; user++) {
+      act(user, thinkMs);
+    }
+    sim.await(ROUND_LIMIT_MS, () -> trial.isRoundOver() ? null : "the calls of seed " + seed);
+    over[0] = true;
+    faults.heal();
+  }
+
+  private void act(int user, int thinkMs) {
+    if (trial.isRoundOver()) {
+      return;
+    }
+    Runnable later = () -> sim.clock.after(dice.between(1, thinkMs), () -> act(user, thinkMs));
+    Request request = trial.next(user);
+    if (request == null) {
+      sim.clock.after(10, later);
+      return;
+    }
+    if (trial.calls() >= backUpAtCall) {
+      backUpAtCall = Integer.MAX_VALUE;
+      Runnable end = trial.beginBackup();
+      backup = sim.log.catalog.image();
+      end.run();
+    }
+    sim.trace("user", request::toString);
+    driver.make(
+        request,
+        reply -> {
+          sim.trace("user", () -> request + " -> " + reply);
+          trial.end(request, reply, true);
+          later.run();
+        });
+  }
+
+  /** The processes start again on empty disks, with a store that has only the backup's files. */
+  private void restore() {
+    sim.trace("operator", () -> "restores the backup");
+    sim.clock.run(1_000);
+    sim.servers().forEach(SimProcess::crash);
+    driver.sealer.crash();
+    sim.client.crash();
+    sim.clock.run(60_000);
+    sim.history.stop();
+    sim.nodes.forEach(node -> node.disk.clear());
+    sim.store.delete(sim.store.files());
+    backup.collections().stream()
+        .flatMap(state -> Restore.essence(state).files().stream())
+        .forEach(sim.store::restoreFile);
+    long base = Restore.base(sim.clock.nowMs());
+    sim.log.catalog = new Catalog(Restore.into(new Catalog().image(), backup, base));
+    sim.servers().forEach(SimProcess::start);
+    driver.sealer.start();
+    sim.client.start();
+    trial.restored();
+  }
+}
