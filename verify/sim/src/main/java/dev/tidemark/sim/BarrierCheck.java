@@ -169,7 +169,7 @@ final class BarrierCheck {
   private void check(String collection, String entry, List<Long> routes) {
     CollectionState state = sim.log.catalog.collection(collection).orElse(null);
 
-    if (state == null || !sim.node(entry).up()) {
+    if (state == null || !sim.node(entry).up() || sim.restored) {
       return;
     }
     Watch watch = watch(collection);

@@ -127,7 +127,9 @@ final class Log {
 
   private void commit(Batch batch, Consumer<Boolean> outcome) {
     boolean accepted = catalog.apply(batch);
-    if (accepted) {
+    if (accepted && sim.restored) {
+      batch.records().forEach(record -> sim.trace("log", record::toString));
+    } else if (accepted) {
       batch.records().forEach(sim.history::committed);
     }
     outcome.accept(accepted);

@@ -135,7 +135,7 @@ public final class ModelRun {
     driver.sealer.crash();
     sim.client.crash();
     sim.clock.run(60_000);
-    sim.history.stop();
+    sim.restored = true;
     sim.nodes.forEach(node -> node.disk.clear());
     sim.store.delete(sim.store.files());
     backup.collections().stream()

@@ -166,7 +166,11 @@ final class SimDriver {
     /** An opaque one has a field too, since the model engine builds indexes only for fields. */
     private CollectionSpec created(Action.Create create) {
       Map<String, IndexSettings> indexes =
-          Map.of(Schema.TITLE, new IndexSettings.Text(Schema.DEFAULT_ANALYZER));
+          Map.of(
+              Schema.TITLE,
+              create.opaque()
+                  ? new IndexSettings.Opaque("")
+                  : new IndexSettings.Text(Schema.DEFAULT_ANALYZER));
       var spec = new CollectionSpec(name, 0, create.shards(), 2, fields(Schema.FIRST), indexes);
       return create.opaque()
           ? spec.withEngine("list").withSettings("")

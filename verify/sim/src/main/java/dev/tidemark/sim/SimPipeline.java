@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
@@ -64,8 +65,8 @@ final class SimPipeline {
     return switch (action) {
       case Action.Write write -> {
         Change.Seal seal = sim.engine.seal(rules, offer(collection, write));
-        name(seal.segments(), write.lines().getFirst().values().getOrDefault(Schema.FILE, ""));
-        yield seal;
+        String file = write.lines().getFirst().values().getOrDefault(Schema.FILE, "");
+        yield new Change.Seal(uploaded(rules, seal.segments(), file));
       }
       case Action.Merge merge -> {
         List<Piece> inputs = named(merge.inputs(), pieces);
@@ -84,10 +85,9 @@ final class SimPipeline {
   private Change compact(BuildRules rules, List<Piece> inputs, String output) {
     List<Content> outputs =
         sim.engine.fold(rules.withEdits(true), inputs.stream().map(Piece::segment).toList()).outputs();
-    name(outputs, output);
     return new Change.Compact(
         inputs.stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
-        outputs,
+        uploaded(rules, outputs, output),
         false);
   }
 
@@ -97,11 +97,25 @@ final class SimPipeline {
     }
     Change.Swap swap = sim.engine.rebuild(rules, pieces.getLast().segment(), Schema.TITLE);
     names.put(swap.index().object(), index);
-    return swap;
+    Index built = swap.index();
+    return new Change.Swap(
+        swap.segment(), new Index(built.field(), built.settings(), charged(rules, built.object())));
   }
 
-  private void name(List<Content> segments, String name) {
+  /** An opaque file has a name in the model, a declared charge and, to begin with, no index. */
+  private List<Content> uploaded(BuildRules rules, List<Content> segments, String name) {
+    if (!rules.spec().opaque()) {
+      return segments;
+    }
     segments.forEach(content -> names.put(content.rows(), name));
+    return segments.stream()
+        .map(it -> new Content(it.shards(), 0, 0, charged(rules, it.rows()), List.of()))
+        .toList();
+  }
+
+  private static StoredObject charged(BuildRules rules, StoredObject object) {
+    long charge = rules.spec().opaque() ? object.charge() : 0;
+    return new StoredObject(object.file(), object.offset(), object.length(), 0, null, charge);
   }
 
   private List<Piece> named(List<String> wanted, List<Piece> pieces) {

@@ -15,11 +15,14 @@ import dev.tidemark.sim.reference.Action;
 import dev.tidemark.sim.reference.Reply;
 import dev.tidemark.sim.reference.Schema;
 import dev.tidemark.sim.reference.Table;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +48,14 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
     return Map.of("from", String.valueOf(row.write()));
   }
 
+  /** The status is what says 404, since a simulated node does not ask where a collection is. */
   void read(Action.Read read, Outcome<Reply> outcome) {
-    if (read == Action.Read.READ_SERVED) {
-      search(0, answer -> replyOf(answer, null), outcome);
-      return;
-    }
     sim.client.call(
         new Call.Status(name),
         status -> {
-          if (read == Action.Read.READ_SETTLED && status.state() != State.SETTLED) {
+          if (read == Action.Read.READ_SERVED) {
+            search(0, answer -> replyOf(answer, null), outcome);
+          } else if (read == Action.Read.READ_SETTLED && status.state() != State.SETTLED) {
             outcome.refused().accept(notYet("it has not settled: " + status.waits()));
           } else {
             search(status.saved(), answer -> replyOf(answer, status), outcome);
@@ -68,16 +70,25 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
 
   private void search(
       long minChange, Function<Answer<SimSearch.Found>, Reply> reply, Outcome<Reply> outcome) {
-    var first = new SimRelay.FirstAnswer<>(outcome).replyTo(sim.client, sim.client);
+    var ended = new AtomicBoolean();
     var search =
         new SimSearch(sim, sim.dice.pick(sim.nodes), name, new Read.Current(null, minChange, false));
-    search.then = answer -> first.done().accept(reply.apply(answer));
-    search.otherwise = first.refused();
+    search.then =
+        answer -> {
+          if (!ended.getAndSet(true)) {
+            outcome.done().accept(reply.apply(answer));
+          }
+        };
+    Consumer<TidemarkException> refuse =
+        why -> {
+          if (!ended.getAndSet(true)) {
+            outcome.refused().accept(why);
+          }
+        };
+    search.otherwise = refuse;
     search.start();
-    for (long waitMs = 1; waitMs <= 3; waitMs++) {
-      long limitMs = search.entry.up() ? waitMs * SEARCH_LIMIT_MS : waitMs;
-      sim.clock.after(limitMs, () -> first.refused().accept(notYet("no answer came")));
-    }
+    long limitMs = search.entry.up() ? SEARCH_LIMIT_MS : 1;
+    sim.clock.after(limitMs, () -> refuse.accept(notYet("no answer came")));
   }
 
   private static TidemarkException notYet(String why) {
@@ -90,7 +101,7 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
     var rows = new TreeMap<String, Map<String, String>>();
     for (Part<SimSearch.Found> part : answer.parts()) {
       List<Piece> pieces = part.found().pieces();
-      for (IdWrites writes : sim.engine.byId(shards, pieces)) {
+      for (IdWrites writes : byId(shards, pieces)) {
         Row row = writes.outcome();
         if (row != null && !row.delete() && part.views().shards().contains(row.shard(shards))) {
           rows.put(SimPipeline.id(row.id()), opaque ? fileOf(row, pieces) : valuesOf(row));
@@ -107,6 +118,20 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
         rows,
         null,
         status != null && describes ? statusOf(status, answer.version(), opaque) : null);
+  }
+
+  private Collection<IdWrites> byId(int shards, List<Piece> pieces) {
+    var byId = new TreeMap<Integer, IdWrites>();
+    for (Piece piece : pieces) {
+      for (Row stored : sim.engine.rows(piece.content())) {
+        if (piece.shards().contains(stored.shard(shards))) {
+          long seal = stored.seal() == 0 ? piece.segment().change() : stored.seal();
+          byId.computeIfAbsent(stored.id(), _ -> new IdWrites())
+              .add(stored.as(stored.mark(), seal), piece);
+        }
+      }
+    }
+    return byId.values();
   }
 
   private Map<String, String> fileOf(Row row, List<Piece> pieces) {

@@ -41,6 +41,10 @@ final class SimSearch implements Caller<SimSearch.Found> {
 
   Consumer<Answer<Found>> then = _ -> {};
 
+  /** Judges a refusal, in place of the rule that it must be retryable. */
+  @Nullable Consumer<TidemarkException> otherwise;
+
+
   SimNode entry;
   @Nullable Answer<Found> answer;
   @Nullable TidemarkException refusal;
@@ -129,7 +133,9 @@ final class SimSearch implements Caller<SimSearch.Found> {
         () -> {
           checkEndsOnce();
           answer = given;
-          sim.history.answered(this, given);
+          if (!sim.restored) {
+            sim.history.answered(this, given);
+          }
           sim.tally.answers++;
           then.accept(given);
         });
@@ -147,7 +153,9 @@ final class SimSearch implements Caller<SimSearch.Found> {
           sim.tally.refusals++;
           boolean gone = why.code() == ErrorCode.NOT_FOUND && sim.history.mayBeAbsent(collection);
           boolean expired = why.code() == ErrorCode.CURSOR_EXPIRED && read instanceof Read.NextPage;
-          if (!why.code().retryable() && !gone && !expired) {
+          if (otherwise != null) {
+            otherwise.accept(why);
+          } else if (!why.code().retryable() && !gone && !expired) {
             throw why;
           }
         });

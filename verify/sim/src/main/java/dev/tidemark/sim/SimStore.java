@@ -47,8 +47,14 @@ final class SimStore {
   }
 
   void delete(List<String> doomed) {
-    sim.history.deleting(doomed);
+    if (!sim.restored) {
+      sim.history.deleting(doomed);
+    }
     doomed.forEach(files::remove);
+  }
+
+  void restoreFile(String file) {
+    files.add(file);
   }
 
   void lose(StoredObject object) {

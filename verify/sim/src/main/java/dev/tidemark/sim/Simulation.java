@@ -44,6 +44,9 @@ final class Simulation {
   /** Is given a line for everything that happens. */
   @Nullable Consumer<String> tracer;
 
+  /** After a restore, the log does not follow from what {@link #history} has read of it. */
+  boolean restored;
+
   Costs costs = Costs.FREE;
   Tally tally = new Tally();
   private long lastId;

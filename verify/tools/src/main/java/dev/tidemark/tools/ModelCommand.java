@@ -1,5 +1,6 @@
 package dev.tidemark.tools;
 
+import dev.tidemark.sim.ModelRun;
 import dev.tidemark.sim.reference.Feature;
 import dev.tidemark.sim.reference.Verdict;
 import dev.tidemark.tools.model.ProcessRun;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,6 +31,8 @@ final class ModelCommand implements Callable<Integer> {
   /** How many trials share one cluster of real processes. */
   private static final int SIDE_BY_SIDE = 24;
 
+  private static final int SIMULATED_AT_ONCE = 500;
+
   @Spec CommandSpec command;
 
   @Option(names = "--seed", description = "The first seed (default: ${DEFAULT-VALUE}).")
@@ -38,6 +43,9 @@ final class ModelCommand implements Callable<Integer> {
 
   @Option(names = "--seconds", description = "Start none after this (default: ${DEFAULT-VALUE}).")
   int seconds = 60;
+
+  @Option(names = "--trace", description = "Simulate one seed, and print all that happens in it.")
+  boolean trace;
 
   @Option(names = "--processes", description = "Run on real processes, not in the simulator.")
   boolean processes;
@@ -77,7 +85,7 @@ final class ModelCommand implements Callable<Integer> {
     var calls = new TreeMap<String, Long>();
     long ran = 0;
     long failed = 0;
-    while (ran < seeds && Instant.now().isBefore(end)) {
+    while (ran < (trace ? 1 : seeds) && Instant.now().isBefore(end)) {
       for (Verdict verdict : run(seed + ran, seeds - ran, features)) {
         ran++;
         verdict.calls().forEach((kind, count) -> calls.merge(kind, count, Long::sum));
@@ -98,6 +106,13 @@ final class ModelCommand implements Callable<Integer> {
 
   private List<Verdict> run(long first, long most, Set<Feature> features)
       throws IOException, InterruptedException, ExecutionException {
+    if (!processes) {
+      Consumer<String> tracer = trace ? command.commandLine().getOut()::println : null;
+      return LongStream.range(first, first + (trace ? 1 : Math.min(most, SIMULATED_AT_ONCE)))
+          .parallel()
+          .mapToObj(each -> ModelRun.run(each, features, tracer))
+          .toList();
+    }
     List<String> tidemark =
         launcher == null ? ProcessRun.ownLauncher() : List.of(launcher.toAbsolutePath().toString());
     return new ProcessRun(tidemark, dir, features, Duration.ofSeconds(patience))

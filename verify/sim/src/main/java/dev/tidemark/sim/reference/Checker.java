@@ -129,17 +129,17 @@ final class Checker {
     }
     // The call to blame is the first to end that no order has room for.
     int stuck = visited.stream().mapToInt(visit -> visit.taken.nextClearBit(0)).max().orElseThrow();
-    for (int at = stuck; at < steps.size(); at++) {
+    List<Visit> ends = visited.stream().filter(end -> end.taken.nextClearBit(0) == stuck).toList();
+    var placed = new BitSet();
+    ends.forEach(end -> placed.or(end.taken));
+    // If it was never due, a call with a lower change number is in its way.
+    for (int at = stuck; at < steps.size(); at = placed.nextClearBit(at + 1)) {
       int blamed = at;
       Event event = steps.get(at).event;
       Optional<String> why =
-          visited.stream()
-              .filter(visit -> visit.taken.nextClearBit(0) == stuck && isDue(blamed, visit.taken))
-              .filter(
-                  _ ->
-                      visited.stream()
-                          .noneMatch(visit -> blamed != stuck && visit.taken.get(blamed)))
-              .map(visit -> explain(event, visit.state))
+          ends.stream()
+              .filter(end -> isDue(blamed, end.taken))
+              .map(end -> explain(event, end.state))
               .min(Comparator.comparingInt(String::length));
       if (why.isPresent()) {
         return Failure.of(event, why.get());

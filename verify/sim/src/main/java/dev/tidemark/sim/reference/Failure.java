@@ -20,11 +20,12 @@ public record Failure(Event event, String why) {
             .filter(each -> !(each.action() instanceof Action.Read))
             .filter(each -> each.reply().code() == Reply.Code.DONE || each.overlaps(event))
             .toList();
-    int left = Math.max(0, before.size() - SHOWN_CALLS);
+    return lastOf(before) + event + "\n   ^ " + why;
+  }
+
+  static String lastOf(List<Event> events) {
+    int left = Math.max(0, events.size() - SHOWN_CALLS);
     return (left == 0 ? "" : "   ... " + left + " earlier calls\n")
-        + before.stream().skip(left).map(each -> each + "\n").collect(Collectors.joining())
-        + event
-        + "\n   ^ "
-        + why;
+        + events.stream().skip(left).map(each -> each + "\n").collect(Collectors.joining());
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.sim.reference;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,8 +20,7 @@ public final class Schema {
 
   public static final String INDEX = "index";
 
-  /** The order in which a definition lists the fields that it has. */
-  public static final List<String> ORDER = List.of(TITLE, STOCK, BY, COLOUR, NOTE);
+  private static final List<String> ORDER = List.of(TITLE, STOCK, BY, COLOUR, NOTE);
 
   /** The types of a new collection's fields. */
   public static final Map<String, String> FIRST = Map.of(TITLE, "text", STOCK, "long", BY, "long");
@@ -38,4 +38,11 @@ public final class Schema {
   static final List<String> THINGS = List.of(QUERY, "divan", "lamp", "settee");
 
   private Schema() {}
+
+  /** The fields in the order in which every definition lists them. */
+  public static Map<String, String> inOrder(Map<String, String> fields) {
+    var ordered = new LinkedHashMap<String, String>();
+    ORDER.stream().filter(fields::containsKey).forEach(name -> ordered.put(name, fields.get(name)));
+    return ordered;
+  }
 }

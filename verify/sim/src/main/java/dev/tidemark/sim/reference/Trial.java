@@ -183,10 +183,18 @@ public final class Trial {
    */
   public Verdict check(BiFunction<String, Table.Row, Map<String, String>> shown) {
     List<Event> events = history();
+    return verdict(Checker.check(events, shown).map(why -> why.describe(events)).orElse(null));
+  }
+
+  /** For a trial that the driver could not finish. */
+  public Verdict abandon(String why) {
+    return verdict(Failure.lastOf(history()) + "   ^ " + why);
+  }
+
+  private Verdict verdict(@Nullable String failure) {
     var calls = new TreeMap<String, Long>();
-    events.forEach(event -> calls.merge(event.kind(), 1L, Long::sum));
+    history().forEach(event -> calls.merge(event.kind(), 1L, Long::sum));
     String title = "seed %d, with %s:\n".formatted(seed, generator.features);
-    return new Verdict(
-        calls, Checker.check(events, shown).map(why -> title + why.describe(events)).orElse(null));
+    return new Verdict(calls, failure == null ? null : title + failure);
   }
 }

@@ -22,7 +22,7 @@ final class Bodies {
     return of(
         create.opaque()
             ? Map.of("shards", create.shards(), "engine", ListEngine.NAME, "settings", Map.of())
-            : Map.of("shards", create.shards(), "fields", inOrder(Schema.FIRST)));
+            : Map.of("shards", create.shards(), "fields", Schema.inOrder(Schema.FIRST)));
   }
 
   static String draft(Action.CreateDraft draft) {
@@ -33,7 +33,7 @@ final class Bodies {
       body.put("shards", draft.shards());
     }
     if (draft.fields() != null) {
-      body.put("fields", inOrder(draft.fields()));
+      body.put("fields", Schema.inOrder(draft.fields()));
     }
     if (draft.analyzer() != null) {
       body.put("indexes", Map.of(Schema.TITLE, Map.of("analyzer", draft.analyzer())));
@@ -50,12 +50,6 @@ final class Bodies {
       body.put("min_rows_share", 0);
     }
     return of(body);
-  }
-
-  private static Map<String, String> inOrder(Map<String, String> fields) {
-    var ordered = new LinkedHashMap<String, String>();
-    Schema.ORDER.stream().filter(fields::containsKey).forEach(f -> ordered.put(f, fields.get(f)));
-    return ordered;
   }
 
   static List<Map<String, Object>> filter(Line.Condition condition) {
