@@ -30,7 +30,8 @@ public final class ModelRun {
 
   /** All but the loss of objects, which only an operator can mend. */
   private static final List<Faults.Kind> FAULTS =
-      List.copyOf(EnumSet.complementOf(EnumSet.of(Faults.Kind.LOST_OBJECT, Faults.Kind.CLOCK_JUMP)));
+      List.copyOf(
+          EnumSet.complementOf(EnumSet.of(Faults.Kind.LOST_OBJECT, Faults.Kind.CLOCK_JUMP)));
 
   private static final long MB = 1 << 20;
   private static final long FAULTY_MS = 20_000;

@@ -147,7 +147,11 @@ final class SimDriver {
           spec ->
               guarded(
                   new Call.CreateDraft(
-                      owner, name, redefines ? layout(draft, spec) : null, draft.copy(), draft.follow()));
+                      owner,
+                      name,
+                      redefines ? layout(draft, spec) : null,
+                      draft.copy(),
+                      draft.follow()));
       this.<BuildRules>repeat(
           outcome -> call(new Call.Describe(owner), outcome), rules -> create.accept(rules.spec()));
     }

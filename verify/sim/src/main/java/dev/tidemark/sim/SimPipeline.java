@@ -76,7 +76,8 @@ final class SimPipeline {
       case Action.Rewrite rewrite when rewrite == Action.Rewrite.PIPELINE_SWAP ->
           swap(rules, pieces, "");
       default -> {
-        List<Piece> whole = pieces.stream().filter(p -> p.equals(Piece.whole(p.segment()))).toList();
+        List<Piece> whole =
+            pieces.stream().filter(p -> p.equals(Piece.whole(p.segment()))).toList();
         yield whole.isEmpty() ? null : compact(rules, whole, "");
       }
     };
@@ -84,7 +85,9 @@ final class SimPipeline {
 
   private Change compact(BuildRules rules, List<Piece> inputs, String output) {
     List<Content> outputs =
-        sim.engine.fold(rules.withEdits(true), inputs.stream().map(Piece::segment).toList()).outputs();
+        sim.engine
+            .fold(rules.withEdits(true), inputs.stream().map(Piece::segment).toList())
+            .outputs();
     return new Change.Compact(
         inputs.stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
         uploaded(rules, outputs, output),

@@ -72,7 +72,8 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
       long minChange, Function<Answer<SimSearch.Found>, Reply> reply, Outcome<Reply> outcome) {
     var ended = new AtomicBoolean();
     var search =
-        new SimSearch(sim, sim.dice.pick(sim.nodes), name, new Read.Current(null, minChange, false));
+        new SimSearch(
+            sim, sim.dice.pick(sim.nodes), name, new Read.Current(null, minChange, false));
     search.then =
         answer -> {
           if (!ended.getAndSet(true)) {

@@ -44,7 +44,6 @@ final class SimSearch implements Caller<SimSearch.Found> {
   /** Judges a refusal, in place of the rule that it must be retryable. */
   @Nullable Consumer<TidemarkException> otherwise;
 
-
   SimNode entry;
   @Nullable Answer<Found> answer;
   @Nullable TidemarkException refusal;

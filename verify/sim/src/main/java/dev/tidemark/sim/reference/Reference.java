@@ -174,7 +174,10 @@ final class Reference {
           case Action.Merge merge -> view.after(merge);
           case Action.Swap swap -> view.after(swap);
         };
-    if (next == null || !refusals.isEmpty()) {
+    if (next == null && edit instanceof Action.Swap) {
+      // Its file is in current until what replaces it is served, and the index then goes with it.
+      return List.of(done(setting(live)));
+    } else if (next == null || !refusals.isEmpty()) {
       return refusals;
     }
     Draft draft = saved.drafts().get(request.draft());
