@@ -1,10 +1,9 @@
 package dev.tidemark.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,12 @@ public record Version(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition) {
   public Version {
     views = List.copyOf(views);
-    pieces = List.copyOf(pieces);
+    pieces = Pieces.of(pieces);
+  }
+
+  /** Its {@link #pieces}, with their sums, and as a base for another version's. */
+  public Pieces all() {
+    return (Pieces) pieces;
   }
 
   public Version(long number, long through, List<Long> views, List<Piece> pieces) {
@@ -64,7 +68,7 @@ public record Version(
 
   /** See {@link Content#isSummary}. */
   public Optional<Piece> summary() {
-    return pieces.stream().filter(Piece::isSummary).findAny();
+    return Optional.ofNullable(all().summary());
   }
 
   /** What {@code shards} read, each piece cut down to those shards. */
@@ -72,62 +76,24 @@ public record Version(
     return Piece.cutTo(shards, pieces);
   }
 
-  /** Its pieces that {@code other} lacks or has in another form. */
+  /** Its pieces that {@code other} lacks or has in another form. It costs only their difference. */
   public List<Piece> piecesNotIn(@Nullable Version other) {
-    if (other == null) {
-      return pieces;
-    }
-    var result = new ArrayList<Piece>();
-    int at = 0;
-    for (Piece piece : pieces) {
-      // Versions mostly share the very same pieces, which are then passed over without being read.
-      while (at < other.pieces.size() && isBefore(other.pieces.get(at), piece)) {
-        at++;
-      }
-      if (at < other.pieces.size() && Objects.equals(other.pieces.get(at), piece)) {
-        at++;
-      } else {
-        result.add(piece);
-      }
-    }
-    return result;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Only a short cut.
-  private static boolean isBefore(Piece a, Piece b) {
-    return a != b && a.id() < b.id();
+    return other == null ? pieces : all().notIn(other.all());
   }
 
   /** Whether any of its segments has {@link Content#editCount edits}. */
   public boolean hasEdits() {
-    for (Piece piece : pieces) {
-      if (piece.content().editCount() > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  public Optional<Piece> piece(long segmentId) {
-    int at = indexOf(segmentId);
-    return at < 0 ? Optional.empty() : Optional.of(pieces.get(at));
+    return all().hasEdits();
   }
 
   /** Where a segment is among {@link #pieces}, or a negative number. */
   public int indexOf(long segmentId) {
-    int low = 0;
-    int high = pieces.size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      long id = pieces.get(middle).id();
-      if (id == segmentId) {
-        return middle;
-      } else if (id < segmentId) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return -1;
+    return piece(segmentId)
+        .map(it -> Collections.binarySearch(pieces, it, Comparator.comparingLong(Piece::id)))
+        .orElse(-1);
+  }
+
+  public Optional<Piece> piece(long segmentId) {
+    return Optional.ofNullable(all().find(segmentId));
   }
 }

@@ -3,11 +3,11 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Pieces;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  */
 public record Step(Version version, List<Long> changes) {
   public static Step from(Version base, long number, List<Waiting> changes) {
-    var pieces = new ArrayList<>(base.pieces());
+    Pieces pieces = base.all();
     long through = base.through();
     ShardSet changed = ShardSet.EMPTY;
     var views = new ArrayList<>(base.views());
@@ -26,34 +26,34 @@ public record Step(Version version, List<Long> changes) {
       switch (change) {
         case Waiting.Seal(long seal, var _, Transfer edition) when edition != null -> {
           through = seal;
-          pieces.clear();
+          pieces = Pieces.NONE;
           views = new ArrayList<>(Collections.nCopies(edition.spec().shards(), number));
         }
         case Waiting.Seal seal -> through = seal.number();
         case Waiting.Compaction compaction -> {
           for (Change.Input input : compaction.inputs()) {
-            edit(
-                pieces,
-                base.indexOf(input.segment()),
-                piece -> new Piece(piece.segment(), piece.shards().minus(input.shards())));
+            pieces =
+                edit(
+                    pieces,
+                    input.segment(),
+                    piece -> new Piece(piece.segment(), piece.shards().minus(input.shards())));
             changed = changed.union(input.shards());
           }
         }
         case Waiting.Swap swap -> {
-          edit(
-              pieces,
-              base.indexOf(swap.segment()),
-              piece -> new Piece(piece.segment().with(swap.index()), piece.shards()));
+          pieces =
+              edit(
+                  pieces,
+                  swap.segment(),
+                  piece -> new Piece(piece.segment().with(swap.index()), piece.shards()));
           changed = changed.union(swap.shards());
         }
       }
       for (Piece piece : change.pieces()) {
-        pieces.add(piece);
+        pieces = piece.shards().isEmpty() ? pieces : pieces.with(piece);
         changed = changed.union(piece.shards());
       }
     }
-    pieces.removeIf(piece -> piece.shards().isEmpty());
-    pieces.sort(Comparator.comparingLong(Piece::id));
 
     Long name = number;
     for (int shard = changed.first(); shard >= 0; shard = changed.next(shard + 1)) {
@@ -75,9 +75,12 @@ public record Step(Version version, List<Long> changes) {
         changes);
   }
 
-  private static void edit(List<Piece> pieces, int at, UnaryOperator<Piece> change) {
-    if (at >= 0) {
-      pieces.set(at, change.apply(pieces.get(at)));
+  private static Pieces edit(Pieces pieces, long segment, UnaryOperator<Piece> change) {
+    Piece old = pieces.find(segment);
+    if (old == null) {
+      return pieces;
     }
+    Piece edited = change.apply(old);
+    return edited.shards().isEmpty() ? pieces.without(segment) : pieces.with(edited);
   }
 }

@@ -3,10 +3,8 @@ package dev.tidemark.core.protocol;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.Definition;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Pieces;
 import dev.tidemark.model.Version;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +46,7 @@ public record VersionDelta(
     List<Long> removed =
         base.piecesNotIn(version).stream()
             .map(Piece::id)
-            .filter(id -> version.indexOf(id) < 0)
+            .filter(id -> version.piece(id).isEmpty())
             .toList();
     return new VersionDelta(
         base.number(),
@@ -71,16 +69,12 @@ public record VersionDelta(
     if (from == null) {
       return new Version(number, through, views, put, definition);
     }
-    // The pieces that stay are copied, and never read.
-    var pieces = new ArrayList<>(from.pieces());
-    removed.reversed().forEach(id -> pieces.remove(from.indexOf(id)));
+    Pieces pieces = from.all();
+    for (long id : removed) {
+      pieces = pieces.without(id);
+    }
     for (Piece piece : put) {
-      int at = Collections.binarySearch(pieces, piece, Comparator.comparingLong(Piece::id));
-      if (at >= 0) {
-        pieces.set(at, piece);
-      } else {
-        pieces.add(-at - 1, piece);
-      }
+      pieces = pieces.with(piece);
     }
     return new Version(
         number, through, views, pieces, definition == null ? from.definition() : definition);

@@ -81,7 +81,7 @@ public final class PinReclaimer {
   private List<Long> holdersOf(List<Piece> pieces, Version later) {
     return collection.state().superseded().stream()
         .filter(version -> version.number() < later.number())
-        .filter(version -> pieces.stream().anyMatch(piece -> version.indexOf(piece.id()) >= 0))
+        .filter(version -> pieces.stream().anyMatch(piece -> version.piece(piece.id()).isPresent()))
         .map(Version::number)
         .toList();
   }
