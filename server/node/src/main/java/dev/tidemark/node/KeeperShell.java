@@ -60,7 +60,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   /** The collections whose engine this node has told the catalog, or is telling it. */
   private final Set<Long> named = ConcurrentHashMap.newKeySet();
 
-  private long entryTickMs;
+  private final long budgetBytes;
+private long entryTickMs;
   private long trimAtMs;
 
   KeeperShell(
@@ -76,6 +77,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     this.loader = loader;
     this.events = events;
     this.entry = entry;
+this.budgetBytes = config.budgetBytes();
     this.control = new ControlLoop(wire.linkLoop(), this::act, this::speak);
     var self =
         new NodeInfo(
@@ -117,6 +119,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   private void speak() {
     keeper.speak();
+loader.trimDeliveries(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
   }
 
   private void act() {

@@ -95,7 +95,7 @@ public final class NodeProcess implements AutoCloseable {
             config.listen(),
             new Gateway(local, writes, shell.link, directory)
                 .addTo(isolation.addTo(new Handlers()))
-                .receive(Delivery.TOPIC, (_, delivery) -> loader.receive(delivery))
+                .serve(Delivery.METHOD, (_, delivery) -> loader.receive(delivery))
                 .receive(Forwarder.WITHDRAW, (_, waiter) -> searches.withdraw(waiter))
                 .receive(PutBack.TOPIC, (_, lost) -> lost.objects().forEach(loader::restore))
                 .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))

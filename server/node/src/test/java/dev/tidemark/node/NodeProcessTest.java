@@ -73,20 +73,19 @@ class NodeProcessTest {
     }
   }
 
-  @Test
-  void aDeliveryStandsInForTheStoreUnlessItIsDamaged() throws Exception {
+  @ParameterizedTest
+@ValueSource(ints = {10, 20_000})
+void aDeliveryStandsInForTheStoreUnlessItIsDamaged(int rows) throws Exception {
     rig.start("n1");
-    List<StoredObject> sound = rig.seal(0, 10).pieces().getLast().content().objects();
+    List<StoredObject> sound = rig.seal(0, rows).pieces().getLast().content().objects();
     for (StoredObject object : sound) {
       rig.deliver("n1", object, rig.store.read(object));
     }
     rig.store.delete(List.of(sound.getFirst().file()));
-    StoredObject damaged = rig.seal(10, 20).pieces().getLast().content().rows();
+    StoredObject damaged = rig.seal(rows, 2 * rows).pieces().getLast().content().rows();
     rig.deliver("n1", damaged, new byte[(int) damaged.length()]);
 
-    rig.serve(List.of(WHOLE));
-    assertThat(total("n1")).isEqualTo(20);
-    assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
+    rig.serve(List.of(WHOLE)); assertThat(total("n1")).isEqualTo(2 * rows); assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
   }
 
   @Test

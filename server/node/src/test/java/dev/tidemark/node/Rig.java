@@ -189,12 +189,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
   /** Sends a node an object as a worker would, and returns once the node has it. */
   void deliver(String id, StoredObject object, byte[] bytes) {
     Connection connection = wire.connection(sessions.get(id).hello.node().address());
-    connection.send(Delivery.TOPIC, new Delivery(List.of(new Delivery.Parcel(object, bytes))));
-    // Frames are handled in order, so the refusal of an unknown method comes after it.
-    connection
-        .call(new Method<>(79, Codec.BYTES, Codec.BYTES), new byte[0], 30_000)
-        .exceptionally(_ -> null)
-        .join();
+    Delivery.of(Map.of(object, bytes)).forEach(part -> connection.call(Delivery.METHOD, part, 30_000).join());
   }
 
   /** Has the next version leave out every segment so far. */

@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import java.util.function.BiConsumer;
 import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.engine.BuiltIndex;
@@ -62,13 +63,14 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
-    return seal(rules, rows, new Laps());
+    return seal(rules, rows, new Laps(), (_, _) -> {});
   }
 
-  Change.Seal seal(BuildRules rules, List<Row> rows, Laps laps) throws IOException {
+  /** {@code named} gets each segment just before it is uploaded. */
+Change.Seal seal(BuildRules rules, List<Row> rows, Laps laps, BiConsumer<Content, BuiltSegment> named) throws IOException {
     List<BuiltSegment> built = new SegmentBuilder(engine, rules).seal(rows);
     laps.ended(Stage.BUILD);
-    var seal = new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built));
+    var seal = new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built, named));
     laps.ended(Stage.UPLOAD);
     return seal;
   }

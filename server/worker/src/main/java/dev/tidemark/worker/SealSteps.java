@@ -113,10 +113,9 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
             laps.ended(Stage.BUILD);
             return seal;
           }
-          courier.prepare(rules.spec().name());
-          Change seal = builder.seal(rules, rows, laps);
-          courier.deliver(rules.spec().name(), seal);
-          return seal;
+          String collection = rules.spec().name();
+courier.prepare(collection);
+return builder.seal(rules, rows, laps, (content, built) -> courier.deliver(collection, content, built));
         },
         outcome);
   }

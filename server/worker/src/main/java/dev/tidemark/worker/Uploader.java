@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import java.util.function.BiConsumer;
 import dev.tidemark.engine.BuiltIndex;
 import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.SegmentFile;
@@ -32,7 +33,7 @@ final class Uploader {
   private final Threads threads;
   private final Litter litter;
 
-  /** Jobs have hedges of their own, so that a wave of them cannot use up the seals'. */
+  
   private final FileNames names;
 
   private final RecentObjects recent;
@@ -47,16 +48,21 @@ final class Uploader {
 
   /** Uploads segments that compaction will soon replace, in as few requests as is quickest. */
   List<Content> uploadSeal(BuildRules rules, List<BuiltSegment> segments) throws IOException {
-    return upload(rules, segments, Long.MAX_VALUE);
+    return uploadSeal(rules, segments, (_, _) -> {});
+  }
+
+  /** The same. {@code named} gets each segment once it has a name, and before the store has it. */
+  List<Content> uploadSeal(BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named) throws IOException {
+    return upload(rules, segments, Long.MAX_VALUE, named);
   }
 
   /** Uploads segments that may stay for long. */
   List<Content> uploadOutputs(BuildRules rules, List<BuiltSegment> segments) throws IOException {
-    return upload(rules, segments, SHARED_OUTPUT_BYTES);
+    return upload(rules, segments, SHARED_OUTPUT_BYTES, (_, _) -> {});
   }
 
   /** Neighbours of up to {@code sharedBytes} share files. */
-  private List<Content> upload(BuildRules rules, List<BuiltSegment> segments, long sharedBytes)
+  private List<Content> upload(BuildRules rules, List<BuiltSegment> segments, long sharedBytes, BiConsumer<Content, BuiltSegment> named)
       throws IOException {
     var files = new ArrayList<List<BuiltSegment>>();
     long room = 0;
@@ -75,7 +81,7 @@ final class Uploader {
             file ->
                 file.getFirst().length() > sharedBytes
                     ? List.of(uploadApart(rules, file.getFirst()))
-                    : uploadTogether(rules, file))
+                    : uploadTogether(rules, file, named))
         .stream()
         .flatMap(List::stream)
         .toList();
@@ -114,18 +120,15 @@ final class Uploader {
             .toList());
   }
 
-  private List<Content> uploadTogether(BuildRules rules, List<BuiltSegment> segments)
-      throws IOException {
-    SegmentFile unnamed = SegmentFile.of("", segments);
-    String file = put(rules, unnamed.bytes());
+  private List<Content> uploadTogether(BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named) throws IOException {
+    SegmentFile file = SegmentFile.of(names.fresh(rules), segments);
+    for (int i = 0; i < segments.size(); i++) {
+      named.accept(file.contents().get(i), segments.get(i));
+    }
+    put(file.name(), file.bytes());
     var contents = new ArrayList<Content>();
-    for (Content content : unnamed.contents()) {
-      BuiltSegment segment = segments.get(contents.size());
-      List<Index> indexes =
-          content.indexes().stream()
-              .map(index -> new Index(index.field(), index.settings(), in(file, index.object())))
-              .toList();
-      contents.add(uploaded(segment, in(file, content.rows()), indexes));
+    for (Content content : file.contents()) {
+      contents.add(uploaded(segments.get(contents.size()), content.rows(), content.indexes()));
     }
     return contents;
   }
@@ -155,14 +158,17 @@ final class Uploader {
 
   /** Builds read only rows, so an index is kept only if it may be delivered. */
   private void remember(Index index, BuiltIndex built) {
-    if (built.bytes().length <= Delivery.MAX_BYTES) {
+    if (built.bytes().length <= Courier.MAX_JOB_BYTES) {
       recent.put(index.object(), built.bytes());
     }
   }
 
   /** Returns the file's name. */
   private String put(BuildRules rules, byte[] bytes) throws IOException {
-    String name = names.fresh(rules);
+    return put(names.fresh(rules), bytes);
+  }
+
+  private String put(String name, byte[] bytes) throws IOException {
     try {
       store.put(name, Payload.of(bytes));
       return name;
@@ -172,7 +178,4 @@ final class Uploader {
     }
   }
 
-  private static StoredObject in(String file, StoredObject object) {
-    return new StoredObject(file, object.offset(), object.length(), object.crc32c());
-  }
 }

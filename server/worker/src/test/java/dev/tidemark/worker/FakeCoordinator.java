@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.model.Copy;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -53,7 +54,7 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   final String address =
       wire.listen(
           "127.0.0.1:0",
-          server.handlers().receive(Delivery.TOPIC, (_, delivery) -> deliveries.add(delivery)));
+          server.handlers().serve(Delivery.METHOD, (_, delivery) -> { deliveries.add(delivery); return CompletableFuture.completedFuture(new byte[0]); }));
   volatile BuildRules rules = rules(1, 1);
   private final Map<Long, Segment> segments = new TreeMap<>();
 
@@ -120,7 +121,7 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           case Call.ListCollections _ -> new Call.Summaries(List.of());
           case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules, 0);
           case Call.Locate _ ->
-              new Call.Located(List.of(new NodeInfo("n2", address, "", "", "", 1, 1)));
+              new Call.Located(List.of(new NodeInfo("n2", address, "", "", "", 1, 1)), List.of(new Copy("n2", rules.spec().allShards())));
           case Call.Submit submit -> save(submit);
           case Call.Unused unused ->
               new Call.FileList(

@@ -1,5 +1,7 @@
 package dev.tidemark.worker;
 
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,16 +64,23 @@ class SealTest extends WorkerFixture {
   }
 
   @Test
-  void onlySmallSealsAreDeliveredToTheNodes() throws Exception {
+  void aSealReachesItsNodesWhileItIsUploadedButIsNotSavedWithoutTheStore() throws Exception {
+    restart("error=1");
+    assertRefused(() -> seal("a", rows(0, 3)), ErrorCode.UNAVAILABLE, "store is failing");
+    assertThat(next(coordinator.deliveries).parcels()).isNotEmpty();
+    assertThat(coordinator.saved).isEmpty();
+
+    restart("");
     seal("b", rows(0, 30_000));
-    seal("c", rows(0, 3));
-    List<Delivery.Parcel> parcels = next(coordinator.deliveries).parcels();
-    assertThat(parcels)
-        .extracting(Delivery.Parcel::object)
-        .isEqualTo(coordinator.saved.getLast().change().objects());
-    for (Delivery.Parcel parcel : parcels) {
-      assertThat(parcel.bytes()).isEqualTo(store.read(parcel.object()));
+    var arrived = new HashMap<StoredObject, ByteBuffer>();
+    List<StoredObject> objects = coordinator.saved.getLast().change().objects();
+    for (long left = objects.stream().mapToLong(StoredObject::length).sum(); left > 0; ) {
+      for (Delivery.Parcel parcel : next(coordinator.deliveries).parcels()) {
+        arrived.computeIfAbsent(parcel.object(), it -> ByteBuffer.allocate((int) it.length())).put((int) parcel.offset(), parcel.bytes());
+        left -= parcel.bytes().length;
+      }
     }
+    assertThat(objects).allMatch(object -> object.matches(arrived.get(object)));
   }
 
   @Test

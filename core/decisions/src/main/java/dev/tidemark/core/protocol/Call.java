@@ -1,5 +1,6 @@
 package dev.tidemark.core.protocol;
 
+import dev.tidemark.model.Copy;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -297,7 +298,8 @@ public sealed interface Call<R> {
     }
   }
 
-  record Located(List<NodeInfo> entries) {}
+  /** A collection's entries, and the copies that they hold. */
+record Located(List<NodeInfo> entries, List<Copy> copies) {}
 
   /** Asks for a retained version, or for {@link #CURRENT}. */
   record GetVersion(String collection, long version) implements Call<Version>, About {

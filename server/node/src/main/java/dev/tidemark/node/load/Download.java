@@ -33,6 +33,13 @@ final class Download<T> {
     return result;
   }
 
+  /** Ends it with what has come another way, unless it has ended. */
+  void overtake(T brought) {
+    if (result.complete(brought)) {
+      task.cancel(true);
+    }
+  }
+
   void cancel() {
     if (result.completeExceptionally(new CancellationException("the load was cancelled"))) {
       task.cancel(true);

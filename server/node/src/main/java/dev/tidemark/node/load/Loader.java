@@ -1,5 +1,8 @@
 package dev.tidemark.node.load;
 
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.concurrent.Future;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.StoredObject;
@@ -47,8 +50,7 @@ public final class Loader implements AutoCloseable {
 
   static final String DISK_FULL = "disk_full";
 
-  /** Room for deliveries that no load has asked for yet. It is part of the fixed allowance. */
-  private static final int DELIVERED_BYTES = 4 * Delivery.MAX_BYTES;
+  
 
   /** A broken store fails every load at each retry, so one failure is logged in this long. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -63,7 +65,7 @@ public final class Loader implements AutoCloseable {
   private final DiskCache cache;
   private final Faults faults;
   private final EventLog events;
-  private final RecentObjects delivered = new RecentObjects(DELIVERED_BYTES);
+  private final Deliveries deliveries;
   private final AtomicLong chargedHeapBytes = new AtomicLong();
 
   /** The loads under way, each with what cancelling it completes. */
@@ -84,7 +86,8 @@ public final class Loader implements AutoCloseable {
     this.engines = engines;
     this.store = store;
     this.cache = new DiskCache(cacheDir);
-    this.restorer = new Restorer(store, cache, chores);
+    this.deliveries = new Deliveries(cache);
+this.restorer = new Restorer(store, cache, chores);
     this.faults = faults;
     this.events = events;
   }
@@ -113,12 +116,12 @@ public final class Loader implements AutoCloseable {
 
   private CompletableFuture<Held> loadSmall(Load load) {
     StoredObject object = load.object();
-    byte[] atHand = atHand(object);
-    CompletableFuture<byte[]> bytes =
+    byte[] atHand = object.inLog() ? object.logged() : deliveries.takeSmall(object);
+CompletableFuture<byte[]> bytes =
         atHand != null
             ? CompletableFuture.completedFuture(atHand)
             : download(
-                load, () -> store.read(object, load::progress, InputStream::readAllBytes), _ -> {});
+                load, () -> store.read(object, load::progress, InputStream::readAllBytes), _ -> {}).start(loads);
     return bytes.thenApply(
         fetched -> {
           try {
@@ -129,36 +132,36 @@ public final class Loader implements AutoCloseable {
         });
   }
 
-  /** A damaged delivery says nothing about the store, so it is passed over. */
-  private byte @Nullable [] atHand(StoredObject object) {
-    return object.inLog()
-        ? object.logged()
-        : delivered.take(object).filter(sent -> object.matches(ByteBuffer.wrap(sent))).orElse(null);
-  }
-
   private CompletableFuture<Held> loadLarge(Load load) {
-    if (!cache.adopt(load.object())) {
-      return download(load, () -> fetch(load), DiskCache::delete)
-          .thenComposeAsync(file -> open(load, file), loads);
+    StoredObject object = load.object();
+    if (cache.adopt(object)) {
+      return CompletableFuture.completedFuture(cache.fileOf(object)).thenComposeAsync(file -> openUnverified(load, file), loads);
     }
-
-    return CompletableFuture.completedFuture(cache.fileOf(load.object()))
-        .thenComposeAsync(file -> open(load, file), loads)
-        .exceptionallyCompose(
-            failure -> {
-              LOG.warn(
-                  "The cached copy of {} is bad, and is fetched again: {}",
-                  load.object().id(),
-                  failure.toString());
-              load.progress(0);
-              return loadLarge(load);
-            });
+    CompletableFuture<Path> delivered = deliveries.take(object);
+    CompletableFuture<Path> file = delivered;
+    if (delivered.state() != Future.State.SUCCESS) {
+      // It may never come, so it races the store.
+      Download<Path> download = download(load, () -> fetch(load), DiskCache::delete);
+      var _ = delivered.thenAccept(download::overtake);
+      file = download.start(loads);
+    }
+    return file.thenComposeAsync(path -> delivered.state() == Future.State.SUCCESS && path.equals(delivered.resultNow()) ? openUnverified(load, path) : open(load, path), loads)
+ .whenComplete((_, _) -> deliveries.release(object));
   }
 
-  private <T> CompletableFuture<T> download(Load load, Callable<T> request, Consumer<T> discard) {
+
+  /** A bad file that did not come from the store says nothing about the store. */
+  private CompletableFuture<Held> openUnverified(Load load, Path file) { return open(load, file).exceptionallyCompose(
+            failure -> {
+              LOG.warn("The local copy of {} is bad, and is fetched again: {}", load.object().id(), failure.toString());
+              load.progress(0);
+              return loadLarge(load); });
+  }
+
+  private <T> Download<T> download(Load load, Callable<T> request, Consumer<T> discard) {
     var download = new Download<>(request, discard);
     var _ = Objects.requireNonNull(running.get(load)).thenRun(download::cancel);
-    return download.start(loads);
+    return download;
   }
 
   private Path fetch(Load load) throws IOException {
@@ -168,12 +171,7 @@ public final class Loader implements AutoCloseable {
       if (faults.strikes(DISK_FULL)) {
         throw new IOException("No space left on device");
       }
-      byte[] atHand = atHand(object);
-      if (atHand == null) {
-        store.download(object, file, load::progress);
-      } else {
-        Files.write(file, atHand);
-      }
+      store.download(object, file, load::progress);
       return file;
     } catch (IOException e) {
       DiskCache.delete(file);
@@ -204,8 +202,17 @@ public final class Loader implements AutoCloseable {
   }
 
   /** Keeps what a worker sent ahead, for a load that is likely to follow. */
-  public void receive(Delivery delivery) {
-    delivery.parcels().forEach(parcel -> delivered.put(parcel.object(), parcel.bytes()));
+  public CompletableFuture<byte[]> receive(Delivery delivery) {
+    if (faults.strikes(DISK_FULL)) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "No space left on device");
+    }
+    List<Delivery.Parcel> wanted = delivery.parcels().stream().filter(parcel -> !resident.containsKey(parcel.object())).toList();
+return deliveries.receive(wanted, loads).thenApply(_ -> new byte[0]);
+  }
+
+  /** Says how much of the budget is free, which is all that deliveries may use. */
+  public void trimDeliveries(long freeBytes, long nowMs) {
+    deliveries.trim(freeBytes, nowMs, chores);
   }
 
   public void cancel(Load load) {

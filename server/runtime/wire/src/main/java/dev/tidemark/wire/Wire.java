@@ -56,6 +56,8 @@ public final class Wire implements AutoCloseable {
   private final EventLoopGroup linkLoops;
   private final Map<EventLoop, Pool> pools = new LinkedHashMap<>();
   private final Pool linkPool;
+private final EventLoopGroup bulkLoops = newLoops(1, "bulk");
+private final Pool bulkPool;
   private final long startNanos = System.nanoTime();
 
   /**
@@ -83,6 +85,7 @@ public final class Wire implements AutoCloseable {
       pools.put((EventLoop) loop, newPool((EventLoop) loop));
     }
     linkPool = newPool(linkLoop());
+bulkPool = newPool(bulkLoops.next());
     var _ = linkLoops.scheduleWithFixedDelay(health::review, 1, 1, TimeUnit.SECONDS);
     Path file = options.faultsFile();
     if (file != null) {
@@ -221,6 +224,14 @@ public final class Wire implements AutoCloseable {
     return Objects.requireNonNull(pools.get(loopFor(address))).connection(address);
   }
 
+  /**
+   * Like {@link #connection}, for megabytes. They have a connection and an event loop of their own,
+   * so that no small message waits behind them.
+   */
+  public Connection bulkConnection(String address) {
+    return bulkPool.connection(address);
+  }
+
   /** The caller's own event loop if it is on one, so that scheduling there wakes no thread. */
   public EventLoop eventLoop() {
     return loopFor(id());
@@ -275,7 +286,7 @@ public final class Wire implements AutoCloseable {
   /** Closes every listener and connection. */
   @Override
   public void close() {
-    for (EventLoopGroup loops : List.of(linkLoops, eventLoops)) {
+    for (EventLoopGroup loops : List.of(linkLoops, bulkLoops, eventLoops)) {
       loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
     }
   }

@@ -1,0 +1,64 @@
+package dev.tidemark.node.load;
+
+import java.nio.file.Path;
+import dev.tidemark.model.StoredObject;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import dev.tidemark.wire.Delivery;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.List;
+import dev.tidemark.model.TidemarkException;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class DeliveriesTest {
+  private static final int BYTES = 2 * Delivery.MAX_BYTES;
+  private static final StoredObject OBJECT = new StoredObject("1/1-a", 0, BYTES, 0);
+  private static final List<Delivery> HALVES = Delivery.of(Map.of(OBJECT, new byte[BYTES]));
+
+  @TempDir Path dir;
+  private Deliveries deliveries;
+
+  @BeforeEach
+  void start() throws IOException {
+    deliveries = new Deliveries(new DiskCache(dir));
+    deliveries.trim(BYTES, 0, Runnable::run);
+  }
+
+  private void receive(int half) {
+    deliveries.receive(HALVES.get(half).parcels(), Runnable::run).join();
+  }
+
+  @Test
+  void aLoadGetsWhatWasStillOnItsWay() {
+    receive(0);
+    CompletableFuture<Path> file = deliveries.take(OBJECT);
+    deliveries.trim(0, 1, Runnable::run);
+    assertThat(file).isNotDone();
+    receive(1);
+    assertThat(file.resultNow()).hasSize(BYTES);
+    deliveries.release(OBJECT);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aSealThatIsNeverSavedIsDropped() {
+    receive(0);
+    receive(1);
+    deliveries.trim(BYTES, Deliveries.KEPT_MS + 1, Runnable::run);
+    assertThat(dir).isEmptyDirectory();
+    assertThat(deliveries.take(OBJECT)).isNotDone();
+  }
+
+  @Test
+  void itGivesWayToLoadsAndIsRefusedWithoutRoom() {
+    receive(0);
+    deliveries.trim(BYTES - 1, 1, Runnable::run);
+    assertThatThrownBy(() -> receive(1)).isInstanceOf(TidemarkException.class);
+    assertThatThrownBy(() -> receive(0)).isInstanceOf(TidemarkException.class);
+    assertThat(dir).isEmptyDirectory();
+  }
+}
