@@ -61,7 +61,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   private final Set<Long> named = ConcurrentHashMap.newKeySet();
 
   private final long budgetBytes;
-private long entryTickMs;
+  private long entryTickMs;
   private long trimAtMs;
 
   KeeperShell(
@@ -77,7 +77,7 @@ private long entryTickMs;
     this.loader = loader;
     this.events = events;
     this.entry = entry;
-this.budgetBytes = config.budgetBytes();
+    this.budgetBytes = config.budgetBytes();
     this.control = new ControlLoop(wire.linkLoop(), this::act, this::speak);
     var self =
         new NodeInfo(
@@ -119,7 +119,7 @@ this.budgetBytes = config.budgetBytes();
 
   private void speak() {
     keeper.speak();
-loader.trimDeliveries(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
+    loader.trimDeliveries(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
   }
 
   private void act() {

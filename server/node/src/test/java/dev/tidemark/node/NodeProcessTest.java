@@ -74,8 +74,8 @@ class NodeProcessTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {10, 20_000})
-void aDeliveryStandsInForTheStoreUnlessItIsDamaged(int rows) throws Exception {
+  @ValueSource(ints = {10, 20_000})
+  void aDeliveryStandsInForTheStoreUnlessItIsDamaged(int rows) throws Exception {
     rig.start("n1");
     List<StoredObject> sound = rig.seal(0, rows).pieces().getLast().content().objects();
     for (StoredObject object : sound) {
@@ -85,7 +85,9 @@ void aDeliveryStandsInForTheStoreUnlessItIsDamaged(int rows) throws Exception {
     StoredObject damaged = rig.seal(rows, 2 * rows).pieces().getLast().content().rows();
     rig.deliver("n1", damaged, new byte[(int) damaged.length()]);
 
-    rig.serve(List.of(WHOLE)); assertThat(total("n1")).isEqualTo(2 * rows); assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
+    rig.serve(List.of(WHOLE));
+    assertThat(total("n1")).isEqualTo(2 * rows);
+    assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
   }
 
   @Test

@@ -35,10 +35,8 @@ import dev.tidemark.model.status.Memory;
 import dev.tidemark.node.http.HttpConfig;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
-import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Delivery;
-import dev.tidemark.wire.Method;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -189,7 +187,8 @@ final class Rig implements PeerServer.Events, AutoCloseable {
   /** Sends a node an object as a worker would, and returns once the node has it. */
   void deliver(String id, StoredObject object, byte[] bytes) {
     Connection connection = wire.connection(sessions.get(id).hello.node().address());
-    Delivery.of(Map.of(object, bytes)).forEach(part -> connection.call(Delivery.METHOD, part, 30_000).join());
+    Delivery.of(Map.of(object, bytes))
+        .forEach(part -> connection.call(Delivery.METHOD, part, 30_000).join());
   }
 
   /** Has the next version leave out every segment so far. */

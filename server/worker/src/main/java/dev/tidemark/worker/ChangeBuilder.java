@@ -1,6 +1,5 @@
 package dev.tidemark.worker;
 
-import java.util.function.BiConsumer;
 import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.engine.BuiltIndex;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +67,9 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   /** {@code named} gets each segment just before it is uploaded. */
-Change.Seal seal(BuildRules rules, List<Row> rows, Laps laps, BiConsumer<Content, BuiltSegment> named) throws IOException {
+  Change.Seal seal(
+      BuildRules rules, List<Row> rows, Laps laps, BiConsumer<Content, BuiltSegment> named)
+      throws IOException {
     List<BuiltSegment> built = new SegmentBuilder(engine, rules).seal(rows);
     laps.ended(Stage.BUILD);
     var seal = new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built, named));

@@ -1,24 +1,25 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.model.Content;
-import dev.tidemark.wire.RecentObjects;
-import java.util.function.Predicate;
-import java.util.concurrent.Semaphore;
-import dev.tidemark.wire.Connection;
-import dev.tidemark.wire.Delivery;
-import dev.tidemark.wire.CoordinatorLink;
-import dev.tidemark.wire.Wire;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.tidemark.engine.BuiltSegment;
-import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.Copy;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.wire.Connection;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Delivery;
+import dev.tidemark.wire.RecentObjects;
+import dev.tidemark.wire.Wire;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+
 /**
  * Sends a change's objects straight to the nodes that will load them, so that promoting it need not
  * wait for the store a second time. It is only a short cut: nothing is submitted before the store
@@ -53,9 +54,14 @@ final class Courier {
     this.recent = recent;
   }
 
-  /** Starts to find a collection's nodes and to dial them, so that they are there when a build ends. */
+  /**
+   * Starts to find a collection's nodes and to dial them, so that they are there when a build ends.
+   */
   void prepare(String collection) {
-    var _ = locate(collection).thenAccept(nodes -> nodes.entries().forEach(node -> wire.bulkConnection(node.address())));
+    var _ =
+        locate(collection)
+            .thenAccept(
+                nodes -> nodes.entries().forEach(node -> wire.bulkConnection(node.address())));
   }
 
   private CompletableFuture<Call.Located> locate(String collection) {
@@ -73,12 +79,16 @@ final class Courier {
   void deliver(String collection, Change change) {
     if (change.objects().stream().mapToLong(StoredObject::length).sum() <= MAX_JOB_BYTES) {
       var objects = new LinkedHashMap<StoredObject, byte[]>();
-      change.objects().forEach(object -> recent.get(object).ifPresent(bytes -> objects.put(object, bytes)));
+      change
+          .objects()
+          .forEach(object -> recent.get(object).ifPresent(bytes -> objects.put(object, bytes)));
       deliver(collection, objects, _ -> true);
     }
   }
 
-  /** Delivers a segment that is about to be uploaded to the nodes with its shards. It never waits. */
+  /**
+   * Delivers a segment that is about to be uploaded to the nodes with its shards. It never waits.
+   */
   void deliver(String collection, Content content, BuiltSegment built) {
     var objects = new LinkedHashMap<>(Map.of(content.rows(), built.rows()));
     for (int i = 0; i < built.indexes().size(); i++) {
@@ -87,8 +97,11 @@ final class Courier {
     deliver(collection, objects, copy -> copy.shards().intersects(content.shards()));
   }
 
-  private void deliver(String collection, Map<StoredObject, byte[]> objects, Predicate<Copy> needs) {
-    int bytes = Math.clamp(objects.keySet().stream().mapToLong(StoredObject::length).sum(), 0, Integer.MAX_VALUE);
+  private void deliver(
+      String collection, Map<StoredObject, byte[]> objects, Predicate<Copy> needs) {
+    int bytes =
+        Math.clamp(
+            objects.keySet().stream().mapToLong(StoredObject::length).sum(), 0, Integer.MAX_VALUE);
     if (!pendingBytes.tryAcquire(bytes)) {
       return;
     }
@@ -99,7 +112,11 @@ final class Courier {
                 nodes ->
                     CompletableFuture.allOf(
                         nodes.entries().stream()
-                            .filter(node -> nodes.copies().stream().filter(needs).anyMatch(copy -> copy.node().equals(node.id())))
+                            .filter(
+                                node ->
+                                    nodes.copies().stream()
+                                        .filter(needs)
+                                        .anyMatch(copy -> copy.node().equals(node.id())))
                             .map(node -> send(wire.bulkConnection(node.address()), deliveries))
                             .toArray(CompletableFuture<?>[]::new)))
             .whenComplete((_, _) -> pendingBytes.release(bytes));
@@ -110,7 +127,9 @@ final class Courier {
     var replies = new ArrayList<CompletableFuture<?>>();
     for (Delivery delivery : deliveries) {
       CompletableFuture<?> credit =
-          replies.size() < CREDITS ? CompletableFuture.completedFuture(null) : replies.get(replies.size() - CREDITS);
+          replies.size() < CREDITS
+              ? CompletableFuture.completedFuture(null)
+              : replies.get(replies.size() - CREDITS);
       replies.add(credit.thenCompose(_ -> node.call(Delivery.METHOD, delivery, TIMEOUT_MS)));
     }
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));

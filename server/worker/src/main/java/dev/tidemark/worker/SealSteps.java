@@ -114,8 +114,9 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
             return seal;
           }
           String collection = rules.spec().name();
-courier.prepare(collection);
-return builder.seal(rules, rows, laps, (content, built) -> courier.deliver(collection, content, built));
+          courier.prepare(collection);
+          return builder.seal(
+              rules, rows, laps, (content, built) -> courier.deliver(collection, content, built));
         },
         outcome);
   }

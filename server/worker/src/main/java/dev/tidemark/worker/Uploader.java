@@ -1,6 +1,5 @@
 package dev.tidemark.worker;
 
-import java.util.function.BiConsumer;
 import dev.tidemark.engine.BuiltIndex;
 import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.engine.SegmentFile;
@@ -11,12 +10,12 @@ import dev.tidemark.model.Index;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
-import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +32,6 @@ final class Uploader {
   private final Threads threads;
   private final Litter litter;
 
-  
   private final FileNames names;
 
   private final RecentObjects recent;
@@ -52,7 +50,9 @@ final class Uploader {
   }
 
   /** The same. {@code named} gets each segment once it has a name, and before the store has it. */
-  List<Content> uploadSeal(BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named) throws IOException {
+  List<Content> uploadSeal(
+      BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named)
+      throws IOException {
     return upload(rules, segments, Long.MAX_VALUE, named);
   }
 
@@ -62,7 +62,11 @@ final class Uploader {
   }
 
   /** Neighbours of up to {@code sharedBytes} share files. */
-  private List<Content> upload(BuildRules rules, List<BuiltSegment> segments, long sharedBytes, BiConsumer<Content, BuiltSegment> named)
+  private List<Content> upload(
+      BuildRules rules,
+      List<BuiltSegment> segments,
+      long sharedBytes,
+      BiConsumer<Content, BuiltSegment> named)
       throws IOException {
     var files = new ArrayList<List<BuiltSegment>>();
     long room = 0;
@@ -120,7 +124,9 @@ final class Uploader {
             .toList());
   }
 
-  private List<Content> uploadTogether(BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named) throws IOException {
+  private List<Content> uploadTogether(
+      BuildRules rules, List<BuiltSegment> segments, BiConsumer<Content, BuiltSegment> named)
+      throws IOException {
     SegmentFile file = SegmentFile.of(names.fresh(rules), segments);
     for (int i = 0; i < segments.size(); i++) {
       named.accept(file.contents().get(i), segments.get(i));
@@ -177,5 +183,4 @@ final class Uploader {
       throw e;
     }
   }
-
 }

@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
 import dev.tidemark.wire.AdminServer;
@@ -30,6 +31,7 @@ public final class WorkerProcess implements AutoCloseable {
 
   private final String address;
   private final JobLanes jobs;
+  private final WriteService writes;
 
   /** Takes the planner's messages and sends heartbeats, off the event loop and in one order. */
   private final ScheduledExecutorService control;
@@ -96,8 +98,7 @@ public final class WorkerProcess implements AutoCloseable {
             catalog, courier, builder, store, sweep, new BuildMemory(heap / 3), config.slots());
     jobs = parts.own(new JobLanes(runner, config.slots(), link::send, metrics));
     metrics.gauge("tidemark_worker_jobs", "Jobs running or queued.", jobs::running);
-    WriteService writes =
-        parts.own(new WriteService(wire, catalog, courier, builder, metrics, heap / 2));
+    writes = parts.own(new WriteService(wire, catalog, courier, builder, metrics, heap / 2));
     String bound = wire.listen(config.listen(), writes.handlers());
     address = Objects.requireNonNullElse(config.advertise(), bound);
     wire.requireTrustedAt(address);
@@ -127,6 +128,8 @@ public final class WorkerProcess implements AutoCloseable {
     }
     if (message instanceof ToPeer.Work work) {
       control.execute(() -> jobs.accept(work));
+    } else if (message instanceof ToPeer.Rules(BuildRules rules)) {
+      writes.rulesAre(rules);
     } else if (message instanceof ToPeer.Leading(long term, _, _) && jobs.enter(term)) {
       control.execute(() -> jobs.beat(address));
     }

@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Failures;
@@ -52,6 +53,10 @@ final class WriteService implements AutoCloseable {
     return new Handlers()
         .serve(WorkerProtocol.SEAL, this::seal)
         .serve(WorkerProtocol.SUBMIT, (_, request) -> submit(request));
+  }
+
+  void rulesAre(BuildRules rules) {
+    sealer.rulesAre(rules);
   }
 
   void epochIs(long epoch) {

@@ -1,6 +1,5 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.model.Copy;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -8,6 +7,7 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -54,7 +54,14 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   final String address =
       wire.listen(
           "127.0.0.1:0",
-          server.handlers().serve(Delivery.METHOD, (_, delivery) -> { deliveries.add(delivery); return CompletableFuture.completedFuture(new byte[0]); }));
+          server
+              .handlers()
+              .serve(
+                  Delivery.METHOD,
+                  (_, delivery) -> {
+                    deliveries.add(delivery);
+                    return CompletableFuture.completedFuture(new byte[0]);
+                  }));
   volatile BuildRules rules = rules(1, 1);
   private final Map<Long, Segment> segments = new TreeMap<>();
 
@@ -121,7 +128,9 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           case Call.ListCollections _ -> new Call.Summaries(List.of());
           case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules, 0);
           case Call.Locate _ ->
-              new Call.Located(List.of(new NodeInfo("n2", address, "", "", "", 1, 1)), List.of(new Copy("n2", rules.spec().allShards())));
+              new Call.Located(
+                  List.of(new NodeInfo("n2", address, "", "", "", 1, 1)),
+                  List.of(new Copy("n2", rules.spec().allShards())));
           case Call.Submit submit -> save(submit);
           case Call.Unused unused ->
               new Call.FileList(

@@ -1,7 +1,5 @@
 package dev.tidemark.worker;
 
-import java.nio.ByteBuffer;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.WorkerProtocol;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,7 +76,9 @@ class SealTest extends WorkerFixture {
     List<StoredObject> objects = coordinator.saved.getLast().change().objects();
     for (long left = objects.stream().mapToLong(StoredObject::length).sum(); left > 0; ) {
       for (Delivery.Parcel parcel : next(coordinator.deliveries).parcels()) {
-        arrived.computeIfAbsent(parcel.object(), it -> ByteBuffer.allocate((int) it.length())).put((int) parcel.offset(), parcel.bytes());
+        arrived
+            .computeIfAbsent(parcel.object(), it -> ByteBuffer.allocate((int) it.length()))
+            .put((int) parcel.offset(), parcel.bytes());
         left -= parcel.bytes().length;
       }
     }

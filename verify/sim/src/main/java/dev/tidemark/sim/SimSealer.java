@@ -85,10 +85,12 @@ final class SimSealer extends Peer implements Sealer.Io<SimSealer.Batch, SimSeal
     List<Row> rows = batches.stream().flatMap(batch -> batch.rows().stream()).toList();
     Change seal = logged ? sim.engine.loggedSeal(rules, rows) : sim.engine.seal(rules, rows);
     sim.store.upload(seal);
-if (!logged) {
-  // Nodes are sent the bytes beside the upload, and some miss them.
-  sim.nodes.stream().filter(_ -> sim.dice.chance(0.5)).forEach(node -> node.disk.addAll(seal.objects()));
-}
+    if (!logged) {
+      // Nodes are sent the bytes beside the upload, and some miss them.
+      sim.nodes.stream()
+          .filter(_ -> sim.dice.chance(0.5))
+          .forEach(node -> node.disk.addAll(seal.objects()));
+    }
     after(logged ? 0 : sim.store.firstByteMs(), () -> outcome.done().accept(seal));
   }
 

@@ -121,7 +121,7 @@ public final class ViewKeeper<S> {
           obey(command);
         }
       }
-      case ToPeer.Work _ -> {}
+      case ToPeer.Work _, ToPeer.Rules _ -> {}
     }
   }
 

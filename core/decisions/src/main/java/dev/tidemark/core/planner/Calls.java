@@ -168,7 +168,9 @@ final class Calls {
       case Call.Locate c ->
           new Call.Located(
               statuses.entries(runtimes.get(c.collection())).stream()
-                  .map(node -> node.info()).toList(), runtimes.get(c.collection()).state().placement().all());
+                  .map(node -> node.info())
+                  .toList(),
+              runtimes.get(c.collection()).state().placement().all());
       case Call.GetVersion c when c.version() == Call.GetVersion.CURRENT ->
           runtimes.get(c.collection()).state().current();
       case Call.GetVersion c ->

@@ -1,10 +1,10 @@
 package dev.tidemark.core.protocol;
 
-import dev.tidemark.model.Copy;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
@@ -299,7 +299,7 @@ public sealed interface Call<R> {
   }
 
   /** A collection's entries, and the copies that they hold. */
-record Located(List<NodeInfo> entries, List<Copy> copies) {}
+  record Located(List<NodeInfo> entries, List<Copy> copies) {}
 
   /** Asks for a retained version, or for {@link #CURRENT}. */
   record GetVersion(String collection, long version) implements Call<Version>, About {

@@ -74,6 +74,16 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
     known.values().removeIf(last -> last.rules().uploadEpoch() < epoch - Catalog.OPEN_EPOCHS);
   }
 
+  /** Takes news of a collection's rules, if it has had writes to that very collection. */
+  public void rulesAre(BuildRules rules) {
+    known.computeIfPresent(
+        rules.spec().name(),
+        (_, last) ->
+            last.rules().spec().id() == rules.spec().id()
+                ? new Call.Admitted(null, rules, last.createdAt())
+                : last);
+  }
+
   public void seal(W write, Outcome<Call.Saved> outcome) {
     Call.Admitted last = known.get(write.collection());
     WriteToken token = write.identity().token();

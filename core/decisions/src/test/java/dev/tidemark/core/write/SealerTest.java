@@ -112,6 +112,18 @@ class SealerTest implements Sealer.Io<SealerTest.Batch, SealerTest.Batch>, Seale
   }
 
   @Test
+  void newsOfOtherRulesSparesARefusal() {
+    write("a", "a");
+    save("a");
+    rules = new BuildRules(RULES.spec().withCopies(3), 0, 8 << 20, 4 << 20);
+    sealer.rulesAre(rules);
+    write("b", "b");
+    save("b");
+    assertThat(built).containsExactly(RULES, rules);
+    assertThat(admitted).containsExactly("a");
+  }
+
+  @Test
   void aGroupThatIsPushedBackIsNotBuiltAgain() {
     List.of("a", "b", "c").forEach(key -> write(key, key));
     save("a");

@@ -1,24 +1,24 @@
 package dev.tidemark.node.load;
 
-import java.util.List;
-import java.io.RandomAccessFile;
-import dev.tidemark.wire.RecentObjects;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.wire.Delivery;
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
-import dev.tidemark.model.TidemarkException;
-import java.util.concurrent.Executor;
-import java.util.HashMap;
 import dev.tidemark.model.StoredObject;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.nio.ByteBuffer;
-import java.util.Map;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Delivery;
+import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What workers have sent ahead, until a load takes it. Small objects wait on the heap, as part of
  * the fixed allowance. Larger ones wait in files, and are charged to the part of the budget that is
@@ -81,7 +81,8 @@ final class Deliveries {
     Arriving arriving = files.getOrDefault(object, taken.get(object));
     if (arriving == null) {
       if (parcel.offset() > 0 || filedBytes + object.length() > roomBytes) {
-        throw new TidemarkException(ErrorCode.OVERLOADED, "the node keeps no more of this delivery");
+        throw new TidemarkException(
+            ErrorCode.OVERLOADED, "the node keeps no more of this delivery");
       }
       arriving = new Arriving(cache.newPartial(), object.length(), nowMs);
       files.put(object, arriving);
@@ -111,7 +112,9 @@ final class Deliveries {
     }
   }
 
-  /** A small object's bytes. A damaged delivery says nothing about the store, and is passed over. */
+  /**
+   * A small object's bytes. A damaged delivery says nothing about the store, and is passed over.
+   */
   byte @Nullable [] takeSmall(StoredObject object) {
     return small.take(object).filter(sent -> object.matches(ByteBuffer.wrap(sent))).orElse(null);
   }

@@ -1,11 +1,10 @@
 package dev.tidemark.node.load;
 
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
-import java.util.concurrent.Future;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.engine.OpenObject;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import dev.tidemark.node.load.ObjectMemory.Home;
 import dev.tidemark.store.ObjectStore;
@@ -13,11 +12,8 @@ import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Faults;
 import dev.tidemark.wire.NodeEvent.Kind;
-import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -49,8 +46,6 @@ public final class Loader implements AutoCloseable {
   static final String FREE_FAILURE = "free_failure";
 
   static final String DISK_FULL = "disk_full";
-
-  
 
   /** A broken store fails every load at each retry, so one failure is logged in this long. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -87,7 +82,7 @@ public final class Loader implements AutoCloseable {
     this.store = store;
     this.cache = new DiskCache(cacheDir);
     this.deliveries = new Deliveries(cache);
-this.restorer = new Restorer(store, cache, chores);
+    this.restorer = new Restorer(store, cache, chores);
     this.faults = faults;
     this.events = events;
   }
@@ -117,11 +112,14 @@ this.restorer = new Restorer(store, cache, chores);
   private CompletableFuture<Held> loadSmall(Load load) {
     StoredObject object = load.object();
     byte[] atHand = object.inLog() ? object.logged() : deliveries.takeSmall(object);
-CompletableFuture<byte[]> bytes =
+    CompletableFuture<byte[]> bytes =
         atHand != null
             ? CompletableFuture.completedFuture(atHand)
             : download(
-                load, () -> store.read(object, load::progress, InputStream::readAllBytes), _ -> {}).start(loads);
+                    load,
+                    () -> store.read(object, load::progress, InputStream::readAllBytes),
+                    _ -> {})
+                .start(loads);
     return bytes.thenApply(
         fetched -> {
           try {
@@ -135,7 +133,8 @@ CompletableFuture<byte[]> bytes =
   private CompletableFuture<Held> loadLarge(Load load) {
     StoredObject object = load.object();
     if (cache.adopt(object)) {
-      return CompletableFuture.completedFuture(cache.fileOf(object)).thenComposeAsync(file -> openUnverified(load, file), loads);
+      return CompletableFuture.completedFuture(cache.fileOf(object))
+          .thenComposeAsync(file -> openUnverified(load, file), loads);
     }
     CompletableFuture<Path> delivered = deliveries.take(object);
     CompletableFuture<Path> file = delivered;
@@ -145,17 +144,27 @@ CompletableFuture<byte[]> bytes =
       var _ = delivered.thenAccept(download::overtake);
       file = download.start(loads);
     }
-    return file.thenComposeAsync(path -> delivered.state() == Future.State.SUCCESS && path.equals(delivered.resultNow()) ? openUnverified(load, path) : open(load, path), loads)
- .whenComplete((_, _) -> deliveries.release(object));
+    return file.thenComposeAsync(
+            path ->
+                delivered.state() == Future.State.SUCCESS && path.equals(delivered.resultNow())
+                    ? openUnverified(load, path)
+                    : open(load, path),
+            loads)
+        .whenComplete((_, _) -> deliveries.release(object));
   }
 
-
   /** A bad file that did not come from the store says nothing about the store. */
-  private CompletableFuture<Held> openUnverified(Load load, Path file) { return open(load, file).exceptionallyCompose(
+  private CompletableFuture<Held> openUnverified(Load load, Path file) {
+    return open(load, file)
+        .exceptionallyCompose(
             failure -> {
-              LOG.warn("The local copy of {} is bad, and is fetched again: {}", load.object().id(), failure.toString());
+              LOG.warn(
+                  "The local copy of {} is bad, and is fetched again: {}",
+                  load.object().id(),
+                  failure.toString());
               load.progress(0);
-              return loadLarge(load); });
+              return loadLarge(load);
+            });
   }
 
   private <T> Download<T> download(Load load, Callable<T> request, Consumer<T> discard) {
@@ -206,8 +215,11 @@ CompletableFuture<byte[]> bytes =
     if (faults.strikes(DISK_FULL)) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "No space left on device");
     }
-    List<Delivery.Parcel> wanted = delivery.parcels().stream().filter(parcel -> !resident.containsKey(parcel.object())).toList();
-return deliveries.receive(wanted, loads).thenApply(_ -> new byte[0]);
+    List<Delivery.Parcel> wanted =
+        delivery.parcels().stream()
+            .filter(parcel -> !resident.containsKey(parcel.object()))
+            .toList();
+    return deliveries.receive(wanted, loads).thenApply(_ -> new byte[0]);
   }
 
   /** Says how much of the budget is free, which is all that deliveries may use. */

@@ -1,18 +1,19 @@
 package dev.tidemark.node.load;
 
-import java.nio.file.Path;
-import dev.tidemark.model.StoredObject;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import dev.tidemark.wire.Delivery;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import dev.tidemark.model.TidemarkException;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Delivery;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DeliveriesTest {
   private static final int BYTES = 2 * Delivery.MAX_BYTES;

@@ -1,10 +1,11 @@
 package dev.tidemark.wire;
 
-import java.util.Arrays;
 import dev.tidemark.model.StoredObject;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+
 /**
  * Bytes that a worker has just built, sent ahead to a node that will probably load them. A node
  * says nothing of them to the planner, and reads the store if they are missing, late or damaged.
@@ -33,7 +34,8 @@ public record Delivery(List<Parcel> parcels) {
           deliveries.add(new Delivery(new ArrayList<>()));
           room = MAX_BYTES;
         }
-        byte[] part = length == bytes.length ? bytes : Arrays.copyOfRange(bytes, from, from + length);
+        byte[] part =
+            length == bytes.length ? bytes : Arrays.copyOfRange(bytes, from, from + length);
         deliveries.getLast().parcels().add(new Parcel(object.getKey(), from, part));
         room -= length;
       }

@@ -56,8 +56,8 @@ public final class Wire implements AutoCloseable {
   private final EventLoopGroup linkLoops;
   private final Map<EventLoop, Pool> pools = new LinkedHashMap<>();
   private final Pool linkPool;
-private final EventLoopGroup bulkLoops = newLoops(1, "bulk");
-private final Pool bulkPool;
+  private final EventLoopGroup bulkLoops = newLoops(1, "bulk");
+  private final Pool bulkPool;
   private final long startNanos = System.nanoTime();
 
   /**
@@ -85,7 +85,7 @@ private final Pool bulkPool;
       pools.put((EventLoop) loop, newPool((EventLoop) loop));
     }
     linkPool = newPool(linkLoop());
-bulkPool = newPool(bulkLoops.next());
+    bulkPool = newPool(bulkLoops.next());
     var _ = linkLoops.scheduleWithFixedDelay(health::review, 1, 1, TimeUnit.SECONDS);
     Path file = options.faultsFile();
     if (file != null) {

@@ -36,6 +36,7 @@ public final class Sessions {
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final RoutingTableDiff routing;
+  private final RuleNews rules;
   private final BiConsumer<String, ToPeer> sendNow;
   private final Map<NodeState, Caller> callers = new HashMap<>();
   private final Map<NodeState, NodeSession> sessions = new HashMap<>();
@@ -54,6 +55,7 @@ public final class Sessions {
     this.planner = planner;
     this.runtimes = runtimes;
     this.routing = new RoutingTableDiff(planner, workers);
+    this.rules = new RuleNews(planner, workers);
     this.sendNow = sendNow;
   }
 
@@ -182,6 +184,7 @@ public final class Sessions {
 
   /** Queues what has changed for the collection's nodes, and lets go of those with no part left. */
   public void publish(CollectionRuntime runtime) {
+    rules.note(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : List.copyOf(runtime.replicas().replicas())) {
       NodeSession session = replica.node().isLive() ? sessions.get(replica.node()) : null;
@@ -254,6 +257,7 @@ public final class Sessions {
 
   /** Has every node let go of a collection that was just dropped. */
   public void dropped(CollectionRuntime runtime) {
+    rules.forget(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : List.copyOf(runtime.replicas().replicas())) {
       if (replica.node().isLive()) {
