@@ -211,6 +211,37 @@ paths:
         '200': {$ref: '#/components/responses/Saved'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/fence:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+    post:
+      operationId: fence
+      tags: [Changes]
+      summary: Stop the attempts of calls that you have given up
+      description: >-
+        Once it is answered, no attempt that bore one of these idempotency keys and a write token
+        can take effect, unless it has already. It covers the collection's drafts, and needs no
+        collection of that name to exist. A key can be sent again, with a fresh token.
+      security: [{token: [write]}, {token: [admin]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: {type: array, maxItems: 1000, items: {type: string, minLength: 1, maxLength: 128}}
+            example: {keys: [order-1042]}
+      responses:
+        '200':
+          description: They are fenced.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/collections/{collection}/changes:
     parameters:
       - $ref: '#/components/parameters/collection'

@@ -7,6 +7,8 @@ import subprocess
 import tempfile
 import time
 import unittest
+import urllib.error
+import urllib.request
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -62,6 +64,23 @@ class ClusterTest(unittest.TestCase):
         change = self.client.write(self.name, [{"id": "b"}])
         hits = self.client.search(self.name, {"min_change": change})["hits"]
         self.assertEqual([hit["id"] for hit in hits], ["b"])
+
+    def test_fences_a_write_that_it_has_given_up(self) -> None:
+        hasty = self.enterContext(Tidemark(self.nodes[0]["url"], timeout_s=1))
+        hasty.write(self.name, [{"id": "a", "größe": 0}])
+        late = {"Idempotency-Key": "late", "Tidemark-Write-Token": hasty._write_tokens[self.name]}
+        os.kill(self.nodes[0]["pid"], signal.SIGSTOP)
+        try:
+            with self.assertRaises(TidemarkError):
+                hasty.write(self.name, [{"id": "a", "größe": 1}], key="late")
+        finally:
+            os.kill(self.nodes[0]["pid"], signal.SIGCONT)
+        hasty.write(self.name, [{"id": "a", "größe": 2}])
+        url = f"{self.nodes[1]['url']}/v1/collections/{self.name}/rows"
+        with self.assertRaises(urllib.error.HTTPError) as refused:
+            urllib.request.urlopen(urllib.request.Request(url, b'{"id": "a"}', late))
+        refused.exception.close()
+        self.assertEqual(refused.exception.code, 412)
 
     def test_goes_round_a_paused_node(self) -> None:
         os.kill(self.nodes[0]["pid"], signal.SIGSTOP)

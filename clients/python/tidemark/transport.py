@@ -1,8 +1,10 @@
 """Sends each call to one node after another, until it is answered or its time is up."""
 
+import contextlib
 import http.client
 import json
 import random
+import re
 import ssl
 import threading
 import time
@@ -12,9 +14,14 @@ from urllib.parse import urlsplit
 
 from .types import Json
 
+IDEMPOTENCY_KEY = "Idempotency-Key"
 WRITE_TOKEN = "Tidemark-Write-Token"
 _AVOID_S = 2.0
 _LONGEST_PAUSE_S = 1.0
+#: How long a call that is given up waits for its fence. The next call waits for the rest.
+_FENCE_AT_ONCE_S = 1.0
+_KEYS_PER_FENCE = 1_000
+_COLLECTION = re.compile("/v1/collections/[^/]+")
 
 
 class TidemarkError(Exception):
@@ -47,11 +54,53 @@ class Transport:
         self._context = context
         self._avoided_until: dict[str, float] = {}
         self._idle: dict[str, list[http.client.HTTPConnection]] = {url: [] for url in self._urls}
+        #: By a collection's path, the keys of calls that were given up and have yet to be fenced.
+        self._given_up: dict[str, dict[object, str]] = {}
         self._lock = threading.Lock()
 
     def send(self, call: Call) -> Json:
-        """Gives the reply. A call that has a write token is left with the newest one."""
+        """
+        Gives the reply. A call that has a write token is left with the newest one. An attempt that
+        was given up could undo a later call, so that is sent only after its fence.
+        """
         deadline = time.monotonic() + call.timeout_s
+        collection = _COLLECTION.match(call.path)
+        if collection is None or WRITE_TOKEN not in call.headers:
+            return self._attempts(call, deadline)
+        self._fence(collection[0], call, deadline)
+        try:
+            return self._attempts(call, deadline)
+        except BaseException as failure:
+            final = isinstance(failure, TidemarkError) and not (
+                failure.retryable or failure.code == "internal"
+            )
+            if not final and call.headers[WRITE_TOKEN] != "none":
+                self._give_up(collection[0], call)
+            raise
+
+    def _give_up(self, collection: str, call: Call) -> None:
+        with self._lock:
+            self._given_up.setdefault(collection, {})[object()] = call.headers[IDEMPOTENCY_KEY]
+        with contextlib.suppress(TidemarkError):
+            self._fence(collection, call, time.monotonic() + min(_FENCE_AT_ONCE_S, call.timeout_s))
+
+    def _fence(self, collection: str, like: Call, deadline: float) -> None:
+        while True:
+            with self._lock:
+                some = list(self._given_up.get(collection, {}).items())[:_KEYS_PER_FENCE]
+            if not some:
+                return
+            body = json.dumps({"keys": [key for _, key in some]}).encode()
+            headers = {
+                k: v for k, v in like.headers.items() if k not in (IDEMPOTENCY_KEY, WRITE_TOKEN)
+            }
+            fence = Call("POST", collection + "/fence", body, headers, like.timeout_s, 0.5)
+            self._attempts(fence, deadline)
+            with self._lock:
+                for each, _ in some:
+                    self._given_up[collection].pop(each, None)
+
+    def _attempts(self, call: Call, deadline: float) -> Json:
         failure = TidemarkError("timeout", f"no node answered in {call.timeout_s} s", True)
         failures = 0
         in_doubt = False

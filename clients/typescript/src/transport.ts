@@ -48,6 +48,11 @@ export class CallToken {
     return this.value;
   }
 
+  /** Whether an attempt has been sent that the catalog could carry out. */
+  get inDoubt(): boolean {
+    return this.#attempts > 0 && this.value !== "none";
+  }
+
   /** Takes the fresh token, unless an earlier attempt with an expired one may have taken effect. */
   renew(borne: string, refusal: TokenRefusal): boolean {
     if (borne !== this.value) return true;
@@ -75,12 +80,19 @@ const IN_DOUBT =
 const AVOID_MS = 2000;
 const LONGEST_PAUSE_MS = 1000;
 
+/** How long a call that is given up waits for its fence. The next call waits for the rest. */
+const FENCE_AT_ONCE_MS = 1000;
+const KEYS_PER_FENCE = 1000;
+const COLLECTION = /^\/v1\/collections\/[^/]+/;
+
 /** Sends each call to one node after another until it is answered or its time is up. */
 export class Transport {
   readonly #urls: string[];
   readonly #headers: Record<string, string> = { "content-type": "application/json" };
   readonly #timeoutMs: number;
   readonly #avoidedUntil = new Map<string, number>();
+  /** By a collection's path, the keys of calls that were given up and have yet to be fenced. */
+  readonly #givenUp = new Map<string, { key: string }[]>();
   #turn = 0;
 
   constructor({ urls, token, timeoutMs = 60_000 }: Options) {
@@ -90,8 +102,40 @@ export class Transport {
     if (token !== undefined) this.#headers.authorization = `Bearer ${token.trim()}`;
   }
 
-  send<T>(call: Call): Promise<T> {
-    const timeoutMs = call.timeoutMs ?? this.#timeoutMs;
+  /** An attempt that was given up could undo a later call, so that is sent only after its fence. */
+  async send<T>(call: Call): Promise<T> {
+    const deadline = performance.now() + (call.timeoutMs ?? this.#timeoutMs);
+    const collection = COLLECTION.exec(call.path)?.[0];
+    const key = call.headers?.["idempotency-key"];
+    if (collection === undefined || key === undefined) return this.#attempts(call, deadline);
+    await this.#fence(collection, deadline);
+    try {
+      return await this.#attempts<T>(call, deadline);
+    } catch (error) {
+      const { retryable, code } = error as TidemarkError;
+      if (call.token?.inDoubt && (retryable || code === "internal")) {
+        this.#givenUp.set(collection, [...(this.#givenUp.get(collection) ?? []), { key }]);
+        const soon = performance.now() + Math.min(FENCE_AT_ONCE_MS, this.#timeoutMs);
+        await this.#fence(collection, soon).catch(() => undefined);
+      }
+      throw error;
+    }
+  }
+
+  async #fence(collection: string, deadline: number): Promise<void> {
+    for (let all; (all = this.#givenUp.get(collection));) {
+      const some = new Set(all.slice(0, KEYS_PER_FENCE));
+      const body = JSON.stringify({ keys: [...some].map(({ key }) => key) });
+      const path = `${collection}/fence`;
+      await this.#attempts({ method: "POST", path, body, patienceMs: 500 }, deadline);
+      const rest = this.#givenUp.get(collection)?.filter((each) => !some.has(each)) ?? [];
+      if (rest.length > 0) this.#givenUp.set(collection, rest);
+      else this.#givenUp.delete(collection);
+    }
+  }
+
+  #attempts<T>(call: Call, until: number): Promise<T> {
+    const timeoutMs = Math.max(0, Math.round(until - performance.now()));
     const running = new Set<string>();
     const over = new AbortController();
     let failure = new TidemarkError("timeout", `no node answered within ${timeoutMs} ms`, true);
@@ -120,8 +164,10 @@ export class Transport {
             if (call.token?.renew(borne, error)) return attemptAt(url);
             return reject(new TidemarkError("unavailable", IN_DOUBT, true));
           }
-          if (!error.retryable) return reject(error);
           running.delete(url);
+          // Its refusal says nothing of the attempts with a later token.
+          if (borne !== call.token?.value) return;
+          if (!error.retryable) return reject(error);
           failure = error;
           attemptIn(Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2));
         });

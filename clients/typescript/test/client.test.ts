@@ -78,11 +78,30 @@ test("all attempts of a drop bear the one token that the first fetched", async (
 test("a write's token comes from the last reply, and is not renewed once in doubt", async (t) => {
   const saved: Step = (response) =>
     response.writeHead(200, { "tidemark-write-token": "5.7" }).end('{"change": 1}');
-  const node = await scripted(t, saved, cut, stale("expired_token", "30.7"));
+  const node = await scripted(t, saved, cut, stale("expired_token", "30.7"), reply(200, {}));
   const client = new Tidemark({ urls: [node.url] });
   await client.write("a", [{ id: "x" }]);
   await assert.rejects(client.write("a", [{ id: "x" }]), { code: "unavailable" });
-  assert.deepEqual(tokens(node), ["none", "5.7", "5.7"]);
+  assert.deepEqual(tokens(node), ["none", "5.7", "5.7", undefined]);
+});
+
+test("no call is sent until the one that was given up has been fenced", async (t) => {
+  const steps = [
+    stale("stale_token", "4.7"),
+    hang,
+    hang,
+    reply(200, {}),
+    reply(200, { change: 2 }),
+  ];
+  const node = await scripted(t, ...steps);
+  const client = new Tidemark({ urls: [node.url], timeoutMs: 400 });
+  await assert.rejects(client.write("a", [{ id: "x" }], "old"), { code: "timeout" });
+  assert.equal(await client.write("a", [{ id: "y" }]), 2);
+  const fence = '{"keys":["old"]}';
+  assert.deepEqual(
+    node.requests.slice(2).map((request) => request.body),
+    [fence, fence, '{"id":"y"}'],
+  );
 });
 
 test("a hung node is hedged and then avoided", async (t) => {

@@ -102,6 +102,10 @@ final class Attempts {
           wait = patience;
           retryDue = false;
         }
+        case Failed(Node node, WriteToken borne, _)
+            when request.token() != null && request.token().hasReplaced(borne) ->
+            // Its refusal says nothing of the attempts with the later token.
+            running.remove(node);
         case Failed(Node node, _, TidemarkException failure) -> {
           running.remove(node);
           if (!failure.code().retryable()) {
@@ -112,7 +116,8 @@ final class Attempts {
           wait = pause(failure);
         }
         case null -> {
-          if (wait < left && (retryDue || (shouldHedge(patience) && canHedge(patience)))) {
+          if (wait < left
+              && (retryDue || running.isEmpty() || (shouldHedge(patience) && canHedge(patience)))) {
             start();
           }
           retryDue = false;

@@ -13,10 +13,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,12 @@ final class Calls implements AutoCloseable {
   private static final int MAX_ASYNC = 16_384;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** How long a call that is given up waits for its fence. The next call waits for the rest. */
+  private static final Duration FENCE_AT_ONCE = Duration.ofSeconds(1);
+
+  private static final Pattern COLLECTION = Pattern.compile("/v1/collections/[^/]+");
+
+  private final Map<String, GivenUp> givenUp = new ConcurrentHashMap<>();
   private final Nodes nodes;
   private final HedgeBudget hedges = new HedgeBudget();
   private final Map<String, String> common;
@@ -63,7 +73,48 @@ final class Calls implements AutoCloseable {
   }
 
   Reply send(Request request, Supplier<List<Node>> preferred) {
-    return send(request, preferred, timeout);
+    CallToken token = request.token();
+    Matcher collection = COLLECTION.matcher(request.path());
+    if (token == null || !collection.lookingAt()) {
+      return send(request, preferred, timeout);
+    }
+    long deadline = System.nanoTime() + timeout.toNanos();
+    GivenUp earlier = givenUp.get(collection.group());
+    if (earlier != null) {
+      earlier.fence(deadline);
+    }
+    try {
+      return send(request, preferred, Duration.ofNanos(deadline - System.nanoTime()));
+    } catch (TidemarkException e) {
+      if (token.isInDoubt() && (e.code().retryable() || e.code().leavesDoubt())) {
+        giveUp(collection.group(), request, e);
+      }
+      throw e;
+    }
+  }
+
+  private void giveUp(String collectionPath, Request request, TidemarkException failure) {
+    GivenUp calls =
+        givenUp.computeIfAbsent(
+            collectionPath,
+            path ->
+                new GivenUp(
+                    (keys, limit) ->
+                        send(
+                            new Request(
+                                "POST",
+                                path + "/fence",
+                                common,
+                                Json.write(keys),
+                                PATIENCE.dividedBy(4)),
+                            List::of,
+                            limit)));
+    calls.add(Objects.requireNonNull(request.headers().get(Headers.IDEMPOTENCY_KEY)));
+    try {
+      calls.fence(System.nanoTime() + Math.min(timeout.toNanos(), FENCE_AT_ONCE.toNanos()));
+    } catch (TidemarkException notYet) {
+      failure.addSuppressed(notYet);
+    }
   }
 
   Reply send(Request request, Supplier<List<Node>> preferred, Duration limit) {

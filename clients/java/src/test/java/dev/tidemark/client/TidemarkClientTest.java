@@ -10,12 +10,15 @@ import static dev.tidemark.client.ScriptedNode.reply;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.ErrorBody;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.ScriptedNode.Received;
 import dev.tidemark.client.ScriptedNode.Step;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -105,6 +108,27 @@ class TidemarkClientTest {
     assertThat(first.key()).isNotBlank();
     assertThat(first.authorization()).isEqualTo("Bearer secret");
     assertThat(first.body()).isEqualTo("{\"n\":1,\"id\":\"x\"}\n{\"_delete\":true,\"id\":\"y\"}\n");
+  }
+
+  @Test
+  void noCallIsSentUntilTheOneThatWasGivenUpHasBeenFenced() throws IOException {
+    var stale = TidemarkException.withToken(ErrorCode.STALE_TOKEN, "no", new WriteToken(4, 7));
+    ScriptedNode node =
+        node(
+            reply(412, ErrorBody.of(stale)),
+            ScriptedNode.HANG,
+            ScriptedNode.HANG,
+            reply(200, Map.of()),
+            reply(200, new WriteResponse(2)));
+    TidemarkClient client = client(settings(node).timeout(Duration.ofSeconds(1)));
+
+    assertThatThrownBy(() -> client.write("a/nightly", new byte[0], "old"))
+        .isInstanceOf(TidemarkException.class);
+    assertThat(client.write("a", new Batch().delete("y"))).isEqualTo(2);
+
+    String fence = "{\"keys\":[\"old\"]}";
+    assertThat(node.received.stream().skip(2).map(Received::body))
+        .containsExactly(fence, fence, "{\"_delete\":true,\"id\":\"y\"}\n");
   }
 
   @Test

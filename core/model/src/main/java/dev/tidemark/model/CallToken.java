@@ -20,6 +20,16 @@ public final class CallToken {
     return token;
   }
 
+  /** Whether a later token has replaced {@code borne}, so that its attempt no longer counts. */
+  public boolean hasReplaced(WriteToken borne) {
+    return !borne.equals(token);
+  }
+
+  /** Whether an attempt has been sent that the catalog could carry out. */
+  public boolean isInDoubt() {
+    return attempts > 0 && !token.equals(WriteToken.NONE);
+  }
+
   /**
    * Takes in the refusal of an attempt that bore {@code borne}.
    *

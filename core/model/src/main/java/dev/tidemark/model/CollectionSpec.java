@@ -166,10 +166,10 @@ public record CollectionSpec(
     return lost.stream().anyMatch(gap -> gap.after() < change && change <= gap.through());
   }
 
-  /** The same definition under another name, with no past. */
+  /** The same definition for a draft, whose numbers have the same gaps. */
   public CollectionSpec named(String other) {
     return new CollectionSpec(
-        other, 0, shards, copies, fields, indexes, engine, List.of(), settings, synonyms, 0);
+        other, 0, shards, copies, fields, indexes, engine, lost, settings, synonyms, 0);
   }
 
   /** This collection in an edition whose rows are laid out as {@code other} says. */

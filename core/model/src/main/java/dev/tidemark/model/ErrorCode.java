@@ -53,6 +53,18 @@ public enum ErrorCode {
     return httpStatus == 429 || httpStatus == 503;
   }
 
+  /**
+   * Whether it finds fault with what was asked, in a way that a change of the collection may cure.
+   */
+  public boolean judgesTheCall() {
+    return this == BAD_REQUEST || this == CONFLICT || this == TOO_LARGE;
+  }
+
+  /** Whether the attempt that got it may have taken effect, or may yet. */
+  public boolean leavesDoubt() {
+    return this == UNAVAILABLE || this == TIMEOUT || this == NOT_LEADER || this == INTERNAL;
+  }
+
   @JsonValue
   public String code() {
     return name().toLowerCase(Locale.ROOT);

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.log.Replica;
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
@@ -49,6 +50,13 @@ final class CatalogReplica implements Replica {
         }
         yield possible;
       }
+      case LogEntry.Forced(long base) -> {
+        if (catalog.term() < base) {
+          catalog = Breaks.forced(catalog.image(), base);
+          restores.incrementAndGet();
+        }
+        yield true;
+      }
     };
   }
 
@@ -58,6 +66,10 @@ final class CatalogReplica implements Replica {
       announced = cells;
       cells.ifPresent(announce);
     }
+  }
+
+  synchronized long term() {
+    return catalog.term();
   }
 
   long restores() {

@@ -12,6 +12,7 @@ import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
@@ -243,6 +244,11 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final class Surroundings implements PlannerLoop.Surroundings {
     private final CoordinatorConfig.@Nullable Joining joining;
 
+    private CompletableFuture<Boolean> breaking = CompletableFuture.completedFuture(true);
+
+    /** The latest force that the catalog is known to have. */
+    private long brokenAtMs;
+
     Surroundings(CoordinatorConfig.@Nullable Joining joining) {
       this.joining = joining;
     }
@@ -253,9 +259,22 @@ public final class CoordinatorProcess implements AutoCloseable {
           .map(to -> new Call.Enrol(new CellId(to.cell(), roster.group(), 0)));
     }
 
+    /** A group that was forced plans nothing until its catalog has the break. */
     @Override
     public long leadingTerm() {
-      return log.leadingTerm();
+      long term = log.leadingTerm();
+      long forcedAtMs = roster.forcedAtMs();
+      if (term > 0 && forcedAtMs > brokenAtMs) {
+        if (replica.term() < Restore.base(forcedAtMs)) {
+          if (breaking.isDone()) {
+            breaking = log.append(Format.encode(new LogEntry.Forced(Restore.base(forcedAtMs))));
+            var _ = breaking.whenComplete((_, _) -> inbox.wake());
+          }
+          return 0;
+        }
+        brokenAtMs = forcedAtMs;
+      }
+      return term;
     }
 
     @Override

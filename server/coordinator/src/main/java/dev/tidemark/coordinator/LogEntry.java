@@ -11,4 +11,7 @@ sealed interface LogEntry {
 
   /** Fills an empty catalog from a backup. */
   record Restored(CatalogImage backup, long base) implements LogEntry {}
+
+  /** The group was forced to go on without a disk, and its log may have lost its end. */
+  record Forced(long base) implements LogEntry {}
 }

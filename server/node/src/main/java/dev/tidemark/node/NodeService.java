@@ -1,6 +1,7 @@
 package dev.tidemark.node;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Directs the HTTP server's calls to the parts of the node that answer them. */
@@ -63,12 +65,12 @@ record NodeService(
 
   @Override
   public CompletableFuture<Long> write(String collection, Lines rows, Arrival arrival) {
-    return shell.tokens.send(arrival, token -> writes.seal(collection, arrival.key(), rows, token));
+    return send(collection, arrival, token -> writes.seal(collection, arrival.key(), rows, token));
   }
 
   @Override
   public CompletableFuture<Long> submit(String collection, Submission change, Arrival arrival) {
-    return shell.tokens.send(arrival, token -> writes.submit(collection, change, token));
+    return send(collection, arrival, token -> writes.submit(collection, change, token));
   }
 
   @Override
@@ -78,8 +80,16 @@ record NodeService(
 
   @Override
   public <R> CompletableFuture<R> change(Call<R> call, Arrival arrival) {
+    return send(
+        Fences.collectionOf(call),
+        arrival,
+        token -> call(new Call.Guarded<>(call, arrival.key(), arrival.digest(), token)));
+  }
+
+  private <R> CompletableFuture<R> send(
+      String collection, Arrival arrival, Function<WriteToken, CompletableFuture<R>> attempt) {
     return shell.tokens.send(
-        arrival, token -> call(new Call.Guarded<>(call, arrival.key(), token)));
+        arrival, attempt, () -> call(new Call.Fence(collection, List.of(arrival.key()))));
   }
 
   @Override

@@ -20,7 +20,6 @@ import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -71,8 +70,7 @@ final class ExternalChanges {
     laps.ended(Stage.WAIT);
     Change change = request.change();
     long digest = Sha256.first64Bits(Cbor.write(change));
-    String key = Objects.requireNonNullElse(request.key(), "change-" + Long.toHexString(digest));
-    var write = new Call.Write(key, digest, request.token(), request.source());
+    var write = new Call.Write(request.key(), digest, request.token(), request.source());
     var admit = new Call.Admit(request.collection(), write, 0);
     Call.Admitted admitted = catalog.call(admit);
     if (admitted.saved() != null) {

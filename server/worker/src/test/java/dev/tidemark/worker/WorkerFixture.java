@@ -126,7 +126,7 @@ abstract class WorkerFixture {
                 new WorkerProtocol.External(
                     FakeCoordinator.NAME,
                     coordinator.rules.spec().id(),
-                    null,
+                    "change-" + change.hashCode(),
                     WriteToken.FIRST,
                     change,
                     null),

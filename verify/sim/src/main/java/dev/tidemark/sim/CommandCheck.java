@@ -39,6 +39,9 @@ final class CommandCheck {
     long ended = Long.MAX_VALUE;
     boolean tookEffect;
 
+    /** Whether its caller has given it up, and has been told that it is fenced. */
+    boolean fenced;
+
     private Command(String key, String collection, Kind kind, long began) {
       this.key = key;
       this.collection = collection;
@@ -117,6 +120,9 @@ final class CommandCheck {
   }
 
   private void takeEffect(Command command) {
+    if (command.fenced) {
+      throw new Violation(Violation.Kind.LATE_CALL, command + " took effect after its fence");
+    }
     for (Effect later : definitions) {
       if (later.command().collection.equals(command.collection)
           && later.command().began > command.ended

@@ -1,13 +1,17 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CallToken;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +57,7 @@ final class Errand<R> {
   }
 
   void start(long patienceMs) {
-    sim.clock.after(patienceMs, this::end);
+    sim.clock.after(patienceMs, this::giveUp);
     hedge();
   }
 
@@ -75,8 +79,11 @@ final class Errand<R> {
     var answer =
         new SimRelay.FirstAnswer<R>(
             new Outcome<>(value -> done(node, value), why -> refused(node, borne, why)));
+    // The end of the stream may be held up behind the request, so that the first look misses it.
+    var looks = new AtomicInteger(sim.dice.between(0, 1));
+    BooleanSupplier hungUp = () -> looks.getAndIncrement() > 0 && ended;
     Consumer<Outcome<R>> serve =
-        reply -> request.serve(node, node.arrival(command.key, borne, () -> ended), reply);
+        reply -> request.serve(node, node.arrival(command.key, borne, hungUp), reply);
     if (token != null) {
       answer.ask(sim.client, node, serve);
     } else {
@@ -103,6 +110,18 @@ final class Errand<R> {
     } catch (TidemarkException _) {
       end(); // It is in doubt for good.
     }
+  }
+
+  /** A client library fences what it gives up. */
+  private void giveUp() {
+    if (!ended && token != null && token.isInDoubt()) {
+      CommandCheck.Command command = commands.getFirst();
+      sim.client.call(
+          new Call.Fence(command.collection, List.of(command.key)),
+          _ -> command.fenced = true,
+          why -> command.fenced |= why.code() == ErrorCode.NOT_FOUND);
+    }
+    end();
   }
 
   private void end() {

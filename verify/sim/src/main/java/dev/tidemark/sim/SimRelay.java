@@ -1,5 +1,6 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
@@ -74,6 +75,7 @@ final class SimRelay extends Peer {
   Arrival arrival(String key, @Nullable WriteToken token, BooleanSupplier hungUp) {
     return new Arrival(
         key,
+        0,
         token,
         ranMs,
         ranMs,
@@ -93,6 +95,7 @@ final class SimRelay extends Peer {
         known,
         (token, ended) ->
             call(new Call.Guarded<>(call, arrival.key(), token), ended.done(), ended.refused()),
+        fence(Fences.collectionOf(call), arrival),
         outcome);
   }
 
@@ -109,7 +112,13 @@ final class SimRelay extends Peer {
             after(turn * HEDGE_MS, () -> first.ask(this, to, reply -> to.seal(batch, reply)));
           }
         },
+        fence(collection, arrival),
         outcome);
+  }
+
+  private Consumer<Outcome<Call.Fenced>> fence(String collection, Arrival arrival) {
+    var fence = new Call.Fence(collection, List.of(arrival.key()));
+    return ended -> call(fence, ended.done(), ended.refused());
   }
 
   /** Keeps the first of any number of answers. */

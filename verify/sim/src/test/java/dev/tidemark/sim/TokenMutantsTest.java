@@ -31,8 +31,12 @@ class TokenMutantsTest {
 
   @Test
   void withoutReceiptsARepeatTakesEffectAgain() throws Exception {
-    assertCaught(
-        RULES, "catalog.receipts().find(key(call)).isPresent()", "false", "took effect twice");
+    assertCaught(RULES, "receipt.isPresent()", "false", "took effect twice");
+  }
+
+  @Test
+  void withoutFencesACallThatWasGivenUpTakesEffect() throws Exception {
+    assertCaught(RULES, "Fences.stop(catalog, collection, key, token)", "false", "after its fence");
   }
 
   @Test
@@ -51,6 +55,6 @@ class TokenMutantsTest {
 
   @Test
   void aNodeThatRenewsATokenForACallerWhoHasHungUp() throws Exception {
-    assertCaught("write/Arrival.java", "if (gone)", "if (false)", LATE_DROP);
+    assertCaught("write/Passage.java", "if (gone)", "if (false)", LATE_DROP);
   }
 }

@@ -16,10 +16,12 @@ import java.util.Optional;
  * place where a {@link WriteToken} is checked.
  *
  * <ol>
- *   <li>A call whose key has a receipt is a repeat. It is answered, and changes nothing.
+ *   <li>A call whose key has a receipt is a repeat. It is answered, and changes nothing. If the
+ *       receipt is of another body or another collection, the call is refused.
  *   <li>One whose token's epoch has closed is refused, since its receipt may be gone.
- *   <li>One whose subject has changed since its token is refused. So is every other attempt with
- *       that token from now on, and none has a receipt, so its sender may take a fresh token.
+ *   <li>One whose subject has changed since its token, or whose key has been {@link Fences fenced}
+ *       since, is refused. So is every other attempt with that token from now on, and none has a
+ *       receipt, so its sender may take a fresh token.
  * </ol>
  */
 public final class CallRules {
@@ -39,9 +41,6 @@ public final class CallRules {
 
   /** Whether an earlier attempt carried the call out. If not, it throws unless this one may. */
   public static boolean isRepeat(Catalog catalog, Call.Guarded<?> call) {
-    if (catalog.receipts().find(key(call)).isPresent()) {
-      return true;
-    }
     // What does not exist is not found, whatever the token. That is how a call finds its cell.
     boolean missing =
         switch (call.call()) {
@@ -50,41 +49,91 @@ public final class CallRules {
           case Call.Forget forget -> catalog.node(forget.node()).isEmpty();
           default -> false;
         };
+    if (missing && call.call() instanceof Call.About && !(call.call() instanceof Call.Drop)) {
+      return false;
+    }
+    Optional<Receipts.Receipt> receipt = catalog.receipts().find(key(catalog, call));
+    if (receipt.isPresent()) {
+      requireSameCall(catalog, call, receipt.get());
+      return true;
+    }
     if (!missing) {
       subjects(catalog, call.call()).guards().forEach(guard -> check(catalog, call.token(), guard));
+      checkFence(catalog, call.token(), Fences.collectionOf(call.call()), call.key());
     }
     return false;
   }
 
-  /** What to record once the call has been carried out. Ask before it is. */
+  private static void requireSameCall(
+      Catalog catalog, Call.Guarded<?> call, Receipts.Receipt receipt) {
+    // Formats 1 and 2 kept no digest, and a switch has its subject in its key.
+    if (!(call.call() instanceof Call.Switch)
+        && receipt.change() != 0
+        && receipt.change() != digest(catalog, call)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "this Idempotency-Key was used for another call, or for an earlier collection of this name");
+    }
+    // A publish drops its draft. To answer for a later one of that name would leave it unpublished.
+    if (call.call() instanceof Call.Publish publish
+        && catalog.collection(publish.draft()).isPresent()) {
+      throw conflict(
+          "this Idempotency-Key has published an earlier draft of this name", receipt.change());
+    }
+  }
+
+  /**
+   * What to record once the call has been carried out. Ask before it is. The receipt holds the
+   * call's digest, unless a switch puts its change there.
+   */
   public static CatalogRecord.Called receipt(Catalog catalog, Call.Guarded<?> call) {
-    return new CatalogRecord.Called(key(call), subjects(catalog, call.call()).changes(), 0);
+    return new CatalogRecord.Called(
+        key(catalog, call), subjects(catalog, call.call()).changes(), digest(catalog, call));
   }
 
   /** The change that a call saved, if it {@link #isRepeat}. */
   public static Call.Saved savedBy(Catalog catalog, Call.Guarded<?> call) {
-    return new Call.Saved(catalog.receipts().find(key(call)).orElseThrow().change(), true);
+    return new Call.Saved(catalog.receipts().find(key(catalog, call)).orElseThrow().change(), true);
   }
 
-  private static long key(Call.Guarded<?> call) {
-    // Users choose the keys of these, and may well use one key for several collections.
-    String subject =
-        switch (call.call()) {
-          case Call.Publish publish -> publish.draft() + " ";
-          case Call.Rollback back -> back.collection() + " to " + back.checkpoint() + " ";
-          default -> "";
-        };
-    return Receipts.key(0, "call " + subject + call.key());
+  /** The key of a publish or rollback belongs to its collection, as that of a write does. */
+  private static long key(Catalog catalog, Call.Guarded<?> call) {
+    String key = call.key();
+    return switch (call.call()) {
+      case Call.Publish publish ->
+          Receipts.key(idOf(catalog, publish), "call " + publish.draft() + " " + key);
+      case Call.Rollback back ->
+          Receipts.key(idOf(catalog, back), "call to " + back.checkpoint() + " " + key);
+      default -> Receipts.key(0, "call " + key);
+    };
+  }
+
+  /** The repeat of a drop must be known when another collection has the name. */
+  private static long digest(Catalog catalog, Call.Guarded<?> call) {
+    long id =
+        call.call() instanceof Call.About about && !(about instanceof Call.Drop)
+            ? idOf(catalog, about)
+            : 0;
+    return (call.digest() + id) & Long.MAX_VALUE;
+  }
+
+  private static long idOf(Catalog catalog, Call.About call) {
+    return catalog.collection(call.collection()).map(state -> state.spec().id()).orElse(0L);
   }
 
   private static Subjects subjects(Catalog catalog, Call<?> call) {
     return switch (call) {
       case Call.CreateAt at -> subjects(catalog, at.create());
       case Call.Create create when catalog.collection(create.spec().name()).isPresent() ->
-          only(settings(create.spec().name()));
+          new Subjects(
+              settings(create.spec().name()),
+              List.of(settings(create.spec().name()), wanted(create.spec().name())));
       case Call.Create create ->
           new Subjects(settings(create.spec().name()), both(create.spec().name()));
-      case Call.Drop drop -> new Subjects(existence(drop.collection()), both(drop.collection()));
+      case Call.Drop drop ->
+          new Subjects(
+              List.of(existence(drop.collection()), wanted(drop.collection())),
+              both(drop.collection()));
       case Call.CompactAll compact -> new Subjects(existence(compact.collection()), List.of());
       case Call.CreateDraft create ->
           new Subjects(
@@ -130,6 +179,11 @@ public final class CallRules {
     return "collection " + collection;
   }
 
+  /** Whoever creates a collection that exists is about to fill it, so an earlier drop is late. */
+  private static String wanted(String collection) {
+    return "the last create of " + collection;
+  }
+
   private static String settings(String collection) {
     return "the definition of " + collection;
   }
@@ -141,11 +195,8 @@ public final class CallRules {
     if (receipt == null) {
       if (write.token() != null) {
         check(catalog, write.token(), existence(spec.name()));
-        if (catalog.receipts().isFull()) {
-          throw new TidemarkException(
-              ErrorCode.BACKLOG,
-              "the catalog remembers too many recent writes; send fewer, larger ones");
-        }
+        checkFence(catalog, write.token(), spec.name(), write.key());
+        catalog.receipts().requireRoom();
       }
       if (write.source() != null) {
         Sources.check(catalog.collection(spec.name()).orElseThrow().sources(), write.source());
@@ -267,12 +318,20 @@ public final class CallRules {
           now);
     }
     if (catalog.revisions().of(subject) > token.revision()) {
-      // The epoch stays, as it bounds how long ago the call's first attempt can have been sent.
-      throw TidemarkException.withToken(
-          ErrorCode.STALE_TOKEN,
-          subject + " has changed since this call began",
-          new WriteToken(token.epoch(), now.revision()));
+      throw stale(catalog, token, subject + " has changed since this call began");
     }
+  }
+
+  private static void checkFence(Catalog catalog, WriteToken token, String collection, String key) {
+    if (Fences.stop(catalog, collection, key, token)) {
+      throw stale(catalog, token, "the attempts with this key and token have been fenced");
+    }
+  }
+
+  /** The epoch stays, as it bounds how long ago the call's first attempt can have been sent. */
+  private static TidemarkException stale(Catalog catalog, WriteToken token, String why) {
+    return TidemarkException.withToken(
+        ErrorCode.STALE_TOKEN, why, new WriteToken(token.epoch(), catalog.token().revision()));
   }
 
   private static TidemarkException conflict(String what, long change) {

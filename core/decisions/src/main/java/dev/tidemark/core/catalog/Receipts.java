@@ -1,6 +1,8 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Sha256;
+import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -105,6 +107,14 @@ public final class Receipts {
     }
     return open.size() + finished.stream().mapToLong(epoch -> epoch.triples().length / 3).sum()
         >= AMPLE;
+  }
+
+  void requireRoom() {
+    if (isFull()) {
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the catalog remembers too many recent writes; send fewer, larger ones");
+    }
   }
 
   void put(long key, Receipt receipt) {

@@ -229,7 +229,7 @@ final class Search<P> {
             ErrorCode.CONFLICT,
             "change "
                 + minChange
-                + " is lost: the collection was restored from a backup that was taken before it");
+                + " is not in this collection's history: it was lost, as when a backup from before it is restored");
       }
       boolean behind = at.version.number() < minVersion;
       behindSinceMs = behind ? Math.min(behindSinceMs, entry.nowMs()) : Long.MAX_VALUE;

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
@@ -137,10 +138,18 @@ final class Calls {
     lifecycle.whenSearchable(runtime, () -> reply.accept(statuses.status(runtime)), refuse);
   }
 
+  /** A node that is told NOT_FOUND looks for the collection in another cell. */
+  private Call.Fenced fence(Call.Fence call) {
+    Fences.records(planner.catalog(), call).forEach(planner::record);
+    var _ = runtimes.get(call.collection());
+    return new Call.Fenced();
+  }
+
   private Object answer(Call<?> call) {
     return switch (call) {
       case Call.Submit submit -> submissions.submit(runtimes.get(submit.collection()), submit);
       case Call.Admit c -> submissions.admit(runtimes.get(c.collection()), c);
+      case Call.Fence c -> fence(c);
       case Call.NameEngine c ->
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -70,7 +71,7 @@ final class Lifecycle {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, "no query node is up to hold the collection");
     }
-    planner.record(new CatalogRecord.Created(spec));
+    planner.record(new CatalogRecord.Created(Breaks.inherited(planner.catalog(), spec)));
     CollectionRuntime runtime = runtimes.add(spec.name());
     runtime.footprint().expect(expectedBytes, EXPECTATION_MS);
     allocator.placeNew(runtime);

@@ -178,13 +178,33 @@ public sealed interface Call<R> {
    * A call that changes a definition, a node or a cell, which is carried out at most once.
    *
    * @param key the same for all its attempts, and for no other call
+   * @param digest of what the caller sent. The same key with another digest is a conflict.
    */
-  record Guarded<R>(Call<R> call, String key, WriteToken token) implements Call<R> {
+  record Guarded<R>(Call<R> call, String key, long digest, WriteToken token) implements Call<R> {
+    /** For a caller that never uses a key twice. */
+    public Guarded(Call<R> call, String key, WriteToken token) {
+      this(call, key, 0, token);
+    }
+
     @Override
     public Class<R> replyType() {
       return call.replyType();
     }
   }
+
+  /**
+   * Stops every attempt with one of these keys that has been sent so far, unless it has taken
+   * effect already. If there is no such collection it does that too, and then refuses with
+   * NOT_FOUND.
+   */
+  record Fence(String collection, List<String> keys) implements Call<Fenced>, About {
+    @Override
+    public Class<Fenced> replyType() {
+      return Fenced.class;
+    }
+  }
+
+  record Fenced() {}
 
   /** Records the engine of a collection that was created before the catalog recorded engines. */
   record NameEngine(String collection, long collectionId, String engine) implements OnCollection {}

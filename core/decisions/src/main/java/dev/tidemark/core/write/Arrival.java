@@ -1,7 +1,6 @@
 package dev.tidemark.core.write;
 
-import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.WriteToken;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -12,61 +11,54 @@ import org.jspecify.annotations.Nullable;
  * Hindsight.Clock}.
  *
  * @param key the same for all attempts of the call
+ * @param digest of its path and body, as in {@link Call.Guarded}. A write has its own.
  * @param token the client's own, if it sent one
  * @param connectedMs when its connection was accepted
  * @param readMs when the node read its head
  */
 public record Arrival(
-    String key, @Nullable WriteToken token, long connectedMs, long readMs, Caller caller) {
+    String key,
+    long digest,
+    @Nullable WriteToken token,
+    long connectedMs,
+    long readMs,
+    Caller caller) {
   /** The client's connection. */
   public interface Caller {
     /** Reads what the connection holds, and then says whether the client has hung up. */
     void hasHungUp(Consumer<Boolean> answer);
 
+    /** Runs {@code task} if the client hangs up before the result is run. */
+    default Runnable onHangUp(Runnable task) {
+      return () -> {};
+    }
+
+    /** Whether the call is known to have lain in its socket while the node stood still. */
+    default boolean wasLeftUnread() {
+      return false;
+    }
+
     /** Makes this call the connection's last. */
     void closeAfterReply();
   }
 
+  /** The same call with a token that can only fetch the answer to an earlier attempt. */
+  public Arrival asQuestion() {
+    return new Arrival(key, digest, WriteToken.NONE, connectedMs, readMs, caller);
+  }
+
   /**
-   * Passes the call on to a cell. A client's own token is the client's to renew. Otherwise the node
-   * stands in for the client, for as long as that waits for the answer.
+   * Passes the call on to a cell: see {@link Passage}.
    *
    * @param known what this node has heard of that cell
    * @param attempt may make several copies, all with the one token
+   * @param fence has that cell fence the call's key
    */
   public <R> void send(
-      Hindsight known, BiConsumer<WriteToken, Outcome<R>> attempt, Outcome<R> outcome) {
-    if (token != null) {
-      attempt.accept(token, outcome);
-    } else {
-      standIn(known.stamp(this), attempt, outcome);
-    }
-  }
-
-  private <R> void standIn(
-      WriteToken stamp, BiConsumer<WriteToken, Outcome<R>> attempt, Outcome<R> outcome) {
-    attempt.accept(stamp, new Outcome<>(outcome.done(), why -> refused(why, attempt, outcome)));
-  }
-
-  private <R> void refused(
-      TidemarkException why, BiConsumer<WriteToken, Outcome<R>> attempt, Outcome<R> outcome) {
-    WriteToken fresh = why.freshToken();
-    if (fresh == null) {
-      outcome.refused().accept(why);
-    } else if (why.code() == ErrorCode.EXPIRED_TOKEN) {
-      // The client may have sent a twin to another node, and the catalog has forgotten it by now.
-      outcome.refused().accept(new TidemarkException(ErrorCode.UNAVAILABLE, why.getMessage()));
-    } else {
-      caller.hasHungUp(
-          gone -> {
-            if (gone) {
-              outcome
-                  .refused()
-                  .accept(new TidemarkException(ErrorCode.UNAVAILABLE, "the client has hung up"));
-            } else {
-              standIn(fresh, attempt, outcome);
-            }
-          });
-    }
+      Hindsight known,
+      BiConsumer<WriteToken, Outcome<R>> attempt,
+      Consumer<Outcome<Call.Fenced>> fence,
+      Outcome<R> outcome) {
+    new Passage<>(this, attempt, fence, outcome).send(token != null ? token : known.stamp(this));
   }
 }

@@ -68,6 +68,61 @@ class CallRulesTest {
   }
 
   @Test
+  void creatingACollectionThatExistsMakesAnEarlierDropStale() {
+    carryOut(guard(CREATE));
+    Call.Guarded<?> late = guard(DROP);
+    catalog.replay(CallRules.receipt(catalog, guard(CREATE)));
+
+    assertRefused(() -> carryOut(late), ErrorCode.STALE_TOKEN);
+  }
+
+  @Test
+  void aKeyIsOfOneBodyAndOneCollection() {
+    carryOut(guard(CREATE));
+    var copies = new Call.SetCopies("shop", 2);
+    var first = new Call.Guarded<>(copies, "k", 7, catalog.token());
+    carryOut(first);
+
+    assertThat(CallRules.isRepeat(catalog, first)).isTrue();
+    assertRefused(
+        () -> carryOut(new Call.Guarded<>(copies, "k", 8, catalog.token())), ErrorCode.CONFLICT);
+    carryOut(guard(DROP));
+    carryOut(guard(CREATE));
+    assertRefused(() -> carryOut(first), ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void theKeyOfASwitchIsNewAgainInANewCollection() {
+    var back = new Call.Rollback("shop", "monday");
+    carryOut(guard(CREATE));
+    carryOut(new Call.Guarded<>(back, "k", catalog.token()));
+    assertThat(CallRules.isRepeat(catalog, new Call.Guarded<>(back, "k", catalog.token())))
+        .isTrue();
+
+    carryOut(guard(DROP));
+    carryOut(guard(CREATE));
+
+    assertThat(CallRules.isRepeat(catalog, new Call.Guarded<>(back, "k", catalog.token())))
+        .isFalse();
+  }
+
+  @Test
+  void aFenceStopsTheAttemptsSoFarOfItsOwnKeys() {
+    carryOut(guard(CREATE));
+    WriteToken before = catalog.token();
+    Call.Guarded<?> drop = guard(DROP);
+    Call.Guarded<?> other = guard(DROP);
+
+    Fences.records(catalog, new Call.Fence("shop", List.of("k", drop.key())))
+        .forEach(catalog::replay);
+    catalog = new Catalog(catalog.image());
+
+    assertRefused(() -> carryOut(drop), ErrorCode.STALE_TOKEN);
+    assertThat(CallRules.isRepeat(catalog, other)).isFalse();
+    assertThat(write(assertRefused(() -> write(before), ErrorCode.STALE_TOKEN))).isEmpty();
+  }
+
+  @Test
   void aTokenStaysStaleUntilItExpiresAndItsSubjectIsForgotten() {
     WriteToken before = catalog.token();
     carryOut(guard(CREATE));

@@ -2,6 +2,7 @@ package dev.tidemark.node.cells;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
@@ -102,7 +103,10 @@ public final class CellRouter implements HttpService {
       String collection,
       Arrival arrival,
       Function<WriteToken, CompletableFuture<CellProtocol.Saved>> attempt) {
-    return noting(collection, () -> others.send(home, arrival, attempt), CellProtocol.Saved::home)
+    return noting(
+            collection,
+            () -> others.send(home, collection, arrival, attempt),
+            CellProtocol.Saved::home)
         .thenApply(CellProtocol.Saved::change);
   }
 
@@ -165,7 +169,10 @@ public final class CellRouter implements HttpService {
     return link.cells() == null || home.cell().equals(ownName())
         ? local.change(call, arrival).thenApply(reply -> labelled(call, reply, ownName()))
         : others.send(
-            home, arrival, token -> ask(home, new Call.Guarded<>(call, arrival.key(), token)));
+            home,
+            Fences.collectionOf(call),
+            arrival,
+            token -> ask(home, new Call.Guarded<>(call, arrival.key(), arrival.digest(), token)));
   }
 
   @Override

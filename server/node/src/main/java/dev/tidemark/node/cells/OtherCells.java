@@ -11,6 +11,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.relay.Race;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.wire.Cbor;
@@ -88,10 +89,14 @@ final class OtherCells {
 
   /** Passes a client's call on to another cell, with a token of that cell. */
   <R> CompletableFuture<R> send(
-      Home home, Arrival arrival, Function<WriteToken, CompletableFuture<R>> attempt) {
+      Home home,
+      String collection,
+      Arrival arrival,
+      Function<WriteToken, CompletableFuture<R>> attempt) {
+    var fence = new Call.Fence(collection, List.of(arrival.key()));
     return greeter
         .tokens(home.cell())
-        .send(arrival, attempt)
+        .send(arrival, attempt, () -> ask(home, fence, HttpService.timeoutMs(fence)))
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

@@ -2,11 +2,25 @@ package dev.tidemark.node.http;
 
 import dev.tidemark.core.write.Arrival;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** The client at the other end of an HTTP connection. */
-record ChannelCaller(Channel channel, Runnable closing) implements Arrival.Caller {
+/**
+ * The client at the other end of an HTTP connection.
+ *
+ * @param readNanos when the node had read the whole request
+ */
+record ChannelCaller(Channel channel, long readNanos, Runnable closing) implements Arrival.Caller {
+  /** A node that runs reads its sockets sooner than this. */
+  private static final long UNREAD_MS = 250;
+
+  ChannelCaller(Channel channel, Runnable closing) {
+    this(channel, System.nanoTime(), closing);
+  }
+
   /**
    * The end of the stream may lie unread right behind the request. A task that the loop itself
    * schedules runs only after the loop has polled its sockets again.
@@ -20,6 +34,25 @@ record ChannelCaller(Channel channel, Runnable closing) implements Arrival.Calle
             () -> {
               var _ = channel.eventLoop().schedule(look, 1, TimeUnit.NANOSECONDS);
             });
+  }
+
+  @Override
+  public Runnable onHangUp(Runnable task) {
+    ChannelFutureListener listener = _ -> task.run();
+    channel.closeFuture().addListener(listener);
+    return () -> channel.closeFuture().removeListener(listener);
+  }
+
+  /** Linux keeps the time of a socket's last bytes while the process is paused. */
+  @Override
+  public boolean wasLeftUnread() {
+    try {
+      return channel instanceof EpollSocketChannel socket
+          && socket.tcpInfo().lastDataRecv()
+              > UNREAD_MS + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readNanos);
+    } catch (ChannelException _) {
+      return false; // It has just been closed, which is seen next.
+    }
   }
 
   boolean isClosed() {

@@ -14,6 +14,7 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.api.CopiesRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.EngineQuery;
+import dev.tidemark.api.FenceRequest;
 import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.IndexRequest;
@@ -27,14 +28,17 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.search.ClientSearch;
+import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -86,6 +90,7 @@ final class Endpoints {
             "POST " + COLLECTION + "/delete",
             WRITE,
             r -> saved(r, deletes.delete(r))),
+        Endpoint.of("fence", "POST " + COLLECTION + "/fence", WRITE, this::fence),
         Endpoint.of("submit", "POST " + COLLECTION + "/changes", WRITE, this::submit),
         Endpoint.of("trace", "GET " + COLLECTION + "/changes/{change}", STATUS, this::trace),
         Endpoint.of("slow_changes", "GET /v1/changes/slow", CLUSTER_STATUS, overview::slowChanges),
@@ -180,10 +185,27 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> submit(Request request) {
-    var change =
-        new Submission(
-            request.json(ChangeRequest.class), request.idempotencyKey(), request.source());
-    return saved(request, service.submit(request.collection(), change, request.writeArrival()));
+    ChangeRequest asked = request.json(ChangeRequest.class);
+    // Without a key, the change itself makes a repeat the same change.
+    String key =
+        Objects.requireNonNullElseGet(
+            request.idempotencyKey(),
+            () -> "change-" + Long.toHexString(Sha256.first64Bits(Cbor.write(asked.change()))));
+    var change = new Submission(asked, key, request.source());
+    return saved(request, service.submit(request.collection(), change, request.writeArrival(key)));
+  }
+
+  /** A collection that does not exist may have a create on its way, and is fenced all the same. */
+  private CompletableFuture<Reply> fence(Request request) {
+    List<String> keys = request.json(FenceRequest.class).keys();
+    return service
+        .call(new Call.Fence(request.collection(), keys))
+        .exceptionallyCompose(
+            failure ->
+                Failures.refusal(failure).code() == ErrorCode.NOT_FOUND
+                    ? completedFuture(new Call.Fenced())
+                    : CompletableFuture.failedFuture(failure))
+        .thenApply(Reply::json);
   }
 
   /** Within a cell any node takes a write as well as an entry does, so only cells name entries. */

@@ -14,10 +14,12 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.search.ClientSearch;
+import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -48,7 +50,12 @@ final class FilteredDeletes {
         () -> {
           var lines = new ByteArrayOutputStream();
           try {
-            findLines(request.collection(), delete, lines);
+            try {
+              findLines(request.collection(), delete, lines);
+            } catch (CompletionException | TidemarkException e) {
+              var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source, 0);
+              return refuse(request.collection(), any, arrival, Failures.refusal(e));
+            }
             var write =
                 new Lines(lines.toByteArray(), Json.write(delete), source, request.ageMicros());
             return service.write(request.collection(), write, arrival).join();
@@ -59,8 +66,26 @@ final class FilteredDeletes {
         Thread::startVirtualThread);
   }
 
+  /** As for any other call, a refusal stands only once it is fenced and no twin came before. */
+  private long refuse(String collection, Lines any, Arrival arrival, TidemarkException refusal) {
+    if (!refusal.code().judgesTheCall()) {
+      throw refusal;
+    }
+    service.call(new Call.Fence(collection, List.of(arrival.key()))).join();
+    try {
+      return Failures.await(service.write(collection, any, arrival.asQuestion()));
+    } catch (TidemarkException why) {
+      throw why.code() == ErrorCode.STALE_TOKEN ? refusal : why;
+    }
+  }
+
+  private static byte[] lineFor(String id, DeleteRequest delete) {
+    return Row.deleteOf(id)
+        .with(new Edit(false, List.of(), Edit.NO_REVISION, delete.filter()))
+        .line();
+  }
+
   private void findLines(String collection, DeleteRequest delete, ByteArrayOutputStream lines) {
-    var condition = new Edit(false, List.of(), Edit.NO_REVISION, delete.filter());
     SearchRequest.Builder search =
         SearchRequest.builder()
             .filter(delete.filter())
@@ -76,17 +101,16 @@ final class FilteredDeletes {
         throw tooMany(page);
       }
       for (Hit hit : page.hits()) {
-        add(Row.deleteOf(hit.id()).with(condition), lines, page);
+        add(lineFor(hit.id(), delete), lines, page);
       }
       search.cursor(page.cursor()).minVersion(page.version());
     } while (page.cursor() != null && page.hits().size() == Limits.MAX_HITS);
     if (lines.size() == 0) {
-      add(Row.deleteOf(ANY_ID).with(condition), lines, page);
+      add(lineFor(ANY_ID, delete), lines, page);
     }
   }
 
-  private void add(Row delete, ByteArrayOutputStream lines, SearchResponse page) {
-    byte[] line = delete.line();
+  private void add(byte[] line, ByteArrayOutputStream lines, SearchResponse page) {
     if (lines.size() + line.length >= Limits.MAX_WRITE_BYTES) {
       throw tooMany(page);
     }

@@ -297,6 +297,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       long waitedMs) {
     var request =
         new Request(
+            admitted.endpoint().name(),
             admitted.variables(),
             current.head.headers(),
             admitted.grant(),

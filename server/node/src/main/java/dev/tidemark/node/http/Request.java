@@ -4,6 +4,7 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
 import dev.tidemark.core.write.Arrival;
+import dev.tidemark.model.Sha256;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.WriteToken;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * An admitted request with its whole body.
  *
+ * @param endpoint its name
  * @param variables the decoded values of the path's variables, in order
  * @param waitedMs how long a search has waited for its turn
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Request(
+    String endpoint,
     List<String> variables,
     HttpHeaders headers,
     Grant grant,
@@ -58,22 +61,31 @@ record Request(
 
   /** For a call that changes a definition or a node. Its key counts only along with a token. */
   Arrival arrival() {
-    return arrival(headers.contains(Headers.WRITE_TOKEN) ? idempotencyKey() : null);
+    if (!headers.contains(Headers.WRITE_TOKEN)) {
+      return arrival(null, 0);
+    }
+    byte[] target = Json.write(List.of(endpoint, variables));
+    return arrival(idempotencyKey(), Sha256.first64Bits(target) ^ Sha256.first64Bits(body));
   }
 
   Arrival writeArrival() {
-    return arrival(idempotencyKey());
+    return writeArrival(idempotencyKey());
+  }
+
+  Arrival writeArrival(@Nullable String key) {
+    return arrival(key, 0);
   }
 
   /** The node itself may send a call twice, so each needs a key. */
-  private Arrival arrival(@Nullable String key) {
+  private Arrival arrival(@Nullable String key, long digest) {
     WriteToken token = writeToken();
-    if (key == null && token != null) {
+    if (token != null && !headers.contains(Headers.IDEMPOTENCY_KEY)) {
       throw Checks.bad(
           "a call with a " + Headers.WRITE_TOKEN + " needs an " + Headers.IDEMPOTENCY_KEY);
     }
     return new Arrival(
         key != null ? key : UUID.randomUUID().toString(),
+        digest,
         token,
         origin.connectedMs(),
         origin.readMs(),

@@ -1,14 +1,18 @@
 package dev.tidemark.node.relay;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.Wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What this node has heard of one cell, with which it passes its clients' calls on to that cell.
@@ -46,14 +50,30 @@ public final class CellTokens {
     return known.isReady();
   }
 
-  /** As {@link Arrival#send}. */
+  /** As {@link Arrival#send}. An attempt's future is failed as soon as its caller hangs up. */
   public <R> CompletableFuture<R> send(
-      Arrival arrival, Function<WriteToken, CompletableFuture<R>> attempt) {
+      Arrival arrival,
+      Function<WriteToken, CompletableFuture<R>> attempt,
+      Supplier<CompletableFuture<Call.Fenced>> fence) {
     return Outcomes.future(
         outcome ->
             arrival.send(
                 known,
-                (token, ended) -> Outcomes.report(() -> attempt.apply(token), ended),
+                (token, ended) ->
+                    Outcomes.report(() -> whileAwaited(arrival, attempt.apply(token)), ended),
+                fenced -> Outcomes.report(fence, fenced),
                 outcome));
+  }
+
+  private static <R> CompletableFuture<R> whileAwaited(
+      Arrival arrival, CompletableFuture<R> attempt) {
+    Runnable forget =
+        arrival
+            .caller()
+            .onHangUp(
+                () ->
+                    attempt.completeExceptionally(
+                        new TidemarkException(ErrorCode.UNAVAILABLE, "the client has hung up")));
+    return attempt.whenComplete((_, _) -> forget.run());
   }
 }

@@ -9,5 +9,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key without one, the change's first file makes a repeat the same change
  */
-public record Submission(
-    ChangeRequest request, @Nullable String key, @Nullable SourcePosition source) {}
+public record Submission(ChangeRequest request, String key, @Nullable SourcePosition source) {}

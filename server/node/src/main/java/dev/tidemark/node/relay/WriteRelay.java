@@ -4,7 +4,6 @@ import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.Peers;
 import dev.tidemark.core.keeper.Directory;
-import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -90,7 +89,7 @@ public final class WriteRelay {
     Collections.rotate(order, turn);
     long firstAt = TraceNotes.nowMicros();
     var rules =
-        new Race.Rules<Call.Saved>(
+        new Race.Rules<Long>(
             worker -> {
               long sentAt = TraceNotes.nowMicros();
               return wire.call(worker, method, request, TIMEOUT_MS)
@@ -101,10 +100,10 @@ public final class WriteRelay {
                 code == ErrorCode.UNAVAILABLE
                     || code == ErrorCode.OVERLOADED
                     || code == ErrorCode.INTERNAL);
-    return Race.run(wire, workers, order, rules).thenApply(Call.Saved::change);
+    return Race.run(wire, workers, order, rules);
   }
 
-  private Call.Saved note(Received write, long firstAt, long sentAt, WorkerProtocol.Sealed reply) {
+  private long note(Received write, long firstAt, long sentAt, WorkerProtocol.Sealed reply) {
     if (reply.held() != null) {
       traces.relayed(
           new TraceNotes.Relayed(
@@ -116,6 +115,6 @@ public final class WriteRelay {
               TraceNotes.nowMicros() - sentAt,
               reply.held()));
     }
-    return reply.saved();
+    return reply.saved().change();
   }
 }

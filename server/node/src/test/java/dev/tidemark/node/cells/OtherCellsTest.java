@@ -72,11 +72,11 @@ class OtherCellsTest implements Arrival.Caller {
   }
 
   @Test
-  void anAbandonedWriteIsNotSentAgainForANewerCollection() throws InterruptedException {
+  void aWriteWhoseCallerHasHungUpIsNotSent() throws InterruptedException {
     awaitReady();
     hungUp = true;
     assertThatThrownBy(write()::join).hasMessageContaining("hung up");
-    assertThat(tokens).containsOnly(new WriteToken(3, 0));
+    assertThat(tokens).isEmpty();
   }
 
   @Test
@@ -86,13 +86,13 @@ class OtherCellsTest implements Arrival.Caller {
     closed = false;
     epoch = 4;
     awaitReady();
-    assertThat(epochOf(new Arrival("k", null, early, early, this))).isEqualTo(3);
-    assertThat(epochOf(new Arrival("k", null, early, wire.nowMs(), this))).isEqualTo(4);
+    assertThat(epochOf(new Arrival("k", 0, null, early, early, this))).isEqualTo(3);
+    assertThat(epochOf(new Arrival("k", 0, null, early, wire.nowMs(), this))).isEqualTo(4);
     assertThat(closed).isFalse();
     epoch = 12;
     awaitReady();
     closed = false;
-    assertThat(epochOf(new Arrival("k", null, early, wire.nowMs(), this))).isEqualTo(3);
+    assertThat(epochOf(new Arrival("k", 0, null, early, wire.nowMs(), this))).isEqualTo(3);
     assertThat(closed).isTrue();
   }
 
@@ -105,16 +105,19 @@ class OtherCellsTest implements Arrival.Caller {
   }
 
   private long epochOf(Arrival arrival) {
-    return others.send(EAST, arrival, token -> completedFuture(token.epoch())).join();
+    return others.send(EAST, "shop", arrival, token -> completedFuture(token.epoch())).join();
   }
 
   private CompletableFuture<CellProtocol.Saved> write() {
     return others.send(
-        EAST, arrival(), token -> others.write(EAST, "shop", "k", Lines.of(new byte[0]), token));
+        EAST,
+        "shop",
+        arrival(),
+        token -> others.write(EAST, "shop", "k", Lines.of(new byte[0]), token));
   }
 
   private Arrival arrival() {
-    return new Arrival("k", null, wire.nowMs(), wire.nowMs(), this);
+    return new Arrival("k", 0, null, wire.nowMs(), wire.nowMs(), this);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.EngineQuery;
+import dev.tidemark.api.FenceRequest;
 import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.IndexRequest;
@@ -90,6 +91,7 @@ class OpenApiTest {
                       false))),
           Map.entry("set_index", new IndexRequest("english", null, null)),
           Map.entry("delete_rows", new DeleteRequest(List.of(Filter.lt("price", 1)))),
+          Map.entry("fence", new FenceRequest(List.of("k"))),
           Map.entry("add_field", new FieldRequest(FieldType.VECTOR, 2)),
           Map.entry("set_synonyms", new SynonymsRequest(List.of(List.of("sofa", "couch")))),
           Map.entry("set_copies", new CopiesRequest(3)),

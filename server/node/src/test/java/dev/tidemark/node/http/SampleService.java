@@ -175,6 +175,7 @@ class SampleService implements HttpService {
                           MEMORY,
                           1,
                           0.5)));
+          case Call.Fence _ -> new Call.Fenced();
           case Call.Switch _ -> new Call.Saved(57, false);
           case Call.OnCheckpoints _ ->
               new CheckpointList(

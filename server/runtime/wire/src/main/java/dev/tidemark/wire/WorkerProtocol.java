@@ -27,12 +27,12 @@ public final class WorkerProtocol {
   /**
    * A change whose objects are already in the store.
    *
-   * @param key without one, the change itself makes a repeat the same change
+   * @param key as in {@link Seal}
    */
   public record External(
       String collection,
       long collectionId,
-      @Nullable String key,
+      String key,
       WriteToken token,
       Change change,
       @Nullable SourcePosition source) {}

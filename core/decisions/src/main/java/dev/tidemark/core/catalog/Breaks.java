@@ -1,0 +1,42 @@
+package dev.tidemark.core.catalog;
+
+import dev.tidemark.model.CollectionSpec;
+import java.time.Instant;
+
+/**
+ * A break in a catalog's history: a restore, a forgotten cell, or a group of coordinators that was
+ * forced to go on without a disk. Numbers may have been given out that the catalog knows nothing
+ * of, so all its counters resume at a {@link Restore#base}. A number thus says which history it is
+ * from.
+ */
+public final class Breaks {
+  /** No counter gets this far by counting. */
+  private static final long LOWEST_BASE =
+      Restore.base(Instant.parse("2000-01-01T00:00:00Z").toEpochMilli());
+
+  private Breaks() {}
+
+  /**
+   * A collection that is about to be created. Its name may have had changes that a break lost, and
+   * a search for one must not be met just because the new numbers are higher. See {@code
+   * BreaksTest}.
+   */
+  public static CollectionSpec inherited(Catalog catalog, CollectionSpec spec) {
+    return catalog.floor() < LOWEST_BASE
+        ? spec
+        : spec.withLost(new CollectionSpec.Gap(0, catalog.floor()));
+  }
+
+  /**
+   * The catalog of a group that was forced at {@code base}. It is restored from itself, with every
+   * copy left where it is. Running nodes would otherwise ignore its terms as old, or take a version
+   * that they hold for the new one of that number.
+   */
+  public static Catalog forced(CatalogImage live, long base) {
+    var catalog = new Catalog(Restore.into(live, live, base));
+    for (CollectionState state : live.collections()) {
+      catalog.replay(new CatalogRecord.Placed(state.spec().name(), state.placement()));
+    }
+    return catalog;
+  }
+}
