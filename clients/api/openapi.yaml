@@ -530,8 +530,9 @@ paths:
       tags: [Drafts]
       summary: Make a draft the collection's next version
       description: >-
-        Replaces all rows and the definition, and leaves a checkpoint of them for a day. It answers
-        409 if a condition fails, and `no_room` if the nodes cannot load it.
+        Replaces all rows and the definition, and leaves a checkpoint of them for a day. What the
+        collection acknowledged after the draft began is carried over. It answers 409 if that
+        cannot be done or a condition fails, and `no_room` if the nodes cannot load it.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -541,7 +542,11 @@ paths:
           application/json:
             schema: {$ref: '#/components/schemas/PublishRequest'}
       responses:
-        '200': {$ref: '#/components/responses/Saved'}
+        '200':
+          description: The publish is saved
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Published'}
         default: {$ref: '#/components/responses/Error'}
 
   /v1/collections/{collection}/drafts/{draft}/search:
@@ -1956,7 +1961,7 @@ components:
       required: [from]
       properties:
         from: {enum: [empty, current]}
-        follow: {type: boolean, description: Whether it also gets every later write to the collection.}
+        follow: {type: boolean, description: Whether its searches show later writes to the collection. A publish keeps them either way.}
         shards: {$ref: '#/components/schemas/CreateRequest/properties/shards'}
         fields: {$ref: '#/components/schemas/CreateRequest/properties/fields'}
         indexes: {$ref: '#/components/schemas/CreateRequest/properties/indexes'}
@@ -1971,8 +1976,17 @@ components:
       additionalProperties: false
       properties:
         expect_saved: {type: integer, description: The change that must be the draft's newest write.}
-        min_rows_share: {type: number, minimum: 0, default: 0.5, description: The least share of the collection's rows that the draft must have.}
+        min_rows_share: {type: number, minimum: 0, description: "The least share of the collection's rows that the draft must have. The default is 0.9, and 0.5 for a collection of under 100 rows."}
+        discard_changes: {type: boolean, description: Drop what the collection acknowledged after the draft began.}
       examples: [{expect_saved: 41}]
+    Published:
+      type: object
+      description: The counts are left out for an opaque collection, and may be for a repeated call.
+      required: [change]
+      properties:
+        change: {$ref: '#/components/schemas/Count'}
+        rows_before: {type: integer, description: How many rows the collection served.}
+        rows: {type: integer, description: How many rows the draft served.}
     RollbackRequest:
       type: object
       additionalProperties: false

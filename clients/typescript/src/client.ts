@@ -244,8 +244,16 @@ export class Tidemark {
     draft: string,
     conditions: Schemas["PublishRequest"] = {},
   ): Promise<number> {
-    const path = pathOf(collection, "drafts", draft, "publish");
-    return (await this.#call<Schemas["Saved"]>("POST", path, conditions)).change;
+    return (await this.publishAndCount(collection, draft, conditions)).change;
+  }
+
+  /** Like `publish`, and also says how many rows there were and are. */
+  async publishAndCount(
+    collection: string,
+    draft: string,
+    conditions: Schemas["PublishRequest"] = {},
+  ): Promise<Schemas["Published"]> {
+    return this.#call("POST", pathOf(collection, "drafts", draft, "publish"), conditions);
   }
 
   /** Keeps the collection's saved rows in the store, in place of any checkpoint of that name. */

@@ -84,6 +84,19 @@ final class IdWalk {
     asked = large.toArray(PieceRows[]::new);
   }
 
+  /** The rows of one id, in {@link Entry#ORDER}. */
+  static List<Entry> entriesOf(int shard, byte[] id, List<PieceRows> pieces) {
+    var found = new ArrayList<Entry>();
+    for (PieceRows rows : PieceRows.having(shard, pieces)) {
+      int row = rows.table().find(shard, id);
+      if (row >= 0) {
+        found.add(entry(rows, row, false));
+      }
+    }
+    found.sort(Entry.ORDER);
+    return found;
+  }
+
   /** Moves to the next id, if there is one. */
   boolean next() {
     if (++present >= ids.size()) {

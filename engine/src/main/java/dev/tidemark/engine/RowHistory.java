@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,20 +60,37 @@ final class RowHistory {
 
   /** The writes that may still matter, as steps. That needs none of the id's other rows. */
   static List<Step> stepsOf(List<Entry> entries, String id, RowParser parser) {
+    return writesOf(entries).stream().map(write -> stepOf(write, id, parser)).toList();
+  }
+
+  /**
+   * The writes in the leading entries that take effect after the others' writes through seal {@code
+   * after}, as steps.
+   */
+  static List<Step> effectiveSteps(List<Entry> entries, long after, String id, RowParser parser) {
+    var history = new RowHistory(List.of(), parser);
+    writesOf(entries.stream().filter(entry -> !entry.leads()).toList()).stream()
+        .filter(write -> write.seal <= after)
+        .forEach(history::carryOut);
     var steps = new ArrayList<Step>();
-    for (Write write : writesOf(entries)) {
-      Entry entry = write.stored;
-      if (entry != null) {
-        Row row =
-            entry.isDelete()
-                ? Row.deleteOf(id)
-                : parser.row(id, RowValues.byName(fieldsOf(entry, parser)));
-        steps.add(new Step(write.seal, write.mark, row));
-      } else {
-        steps.add(write.step);
+    for (Write write : writesOf(entries.stream().filter(Entry::leads).toList())) {
+      if (history.carryOut(write)) {
+        steps.add(stepOf(write, id, parser));
       }
     }
     return steps;
+  }
+
+  private static Step stepOf(Write write, String id, RowParser parser) {
+    Entry entry = write.stored;
+    if (entry == null) {
+      return Objects.requireNonNull(write.step);
+    }
+    Row row =
+        entry.isDelete()
+            ? Row.deleteOf(id)
+            : parser.row(id, RowValues.byName(fieldsOf(entry, parser)));
+    return new Step(write.seal, write.mark, row);
   }
 
   /** The stored row that is the outcome, if one is. */
@@ -106,6 +124,9 @@ final class RowHistory {
 
   /** In order, from the last settled one on. */
   private static List<Write> writesOf(List<Entry> entries) {
+    if (entries.isEmpty()) {
+      return List.of();
+    }
     int from = entries.size() - 1;
     while (from > 0 && !entries.get(from).isSettled()) {
       from--;
@@ -128,15 +149,16 @@ final class RowHistory {
     return writes.subList(from, writes.size());
   }
 
-  private void carryOut(Write write) {
+  /** Returns false if the write is ignored. */
+  private boolean carryOut(Write write) {
     RowMark mark = write.mark;
     boolean revised = mark.kind() == RowMark.Kind.REVISED;
     if (revised && revisionCountsIn(mark.epoch()) && mark.revision() <= revision) {
-      return;
+      return false;
     }
     if (write.step != null) {
       if (!carryOut(parser.storedLine(write.step.line()))) {
-        return;
+        return false;
       }
     } else {
       stored = write.stored == null || write.stored.isDelete() ? null : write.stored;
@@ -146,6 +168,7 @@ final class RowHistory {
       revision = mark.revision();
       deletedIn = revised ? 0 : mark.epoch();
     }
+    return true;
   }
 
   /** Returns false if the line is ignored. */

@@ -209,7 +209,8 @@ final class RowMerge {
     return context.stream().filter(piece -> piece.segment().change() >= since).toList();
   }
 
-  private List<PieceRows> open(List<Piece> pieces, ShardSet shards) throws IOException {
+  /** Those of the pieces that have any of these shards, with their rows. */
+  List<PieceRows> open(List<Piece> pieces, ShardSet shards) throws IOException {
     List<Piece> needed =
         pieces.stream().filter(piece -> piece.shards().intersects(shards)).toList();
     source.prefetch(needed.stream().map(piece -> piece.content().rows()).toList());

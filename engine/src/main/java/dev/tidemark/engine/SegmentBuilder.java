@@ -143,12 +143,14 @@ public final class SegmentBuilder {
   public void convert(
       CollectionSpec from, List<Piece> inputs, boolean whole, ObjectSource source, Outputs outputs)
       throws IOException {
-    var old =
-        new BuildRules(from, rules.uploadEpoch(), rules.maxSegmentBytes(), rules.maxSpanningBytes())
-            .skipping(rules.skippedEpochs());
     var converter = new RowConverter(from, spec);
-    new RowMerge(engine, old, source).survivors(inputs, whole ? List.of() : null, converter);
-    var cutter = new SegmentCutter(rows -> build(rows, !whole), rules, spanningLimit(), outputs);
+    new RowMerge(engine, rules.withSpec(from).withEdits(false), source)
+        .survivors(inputs, whole ? List.of() : null, converter);
+    cut(converter, !whole, outputs);
+  }
+
+  void cut(RowConverter converter, boolean urgent, Outputs outputs) throws IOException {
+    var cutter = new SegmentCutter(rows -> build(rows, urgent), rules, spanningLimit(), outputs);
     converter.passTo(cutter);
     cutter.finish();
   }

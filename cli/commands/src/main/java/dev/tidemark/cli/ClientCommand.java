@@ -12,9 +12,13 @@ abstract class ClientCommand implements Callable<Integer> {
 
   abstract void run(TidemarkClient client) throws IOException, InterruptedException;
 
+  TidemarkClient open() throws IOException {
+    return connection.open();
+  }
+
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    try (TidemarkClient client = connection.open()) {
+    try (TidemarkClient client = open()) {
       run(client);
       return 0;
     }

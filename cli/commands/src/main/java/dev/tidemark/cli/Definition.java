@@ -4,11 +4,13 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -38,6 +40,14 @@ final class Definition {
   }
 
   /** Fields as {@code --field} takes them. */
+  /** {@code existing} with each of {@code given} in place of any field of its name, or added. */
+  static List<Field> overlay(List<Field> existing, List<Field> given) {
+    var byName = new LinkedHashMap<String, Field>();
+    Stream.concat(existing.stream(), given.stream())
+        .forEach(field -> byName.put(field.name(), field));
+    return List.copyOf(byName.values());
+  }
+
   static String format(List<Field> fields) {
     return fields.stream()
         .map(

@@ -3,7 +3,7 @@ package dev.tidemark.cli;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.DraftList;
 import dev.tidemark.api.DraftRequest;
-import dev.tidemark.api.PublishRequest;
+import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.TidemarkClient;
@@ -12,15 +12,30 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.status.CheckpointList;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands for drafts, checkpoints and rollback. */
 final class DraftCommands {
+  /** A switch is saved only once it is loaded, which takes as long as its rows do. */
+  private static final Duration SWITCH_TIMEOUT = Duration.ofMinutes(5);
+
   private DraftCommands() {}
+
+  /** A command that replaces all rows. */
+  private abstract static class Switch extends ClientCommand {
+    @Override
+    TidemarkClient open() throws IOException {
+      return connection.open(SWITCH_TIMEOUT);
+    }
+  }
 
   @Command(
       name = "draft",
@@ -33,7 +48,10 @@ final class DraftCommands {
     @Option(names = "--empty", description = "Start with no rows. Default: with the collection's.")
     boolean empty;
 
-    @Option(names = "--follow", description = "Also get every later write to the collection.")
+    @Option(
+        names = "--follow",
+        description =
+            "Show later writes to the collection at once. A publish keeps them either way.")
     boolean follow;
 
     @Option(names = "--shards", paramLabel = "N", description = "Default: the collection's.")
@@ -44,17 +62,27 @@ final class DraftCommands {
         paramLabel = "NAME:TYPE",
         split = ",",
         converter = Definition.FieldConverter.class,
-        description = "All its fields, as for create. Default: the collection's.")
-    @Nullable List<Field> fields;
+        description = "Add a field, or give one another type. The others stay.")
+    List<Field> fields = new ArrayList<>();
+
+    @Option(
+        names = "--drop-field",
+        paramLabel = "NAME",
+        split = ",",
+        description = "Leave a field out.")
+    List<String> dropped = new ArrayList<>();
 
     @Override
     void run(TidemarkClient client) {
+      boolean redefines = !fields.isEmpty() || !dropped.isEmpty();
       if (DraftName.isDraft(name)) {
-        var request = new DraftRequest(empty ? "empty" : "current", follow, shards, fields, null);
+        List<Field> all =
+            redefines ? fieldsFrom(client.admin().status(DraftName.owner(name)).fields()) : null;
+        var request = new DraftRequest(empty ? "empty" : "current", follow, shards, all, null);
         CollectionStatus status =
             client.admin().createDraft(DraftName.owner(name), DraftName.shortName(name), request);
         output.result(status, () -> "Made %s. See 'tidemark status %s'.".formatted(name, name));
-      } else if (empty || follow || shards != null || fields != null) {
+      } else if (empty || follow || shards != null || redefines) {
         throw Checks.bad("name the draft to make, as in " + DraftName.of(name, "nightly"));
       } else {
         List<CollectionSummary> drafts = client.admin().drafts(name);
@@ -63,12 +91,22 @@ final class DraftCommands {
             () -> drafts.isEmpty() ? name + " has no drafts." : StatusText.collections(drafts));
       }
     }
+
+    private List<Field> fieldsFrom(List<Field> existing) {
+      var kept = new ArrayList<>(existing);
+      for (String field : dropped) {
+        if (!kept.removeIf(each -> each.name().equals(field))) {
+          throw Checks.bad(DraftName.owner(name) + " has no field " + Checks.quote(field));
+        }
+      }
+      return Definition.overlay(kept, fields);
+    }
   }
 
   @Command(
       name = "publish",
       description = "Replace a collection's rows and definition by a draft's, at one instant.")
-  static final class Publish extends ClientCommand {
+  static final class Publish extends Switch {
     @Parameters(paramLabel = "COLLECTION/DRAFT")
     String name;
 
@@ -78,11 +116,7 @@ final class DraftCommands {
         description = "Only if this is the draft's newest write.")
     @Nullable Long expectSaved;
 
-    @Option(
-        names = "--min-rows-share",
-        paramLabel = "SHARE",
-        description = "Only if it has this share of the collection's rows. Default: 0.5.")
-    @Nullable Double minRowsShare;
+    @Mixin PublishOptions options;
 
     @Override
     void run(TidemarkClient client) {
@@ -90,16 +124,13 @@ final class DraftCommands {
         throw Checks.bad("name the draft to publish, as in " + DraftName.of(name, "nightly"));
       }
       String collection = DraftName.owner(name);
-      long change =
+      PublishResponse published =
           client
               .admin()
-              .publish(
-                  collection,
-                  DraftName.shortName(name),
-                  new PublishRequest(expectSaved, minRowsShare));
+              .publishAndCount(collection, DraftName.shortName(name), options.request(expectSaved));
       output.result(
-          new WriteResponse(change), () -> switched("Published " + name, collection, change));
-      ImportCommand.awaitService(client, collection, change, output);
+          published, () -> PublishOptions.describe("Published " + name, collection, published));
+      ImportCommand.awaitService(client, collection, published.change(), output);
     }
   }
 
@@ -154,7 +185,7 @@ final class DraftCommands {
   }
 
   @Command(name = "rollback", description = "Serve a checkpoint's rows again, as a new version.")
-  static final class Rollback extends ClientCommand {
+  static final class Rollback extends Switch {
     @Parameters(index = "0", paramLabel = "COLLECTION")
     String collection;
 
@@ -166,13 +197,13 @@ final class DraftCommands {
       long change = client.admin().rollback(collection, checkpoint);
       output.result(
           new WriteResponse(change),
-          () -> switched("Rolled back to " + checkpoint, collection, change));
+          () -> switched("Rolled back to " + checkpoint, collection, change, ""));
       ImportCommand.awaitService(client, collection, change, output);
     }
   }
 
-  static String switched(String what, String collection, long change) {
-    return "%s as change %d. For a day, 'tidemark rollback %s before-%d' undoes it."
-        .formatted(what, change, collection, change);
+  static String switched(String what, String collection, long change, String more) {
+    return "%s as change %d.%s For a day, 'tidemark rollback %s before-%d' undoes it."
+        .formatted(what, change, more, collection, change);
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Limits;
-import dev.tidemark.api.PublishRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.cli.imports.Import;
 import dev.tidemark.cli.imports.ImportException;
@@ -20,15 +19,12 @@ import dev.tidemark.model.status.CollectionStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,12 +64,7 @@ final class ImportCommand implements Callable<Integer> {
           "Replace all its rows at one instant, or none. --shards and --field may then differ.")
   boolean replace;
 
-  @Option(
-      names = "--min-rows-share",
-      paramLabel = "SHARE",
-      description =
-          "With --replace: refuse a file with under this share of its rows. Default: 0.5.")
-  @Nullable Double minRowsShare;
+  @Mixin PublishOptions publishing;
 
   @Option(names = "--batch-rows", paramLabel = "N", description = "Rows a seal. Default: 10000.")
   int batchRows = 10_000;
@@ -97,10 +88,10 @@ final class ImportCommand implements Callable<Integer> {
           output.spec.commandLine(),
           "--batch-rows goes from 1 to " + Limits.MAX_BATCH_ROWS + ", and --parallel from 1 to 64");
     }
-    if (replace ? DraftName.isDraft(collection) : minRowsShare != null) {
+    if (replace ? DraftName.isDraft(collection) : publishing.areGiven()) {
       throw new ParameterException(
           output.spec.commandLine(),
-          "--replace takes a collection and no draft, and --min-rows-share needs it");
+          "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
     var bar =
         new ProgressBar(
@@ -108,10 +99,7 @@ final class ImportCommand implements Callable<Integer> {
     try (TidemarkClient control = connection.open();
         TidemarkClient writer = connection.open(BATCH_TIMEOUT);
         Replacement replacement =
-            replace
-                ? new Replacement(
-                    writer.admin(), collection, new PublishRequest(null, minRowsShare))
-                : null) {
+            replace ? new Replacement(writer.admin(), collection, publishing) : null) {
       var job =
           new Import(
               writer, replacement == null ? collection : replacement.draft(), batchRows, parallel);
@@ -155,6 +143,10 @@ final class ImportCommand implements Callable<Integer> {
         existing.isPresent() ? existing.get() : source.inferFields(definition.fields);
     CreateRequest request = definition.with(fields);
     CollectionSpec spec = request.toSpec(DraftName.owner(collection));
+    if (replacement != null && existing.isPresent() && !dryRun) {
+      // A publish keeps the writes since its draft began, and checking a file may take minutes.
+      replacement.begin(spec.fields(), definition.shards);
+    }
     RowSource.Checked checked = source.check(spec);
     bar.clear();
     String flags = Definition.format(fields);
@@ -167,9 +159,9 @@ final class ImportCommand implements Callable<Integer> {
     if (existing.isEmpty()) {
       client.admin().create(collection, request.withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
-    }
-    if (replacement != null) {
-      replacement.begin(spec.fields(), definition.shards);
+      if (replacement != null) {
+        replacement.begin(spec.fields(), definition.shards);
+      }
     }
     Saved saved;
     try (var _ =
@@ -179,15 +171,7 @@ final class ImportCommand implements Callable<Integer> {
       saved = replacement == null ? job.halt() : replacement.publish(job.halt());
     }
     bar.clear();
-    output.result(
-        saved,
-        replacement == null
-            ? saved::describe
-            : () ->
-                DraftCommands.switched(
-                    String.format(Locale.ROOT, "Replaced all rows by %,d", saved.rows()),
-                    collection,
-                    saved.change()));
+    output.result(saved, replacement == null ? saved::describe : () -> replacement.describe(saved));
     awaitService(client, collection, saved.change(), output);
   }
 
@@ -202,10 +186,7 @@ final class ImportCommand implements Callable<Integer> {
       throw e;
     }
     if (replace) {
-      var byName = new LinkedHashMap<String, Field>();
-      Stream.concat(status.fields().stream(), definition.fields.stream())
-          .forEach(field -> byName.put(field.name(), field));
-      return Optional.of(List.copyOf(byName.values()));
+      return Optional.of(Definition.overlay(status.fields(), definition.fields));
     }
     if (!status.fields().containsAll(definition.fields)
         || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards()) {

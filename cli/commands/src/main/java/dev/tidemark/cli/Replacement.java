@@ -1,15 +1,20 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.api.DraftRequest;
-import dev.tidemark.api.PublishRequest;
+import dev.tidemark.api.PublishResponse;
 import dev.tidemark.cli.imports.Saved;
 import dev.tidemark.client.Admin;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionSummary;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The draft that {@code import --replace} fills. It is published whole, or discarded. */
@@ -20,19 +25,22 @@ final class Replacement implements AutoCloseable {
     PUBLISHING
   }
 
+  private static final Pattern NAME = Pattern.compile("import-[0-9a-f]{8}");
+
   private final Admin admin;
   private final String collection;
-  private final PublishRequest conditions;
+  private final PublishOptions options;
 
   /** Its own, so that two imports at once cannot mix their rows. */
   private final String name = "import-" + UUID.randomUUID().toString().substring(0, 8);
 
   private volatile Stage stage = Stage.NONE;
+  private @Nullable PublishResponse published;
 
-  Replacement(Admin admin, String collection, PublishRequest conditions) {
+  Replacement(Admin admin, String collection, PublishOptions options) {
     this.admin = admin;
     this.collection = collection;
-    this.conditions = conditions;
+    this.options = options;
   }
 
   String draft() {
@@ -41,6 +49,7 @@ final class Replacement implements AutoCloseable {
 
   /** It names only what differs, since a write token may not change a definition. */
   void begin(List<Field> fields, @Nullable Integer shards) {
+    discardEarlier();
     CollectionStatus now = admin.status(collection);
     DraftRequest request =
         fields.equals(now.fields()) ? DraftRequest.EMPTY : DraftRequest.EMPTY.withFields(fields);
@@ -51,32 +60,64 @@ final class Replacement implements AutoCloseable {
         shards == null || shards == now.shards() ? request : request.withShards(shards));
   }
 
+  /**
+   * Of imports that overlap only one can be published, and the later has the newer file. So it
+   * discards the others' drafts, and with them any that a killed import has left.
+   */
+  private void discardEarlier() {
+    for (CollectionSummary other : admin.drafts(collection)) {
+      if (NAME.matcher(DraftName.shortName(other.name())).matches()) {
+        discard(other.name());
+      }
+    }
+  }
+
+  /** Returns false if it was gone already. */
+  private boolean discard(String draft) {
+    try {
+      admin.drop(draft);
+      return true;
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** The same rows, under the change that puts them in service. */
   Saved publish(Saved filled) {
     stage = Stage.PUBLISHING;
-    long change =
-        admin.publish(
-            collection, name, new PublishRequest(filled.change(), conditions.minRowsShare()));
+    published =
+        admin.publishAndCount(
+            collection, name, options.request(filled.rows() == 0 ? null : filled.change()));
     stage = Stage.NONE;
-    return new Saved(filled.rows(), change, filled.lines(), filled.unsure());
+    return new Saved(filled.rows(), published.change(), filled.lines(), filled.unsure());
+  }
+
+  /** Says what {@link #publish} did. */
+  String describe(Saved saved) {
+    return PublishOptions.describe(
+        String.format(Locale.ROOT, "Replaced all rows by %,d", saved.rows()),
+        collection,
+        Objects.requireNonNull(published));
   }
 
   /** Discards the draft, and says what that leaves. */
   String abandon() {
     Stage reached = stage;
     stage = Stage.NONE;
+    String unsure =
+        "The rows may have been replaced: see 'tidemark checkpoint " + collection + "'.";
     try {
-      if (reached != Stage.NONE) {
-        admin.drop(draft());
+      if (reached == Stage.NONE || discard(draft())) {
+        return "Nothing was replaced.";
       }
-      return "Nothing was replaced.";
-    } catch (TidemarkException e) {
-      return (reached == Stage.PUBLISHING
-              ? "The rows may have been replaced"
-              : "Nothing was replaced")
-          + ": see 'tidemark draft "
-          + collection
-          + "'.";
+      return reached == Stage.PUBLISHING
+          ? unsure
+          : "Nothing was replaced. A later import --replace discards the draft of an earlier one.";
+    } catch (TidemarkException _) {
+      return reached == Stage.PUBLISHING ? unsure : "Nothing was replaced.";
     }
   }
 

@@ -15,7 +15,8 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * A new draft. What it leaves out is as the collection has it.
  *
  * @param from {@code empty} or {@code current}
- * @param follow whether it also gets every later write to the collection
+ * @param follow whether its searches show the collection's later writes. A publish keeps them
+ *     either way.
  * @param fields all of the draft's fields
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)

@@ -1,20 +1,22 @@
 package dev.tidemark.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions of a publish.
  *
  * @param expectSaved the change that must be the draft's newest write
- * @param minRowsShare the least share of the collection's rows that the draft must have
+ * @param minRowsShare the least share of the collection's rows that the draft must have. The
+ *     default is 0.9, and 0.5 for a collection of under 100 rows.
+ * @param discardChanges whether to drop what the collection acknowledged after the draft began
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record PublishRequest(@Nullable Long expectSaved, @Nullable Double minRowsShare) {
+public record PublishRequest(
+    @Nullable Long expectSaved,
+    @Nullable Double minRowsShare,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean discardChanges) {
   public static final PublishRequest DEFAULTS = new PublishRequest(null, null);
-
-  private static final double DEFAULT_SHARE = 0.5;
 
   public PublishRequest {
     if (minRowsShare != null && !(minRowsShare >= 0 && Double.isFinite(minRowsShare))) {
@@ -22,7 +24,12 @@ public record PublishRequest(@Nullable Long expectSaved, @Nullable Double minRow
     }
   }
 
-  public double share() {
-    return Objects.requireNonNullElse(minRowsShare, DEFAULT_SHARE);
+  /** One that discards nothing. */
+  public PublishRequest(@Nullable Long expectSaved, @Nullable Double minRowsShare) {
+    this(expectSaved, minRowsShare, false);
+  }
+
+  public PublishRequest discardingChanges() {
+    return new PublishRequest(expectSaved, minRowsShare, true);
   }
 }

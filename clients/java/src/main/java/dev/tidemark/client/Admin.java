@@ -12,6 +12,7 @@ import dev.tidemark.api.Headers;
 import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.NodeList;
 import dev.tidemark.api.PublishRequest;
+import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.SynonymsRequest;
 import dev.tidemark.api.VersionListing;
@@ -107,14 +108,18 @@ public final class Admin {
    * Replaces the collection's rows and definition by a draft's, and returns the change's number.
    */
   public long publish(String collection, String draft, PublishRequest conditions) {
+    return publishAndCount(collection, draft, conditions).change();
+  }
+
+  /** Like {@link #publish}, and also says how many rows there were and are. */
+  public PublishResponse publishAndCount(
+      String collection, String draft, PublishRequest conditions) {
     String name = DraftName.of(collection, draft);
-    long change =
-        calls
-            .change(
-                "POST", Calls.collectionPath(name) + "/publish", conditions, WriteResponse.class)
-            .change();
+    PublishResponse published =
+        calls.change(
+            "POST", Calls.collectionPath(name) + "/publish", conditions, PublishResponse.class);
     forget.accept(name);
-    return change;
+    return published;
   }
 
   /** Keeps the collection's saved rows in the store, in place of any checkpoint of that name. */

@@ -25,6 +25,11 @@ public record BuildRules(
     this(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, false, 0);
   }
 
+  public BuildRules withSpec(CollectionSpec other) {
+    return new BuildRules(
+        other, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs);
+  }
+
   public BuildRules withEdits(boolean any) {
     return new BuildRules(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, any, skippedEpochs);
   }

@@ -6,11 +6,21 @@ package dev.tidemark.model;
  */
 public final class DraftName {
   private static final char SLASH = '/';
+  private static final char STAGE = '@';
 
   private DraftName() {}
 
   public static String of(String collection, String draft) {
     return collection + SLASH + draft;
+  }
+
+  /** Of the draft that loads a checkpoint for a rollback. No user can give such a name either. */
+  public static String stage(String collection, String checkpoint, long through) {
+    return of(collection, checkpoint + STAGE + through);
+  }
+
+  public static boolean isStage(String name) {
+    return name.indexOf(STAGE) >= 0;
   }
 
   public static boolean isDraft(String name) {

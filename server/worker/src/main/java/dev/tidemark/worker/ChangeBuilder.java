@@ -4,7 +4,9 @@ import dev.tidemark.api.Row;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.engine.BuiltIndex;
 import dev.tidemark.engine.BuiltSegment;
+import dev.tidemark.engine.CarriedRows;
 import dev.tidemark.engine.Engine;
+import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.engine.SegmentBuilder;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -130,11 +132,25 @@ final class ChangeBuilder implements AutoCloseable {
     fetcher.with(
         List.of(),
         source -> {
-          new SegmentBuilder(engine, job.rules())
-              .convert(job.source(), job.inputs(), job.whole(), source, outputs);
+          convert(job, source, outputs);
           return outputs;
         });
     return new Change.Fold(job.inputs().stream().map(Piece::id).toList(), outputs.finish());
+  }
+
+  private void convert(Job.Convert job, ObjectSource source, Outputs outputs) throws IOException {
+    Job.Carry carry = job.carry();
+    if (carry == null) {
+      new SegmentBuilder(engine, job.rules())
+          .convert(job.source(), job.inputs(), job.whole(), source, outputs);
+      return;
+    }
+    var rows = new CarriedRows(engine, job.rules(), job.source(), carry.number(), source);
+    switch (carry.kind()) {
+      case OUTCOMES -> rows.outcomes(job.inputs(), carry.context(), carry.after(), outputs);
+      case MATCHES -> rows.matches(job.inputs(), carry.context(), outputs);
+      case TOMBSTONES -> rows.tombstones(job.inputs(), carry.context(), outputs);
+    }
   }
 
   Change.Swap swap(BuildRules rules, Segment segment, String field) throws IOException {

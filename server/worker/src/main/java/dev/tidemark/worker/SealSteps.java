@@ -32,7 +32,12 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
     Request(WorkerProtocol.Seal seal, Connection caller, Laps laps) {
       this(
           seal,
-          new Call.Write(seal.key(), seal.lines().digest(), seal.token(), seal.lines().source()),
+          new Call.Write(
+              seal.key(),
+              seal.lines().digest(),
+              seal.token(),
+              seal.lines().source(),
+              seal.lines().request() != null),
           caller,
           laps);
     }

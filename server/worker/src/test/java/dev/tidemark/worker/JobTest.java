@@ -99,7 +99,7 @@ class JobTest extends WorkerFixture {
       Change fold =
           run(
               new Job.Convert(
-                  coordinator.rules, spec, coordinator.pieces().subList(0, 1), whole, true));
+                  coordinator.rules, spec, coordinator.pieces().subList(0, 1), whole, true, null));
       assertThat(fold.objects()).isNotEmpty().allMatch(object -> object.inLog() != whole);
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
@@ -49,22 +50,40 @@ final class History {
     /** Every version that has been current. */
     final Map<Long, Version> published = new HashMap<>();
 
+    long edition;
     final Deque<Long> abandonedAtMs = new ArrayDeque<>();
 
     /** When each seal that is not yet in service was offered. */
     final TreeMap<Long, Long> offeredAtMs = new TreeMap<>();
 
-    /** Of a following draft: the collection's seals that it has yet to be given. */
+    /** Of a draft: what took effect of each of the collection's seals that it has yet to get. */
     final Deque<List<Row>> owed = new ArrayDeque<>();
+
+    /** Of a draft: those that lie on top of its own rows, and these rows. */
+    final List<List<Row>> onTop = new ArrayList<>();
+
+    @Nullable Map<Integer, Row> beneath;
+
+    /** Of a draft: the collection's deleted rows with a revision, and its edition, at the start. */
+    List<Row> tombstones = List.of();
+
+    long beganIn;
+
+    /** Of a draft: how many seals its trail has got. */
+    int followed;
 
     final Map<String, Map<Integer, Row>> checkpoints = new HashMap<>();
 
-    /** Applies one seal's rows. */
-    void seal(long number, List<Row> rows) {
+    /** Applies one seal's rows, and returns those that took effect. */
+    List<Row> seal(long number, List<Row> rows) {
       long[] byShard = digests.lastEntry().getValue().clone();
+      var effective = new ArrayList<Row>();
       for (Row row : rows) {
         Row before = latest.get(row.id());
         Row after = row.after(before);
+        if (row.takesEffectAfter(before)) {
+          effective.add(row);
+        }
         if (after != null) {
           latest.put(row.id(), after);
           byShard[row.shard(byShard.length)] +=
@@ -72,6 +91,7 @@ final class History {
         }
       }
       digests.put(number, byShard);
+      return effective;
     }
 
     /** Has these rows, and no others, from the change of that number on. */
@@ -125,7 +145,11 @@ final class History {
       case CatalogRecord.Created created -> create(state(created.spec().name()));
       case CatalogRecord.Drafted r -> draft(state(r.spec().name()), r.fromCurrent());
       case CatalogRecord.Followed r -> follow(state(r.collection()));
-      case CatalogRecord.Published r -> publish(state(r.collection()), state(r.draft()));
+      case CatalogRecord.Staged r -> create(state(r.name()));
+      case CatalogRecord.Carried r -> carry(state(r.collection()), r.tombstones());
+      case CatalogRecord.Lifted r -> lift(state(r.collection()));
+      case CatalogRecord.Published r ->
+          publish(state(r.collection()), state(r.draft()), r.discards());
       case CatalogRecord.RolledBack r -> rollBack(state(r.collection()), r.checkpoint());
       case CatalogRecord.Checkpointed r -> {
         Truth truth = truth(state(r.collection()).spec());
@@ -187,11 +211,13 @@ final class History {
       truth.offeredAtMs.merge(number, offer.atMs, Math::min);
       saved.computeIfAbsent(write, _ -> new ArrayList<>(1)).add(number);
     }
-    truth.seal(number, rows);
+    if (truth.beneath != null || (state.opening() != null && state.draft() == null)) {
+      throw new Violation(
+          Kind.LOST_DATA, state.spec().name() + " saved a write where it could be taken away");
+    }
+    List<Row> effective = truth.seal(number, rows);
     for (String name : shadow.draftsOf(state.spec().name())) {
-      if (Objects.requireNonNull(state(name).draft()).follows()) {
-        truth(state(name).spec()).owed.add(rows);
-      }
+      truth(state(name).spec()).owed.add(effective);
     }
     sim.tally.seals++;
     sim.tally.patches += rows.stream().filter(row -> row.kind() == Row.Kind.PATCH).count();
@@ -202,6 +228,9 @@ final class History {
     create(state);
     CollectionState owner = state(DraftName.owner(state.spec().name()));
     int shards = owner.newestSpec().shards();
+    truth(state.spec()).beganIn = truth(owner.spec()).edition;
+    truth(state.spec()).tombstones =
+        truth(owner.spec()).latest.values().stream().filter(Row::isTombstone).toList();
     Collection<Row> rows = fromCurrent ? truth(owner.spec()).latest.values() : List.of();
     for (Waiting seal : state.waiting()) {
       int upTo =
@@ -220,15 +249,48 @@ final class History {
   }
 
   private void follow(CollectionState draft) {
-    if (!Objects.requireNonNull(draft.draft()).overrun()) {
+    Draft its = Objects.requireNonNull(draft.draft());
+    truth(draft.spec()).followed += its.overrun() ? 0 : 1;
+    if (its.mirrors() && !its.overrun()) {
       truth(draft.spec()).seal(draft.counters().change(), truth(draft.spec()).owed.remove());
     }
   }
 
-  private void publish(CollectionState state, CollectionState draft) {
-    if (!truth(draft.spec()).owed.isEmpty()) {
+  /** A draft that has missed a write is owed more than its trail has. */
+  private void carry(CollectionState draft, boolean tombstones) {
+    Truth truth = truth(draft.spec());
+    truth.beneath = Objects.requireNonNullElse(truth.beneath, new HashMap<>(truth.latest));
+    long last = draft.counters().change();
+    var rows = new ArrayList<Row>();
+    while (truth.onTop.size() < truth.followed) {
+      truth.onTop.add(truth.owed.remove());
+      rows.addAll(truth.onTop.getLast());
+    }
+    if (!tombstones || last - 1 > truth.digests.lastKey()) {
+      truth.seal(tombstones ? last - 1 : last, rows);
+    }
+    if (tombstones) {
+      truth.seal(
+          last,
+          truth.tombstones.stream()
+              .filter(row -> Row.isUnknown(truth.latest.get(row.id())))
+              .toList());
+    }
+  }
+
+  private void lift(CollectionState draft) {
+    Truth truth = truth(draft.spec());
+    truth.onTop.reversed().forEach(truth.owed::addFirst);
+    truth.onTop.clear();
+    replace(draft, Objects.requireNonNull(truth.beneath));
+    truth.beneath = null;
+  }
+
+  private void publish(CollectionState state, CollectionState draft, boolean discards) {
+    Truth its = truth(draft.spec());
+    if (!discards && (!its.owed.isEmpty() || its.beganIn != truth(state.spec()).edition)) {
       throw new Violation(
-          Kind.LOST_DATA, draft.spec().name() + " was published without a write that it follows");
+          Kind.LOST_DATA, draft.spec().name() + " was published over a change that it never saw");
     }
     replace(state, truth(draft.spec()).latest);
     sim.tally.publishes++;
@@ -241,6 +303,7 @@ final class History {
   }
 
   private void replace(CollectionState state, Map<Integer, Row> rows) {
+    truth(state.spec()).edition = state.counters().change();
     truth(state.spec())
         .replace(state.counters().change(), state.newestSpec().shards(), rows.values());
   }
@@ -253,6 +316,9 @@ final class History {
       throw new Violation(Kind.WENT_BACKWARDS, name + " went to version " + version.number());
     }
     issued.put(name, version.number());
+    if (DraftName.isStage(name)) {
+      return; // It has only some of a checkpoint's segments, and nobody searches it.
+    }
     long[] shown = sim.engine.open(version.views().size(), version.pieces()).digests();
     if (!Arrays.equals(shown, truth(state.spec()).digests.get(version.through()))) {
       throw new Violation(Kind.LOST_DATA, name + " lacks the rows of its seals in " + version);

@@ -24,8 +24,10 @@ final class IdWrites {
 
   void add(Row row, Piece piece) {
     for (Located other : all) {
-      // Two compactions may each settle an id. Any other write is stored once.
+      // Two compactions may each settle an id. Any other write is stored once, and a seal has
+      // several of one id only as the steps of one row.
       if (other.row.seal() == row.seal()
+          && (other.row.write() == row.write() || other.piece.id() != piece.id())
           && row.mark() != Mark.SETTLED
           && other.row.mark() != Mark.SETTLED) {
         throw new Violation(Violation.Kind.WRONG_ANSWER, row + " is in " + piece + " and " + other);
@@ -40,11 +42,31 @@ final class IdWrites {
   }
 
   @Nullable Row outcome() {
+    return outcomeThrough(Long.MAX_VALUE);
+  }
+
+  @Nullable Row outcomeThrough(long seal) {
     Row outcome = null;
     for (Located each : all) {
-      outcome = each.row.after(outcome);
+      outcome = each.row.seal() <= seal ? each.row.after(outcome) : outcome;
     }
     return outcome;
+  }
+
+  /** Those that take effect if they follow {@code before}, as the rows of one seal. */
+  List<Row> effectiveAfter(@Nullable Row before, long seal) {
+    if (arePlain()) {
+      return List.of(last().as(Mark.PLAIN, seal));
+    }
+    var steps = new ArrayList<Row>();
+    Row outcome = before;
+    for (Located each : all) {
+      if (each.row.takesEffectAfter(outcome)) {
+        steps.add(each.row.as(Mark.EDIT, seal));
+      }
+      outcome = each.row.after(outcome);
+    }
+    return steps;
   }
 
   /** All but the stored row that is the outcome. A patched row is stored nowhere. */

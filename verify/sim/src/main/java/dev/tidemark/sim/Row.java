@@ -43,15 +43,29 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
   /** What the id comes to if this follows {@code before}, which is null if it was never written. */
   @Nullable Row after(@Nullable Row before) {
     long last = before == null ? 0 : before.revision;
-    boolean absent = before == null || before.delete();
     if (mark == Mark.SETTLED) {
       return this;
-    } else if ((revision > 0 && revision <= last) || (kind == Kind.PATCH && absent)) {
+    } else if (!takesEffectAfter(before)) {
       return before;
     }
     long outcome = kind == Kind.PATCH && before != null ? before.digest() + write : write;
     Kind left = delete() ? Kind.DELETE : Kind.PUT;
     return new Row(id, count, left, outcome, Math.max(revision, last), Mark.SETTLED, seal);
+  }
+
+  boolean takesEffectAfter(@Nullable Row before) {
+    boolean stale = revision > 0 && before != null && revision <= before.revision;
+    return !stale && (kind != Kind.PATCH || (before != null && !before.delete()));
+  }
+
+  /** Whether, as an outcome, it is a deleted row that keeps a revision. */
+  boolean isTombstone() {
+    return delete() && revision > 0;
+  }
+
+  /** Whether an id with this outcome is as if it had never been written. */
+  static boolean isUnknown(@Nullable Row outcome) {
+    return outcome == null || (outcome.delete() && !outcome.isTombstone());
   }
 
   boolean delete() {

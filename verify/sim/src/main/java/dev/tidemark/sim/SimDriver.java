@@ -83,7 +83,8 @@ final class SimDriver {
         case Action.SetSynonyms set -> guarded(new Call.SetSynonyms(name, set.groups()));
         case Action.SetCopies set -> guarded(new Call.SetCopies(name, set.copies()));
         case Action.CreateDraft draft -> createDraft(draft);
-        case Action.Publish publish -> guarded(new Call.Publish(owner, name, null, 0, true));
+        case Action.Publish publish ->
+            guarded(new Call.Publish(owner, name, null, 0.0, publish.discardChanges(), true));
         case Action.Checkpoint(String kept) -> guarded(new Call.SetCheckpoint(name, kept, true));
         case Action.DeleteCheckpoint(String kept) ->
             guarded(new Call.SetCheckpoint(name, kept, false));
@@ -209,7 +210,13 @@ final class SimDriver {
     }
 
     private void done(Object value) {
-      end(Reply.done(value instanceof Call.Saved saved ? saved.change() : 0));
+      end(
+          Reply.done(
+              switch (value) {
+                case Call.Saved saved -> saved.change();
+                case Call.Published published -> published.change();
+                default -> 0;
+              }));
     }
 
     private void end(Reply reply) {

@@ -88,7 +88,7 @@ final class SimEngine {
     return new View(digests, waste, pieces, newestSeal);
   }
 
-  private Collection<IdWrites> byId(int shards, List<Piece> pieces) {
+  Collection<IdWrites> byId(int shards, List<Piece> pieces) {
     var byId = new HashMap<Integer, IdWrites>();
     for (Piece piece : pieces) {
       checkIndexes(piece);
@@ -142,11 +142,33 @@ final class SimEngine {
   }
 
   Change.Fold convert(BuildRules rules, Job.Convert job) {
+    Job.Carry carry = job.carry();
     List<Row> kept =
-        survivors(job.source().shards(), job.inputs(), job.whole() ? List.of() : null, false);
+        carry != null
+            ? carried(job, carry)
+            : survivors(job.source().shards(), job.inputs(), job.whole() ? List.of() : null, false);
     return new Change.Fold(
         job.inputs().stream().map(Piece::id).toList(),
         kept.isEmpty() ? List.of() : new Upload(rules).batch(kept));
+  }
+
+  /** It follows the built-in engine's {@code CarriedRows}. The model has no delete by filter. */
+  private List<Row> carried(Job.Convert job, Job.Carry carry) {
+    boolean tombstones = carry.kind() == Job.Carry.Kind.TOMBSTONES;
+    var context = new HashMap<Integer, IdWrites>();
+    byId((tombstones ? job.rules().spec() : job.source()).shards(), carry.context())
+        .forEach(writes -> context.put(writes.last().id(), writes));
+    var rows = new ArrayList<Row>();
+    for (IdWrites writes : byId(job.source().shards(), job.inputs())) {
+      IdWrites other = context.getOrDefault(writes.last().id(), new IdWrites());
+      Row outcome = writes.outcome();
+      if (!tombstones) {
+        rows.addAll(writes.effectiveAfter(other.outcomeThrough(carry.after()), carry.number()));
+      } else if (outcome != null && outcome.isTombstone() && Row.isUnknown(other.outcome())) {
+        rows.add(outcome.as(Row.Mark.SETTLED, carry.number()));
+      }
+    }
+    return rows;
   }
 
   Change.Compact compact(BuildRules rules, Job.Compact job) {
@@ -251,7 +273,9 @@ final class SimEngine {
     }
 
     private StoredObject object(long length) {
-      var object = new StoredObject(file, size, Math.max(1, length), 0, logged);
+      var object =
+          new StoredObject(
+              file, size, Math.max(1, length), 0, logged, spec.opaque() ? length + 4096 : 0);
       size += object.length();
       return object;
     }

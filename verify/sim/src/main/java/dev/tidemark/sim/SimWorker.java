@@ -101,12 +101,13 @@ final class SimWorker extends Peer {
         List<Content> inputs = job.inputs().stream().map(Segment::content).toList();
         build(work, job.rules(), inputs, rules -> engine.fold(rules, job.inputs()));
       }
-      case Job.Convert job ->
-          build(
-              work,
-              job.rules(),
-              job.inputs().stream().map(Piece::content).toList(),
-              rules -> engine.convert(rules, job));
+      case Job.Convert job -> {
+        List<Content> inputs = job.inputs().stream().map(Piece::content).toList();
+        List<Piece> context = job.carry() == null ? List.of() : job.carry().context();
+        if (canRead(work, context.stream().map(Piece::content).toList())) {
+          build(work, job.rules(), inputs, rules -> engine.convert(rules, job));
+        }
+      }
       case Job.Rebuild job ->
           build(
               work,

@@ -33,8 +33,19 @@ final class Steering {
             follow));
   }
 
-  Call<Call.Saved> publishing(String draft, double minRowsShare) {
-    return guarded(new Call.Publish(DraftName.owner(draft), draft, null, minRowsShare, true));
+  Call<Call.Published> publishing(String draft, double minRowsShare) {
+    return publishing(draft, minRowsShare, false);
+  }
+
+  Call<Call.Published> publishing(String draft, double minRowsShare, boolean discardChanges) {
+    return guarded(
+        new Call.Publish(DraftName.owner(draft), draft, null, minRowsShare, discardChanges, true));
+  }
+
+  private List<String> draftsOf(String collection) {
+    return sim.log.catalog.draftsOf(collection).stream()
+        .filter(name -> !DraftName.isStage(name))
+        .toList();
   }
 
   /** One call at random. A draft never has fewer shards than {@code fewestShards}. */
@@ -43,18 +54,20 @@ final class Steering {
     if (state == null) {
       return;
     }
-    List<String> drafts = sim.log.catalog.draftsOf(collection);
+    List<String> drafts = draftsOf(collection);
     int choice = dice.between(0, 9);
     if (choice < 4 && !drafts.isEmpty()) {
       sim.client.order(
-          choice == 0 ? new Call.Drop(dice.pick(drafts)) : publishing(dice.pick(drafts), 0));
+          choice == 0
+              ? new Call.Drop(dice.pick(drafts))
+              : publishing(dice.pick(drafts), 0, dice.chance(0.3)));
     } else if (choice < 7) {
       int shards =
           dice.chance(0.4)
               ? state.newestSpec().shards()
               : dice.between(fewestShards, 3 * fewestShards);
       sim.client.order(
-          creation(collection, dice.pick(NAMES), shards, dice.chance(0.8), dice.chance(0.7)));
+          creation(collection, dice.pick(NAMES), shards, dice.chance(0.6), dice.chance(0.5)));
     } else if (choice < 9 && !state.checkpoints().isEmpty()) {
       sim.client.order(
           guarded(new Call.Rollback(collection, dice.pick(state.checkpoints()).name())));
@@ -65,7 +78,7 @@ final class Steering {
   }
 
   String itOrADraft(String collection) {
-    List<String> drafts = sim.log.catalog.draftsOf(collection);
+    List<String> drafts = draftsOf(collection);
     return drafts.isEmpty() || dice.chance(0.7) ? collection : dice.pick(drafts);
   }
 

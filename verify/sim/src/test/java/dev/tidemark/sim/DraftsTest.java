@@ -205,6 +205,6 @@ class DraftsTest {
     sim.clock.run(1_000);
 
     assertThat(sim.tally.refusedWrites).isZero();
-    assertThat(refusalOf(steering.publishing(DRAFT, 0))).hasMessage(Draft.OVERRUN);
+    assertThat(refusalOf(steering.publishing(DRAFT, 0))).hasMessageStartingWith(Draft.OVERRUN);
   }
 }

@@ -144,17 +144,15 @@ public final class Catalog {
       case CatalogRecord.OfCells r -> directory.replay(r);
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec, floor, null);
       case CatalogRecord.Drafted r -> draft(r, format);
-      case CatalogRecord.Followed r -> {
-        CollectionState owner = get(DraftName.owner(r.collection()));
-        edit(
-            r,
-            edit ->
-                edit.follow(
-                    owner.newestSpec(), (Waiting.Seal) owner.waiting().getLast(), r.sources()));
-      }
+      case CatalogRecord.Staged r -> stage(r);
+      case CatalogRecord.OfTrail r ->
+          edit(r, edit -> edit.trail().apply(r, get(DraftName.owner(r.collection()))));
       case CatalogRecord.Published r -> {
         CollectionState draft = get(r.draft());
-        edit(r, edit -> edit.openEdition(SavedRows.of(draft, format), draft.counters().change()));
+        SavedRows rows =
+            Objects.requireNonNull(draft.draft())
+                .published(SavedRows.of(draft, format), get(r.collection()), r.discards());
+        edit(r, edit -> edit.openEdition(rows, draft.counters().change()));
       }
       case CatalogRecord.RolledBack r -> {
         SavedRows rows = get(r.collection()).checkpoint(r.checkpoint()).orElseThrow().rows();
@@ -181,22 +179,40 @@ public final class Catalog {
     }
   }
 
-  /** Its changes are numbered above the collection's, so they come after any row that it copies. */
   private void draft(CatalogRecord.Drafted record, int format) {
-    String name = record.spec().name();
-    CollectionState owner = get(DraftName.owner(name));
-    create(
-        record.spec(),
-        Math.max(floor, owner.counters().change()),
+    CollectionState owner = get(DraftName.owner(record.spec().name()));
+    SavedRows rows = SavedRows.of(owner, format);
+    var draft =
         new Draft(
             record.fromCurrent(),
             record.follows(),
             0,
             false,
-            owner.newestSpec().fieldsNotIn(record.spec())));
-    if (record.fromCurrent()) {
+            format < 3 ? owner.newestSpec().fieldsNotIn(record.spec()) : List.of(),
+            false,
+            format < 3 ? null : Trail.from(rows));
+    createDraft(record.spec(), draft, record.fromCurrent() ? rows : null);
+  }
+
+  private void stage(CatalogRecord.Staged record) {
+    CollectionState owner = get(DraftName.owner(record.name()));
+    SavedRows rows = owner.checkpoint(record.checkpoint()).orElseThrow().rows();
+    createDraft(
+        owner.spec().inEdition(0, rows.spec()).named(record.name()),
+        new Draft(false, false, 0, false, List.of(), false, null),
+        record.whole()
+            ? rows
+            : new SavedRows(
+                rows.spec(), rows.through(), rows.storedBeyond(owner.current()), Map.of()));
+  }
+
+  /** Its changes are numbered above the collection's, so they come after any row that it copies. */
+  private void createDraft(CollectionSpec spec, Draft draft, @Nullable SavedRows rows) {
+    String name = spec.name();
+    create(spec, Math.max(floor, get(DraftName.owner(name)).counters().change()), draft);
+    if (rows != null) {
       var edit = new CollectionEdit(get(name));
-      edit.copy(SavedRows.of(owner, format));
+      edit.copy(rows);
       collections.put(name, edit.result());
       loggedBytes += get(name).loggedBytes();
     }

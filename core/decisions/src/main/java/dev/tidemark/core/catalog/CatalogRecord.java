@@ -47,6 +47,13 @@ public sealed interface CatalogRecord {
   record Drafted(CollectionSpec spec, boolean fromCurrent, boolean follows)
       implements CatalogRecord {}
 
+  /**
+   * Makes the draft that loads a checkpoint for a rollback.
+   *
+   * @param whole false to leave out the segments that the collection's current has
+   */
+  record Staged(String name, String checkpoint, boolean whole) implements CatalogRecord {}
+
   /** A change of the {@link CellDirectory}. */
   sealed interface OfCells extends CatalogRecord {}
 
@@ -105,11 +112,34 @@ public sealed interface CatalogRecord {
 
   record RewriteOrdered(String collection) implements OfCollection {}
 
-  /** Gives a draft the seal that its collection has just saved. */
-  record Followed(String collection, Map<String, Long> sources) implements OfCollection {}
+  /** A record about a draft's {@link Trail}. */
+  sealed interface OfTrail extends OfCollection {}
 
-  /** Makes a draft's saved rows the collection's next edition. */
-  record Published(String collection, String draft) implements OfCollection {}
+  /** Gives a draft the seal that its collection has just saved. */
+  record Followed(
+      String collection,
+      Map<String, Long> sources,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter)
+      implements OfTrail {}
+
+  /** Lays a draft's trail on its rows, and maybe the revisions of its collection's deleted rows. */
+  record Carried(String collection, boolean tombstones) implements OfTrail {}
+
+  /** Takes off a draft's rows all that was laid on them. */
+  record Lifted(String collection) implements OfTrail {}
+
+  /** A draft has taken over what its collection's definition has gained. */
+  record Inherited(String collection) implements OfTrail {}
+
+  /** A draft's collection has acknowledged something that cannot be carried over. */
+  record Missed(String collection, String what) implements OfTrail {}
+
+  /**
+   * Makes a draft's saved rows the collection's next edition.
+   *
+   * @param discards whether the positions that the collection has reached since go with their rows
+   */
+  record Published(String collection, String draft, boolean discards) implements OfCollection {}
 
   /** Makes a checkpoint's rows the collection's next edition. */
   record RolledBack(String collection, String checkpoint) implements OfCollection {}

@@ -33,6 +33,12 @@ public final class ChangeRules {
       checkSettings(state.newestSpec(), swap.index());
       return; // It mends an edition that cannot be loaded for a lost index.
     }
+    if (change instanceof Change.Fold fold
+        && !fold.outputs().isEmpty()
+        && state.trail().filter(it -> !it.runOf(Set.copyOf(fold.inputs())).isEmpty()).isPresent()) {
+      change.objects().forEach(object -> checkFile(catalog, state.spec(), object));
+      return; // It shortens a draft's trail, which no node loads.
+    }
     if (opening != null && !(change instanceof Change.Seal)) {
       throw conflict("all of its rows are being replaced, by a publish or a rollback");
     }

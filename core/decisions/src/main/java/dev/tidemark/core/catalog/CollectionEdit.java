@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies one record to one collection: a mutable copy of a {@link CollectionState}. */
 final class CollectionEdit {
+  private final CollectionState before;
   private CollectionSpec spec;
   private Placement placement;
   private long placedAt;
@@ -35,6 +36,7 @@ final class CollectionEdit {
   private Map<String, Long> sources;
 
   CollectionEdit(CollectionState state) {
+    before = state;
     spec = state.spec();
     placement = state.placement();
     placedAt = state.placedAt();
@@ -93,6 +95,9 @@ final class CollectionEdit {
   /** Returns the change's number. */
   long save(Change change, @Nullable Boolean external) {
     long number = ++lastChange;
+    if (draft != null && (change instanceof Change.Seal || external != null || spec.opaque())) {
+      trail().changed();
+    }
     switch (change) {
       case Change.Seal seal -> {
         waiting.add(new Waiting.Seal(number, admit(seal.segments(), Segment.Origin.SEAL)));
@@ -140,7 +145,6 @@ final class CollectionEdit {
     rewrite = 0;
     sources = rows.sources();
     transfer(Transfer.Kind.EDITION, rows.spec(), rows.pieces());
-    sealed();
   }
 
   /** Fills a new draft: with the very segments if it can read them, and else shard by shard. */
@@ -158,23 +162,29 @@ final class CollectionEdit {
       List<Piece> its = Piece.cutTo(ShardSet.of(shard), pieces);
       if (!its.isEmpty()) {
         transfer(Transfer.Kind.COPY, rows.spec(), its);
-        sealed();
       }
     }
   }
 
+  TrailEdit trail() {
+    return new TrailEdit(this, before);
+  }
+
+  Draft draft() {
+    return Objects.requireNonNull(draft);
+  }
+
+  void set(Draft newer) {
+    draft = newer;
+  }
+
   /** Gives a draft a write that was built for {@code source}, as its own next change. */
-  void follow(CollectionSpec source, Waiting.Seal write, Map<String, Long> reached) {
-    if (waiting.size() >= Draft.MAX_WAITING) {
-      draft = Objects.requireNonNull(draft).afterOverrun();
-      return;
-    }
-    advance(reached);
+  void follow(CollectionSpec source, List<Segment> write) {
     lastSeal = ++lastChange;
     List<Segment> segments =
-        admit(write.segments().stream().map(Segment::content).toList(), Segment.Origin.SEAL);
+        admit(write.stream().map(Segment::content).toList(), Segment.Origin.SEAL);
     waiting.add(
-        spec.readsSegmentsOf(source)
+        before.newestSpec().readsSegmentsOf(source)
             ? new Waiting.Seal(lastChange, segments)
             : Waiting.Seal.of(
                 lastChange,
@@ -184,17 +194,27 @@ final class CollectionEdit {
                 spec.shards()));
   }
 
-  /** The segments get ids of this collection, and their rows keep their seal numbers. */
+  /** Gives a draft, as its own next change, what a worker is to make of these pieces. */
+  void convert(Transfer.Kind kind, CollectionSpec source, List<Piece> pieces, long after) {
+    List<ShardSet> shards = pieces.stream().map(Piece::shards).toList();
+    lastSeal = ++lastChange;
+    waiting.add(
+        new Waiting.Seal(
+            lastChange,
+            rename(pieces.stream().map(Piece::segment).toList()),
+            new Transfer(kind, source, shards, spec.shards(), after)));
+  }
+
   private void transfer(Transfer.Kind kind, CollectionSpec source, List<Piece> pieces) {
-    var renamed = new ArrayList<Piece>();
-    for (Piece piece : pieces) {
-      Segment old = piece.segment();
-      renamed.add(
-          new Piece(
-              new Segment(++lastSegment, old.change(), old.origin(), old.content()),
-              piece.shards()));
-    }
-    waiting.add(Waiting.Seal.of(++lastChange, renamed, kind, source, spec.shards()));
+    convert(kind, source, pieces, 0);
+    sealed();
+  }
+
+  /** The segments get ids of this collection, and their rows keep their seal numbers. */
+  List<Segment> rename(List<Segment> segments) {
+    return segments.stream()
+        .map(old -> new Segment(++lastSegment, old.change(), old.origin(), old.content()))
+        .toList();
   }
 
   void advance(Map<String, Long> reached) {
@@ -212,6 +232,9 @@ final class CollectionEdit {
 
   private void fold(Change.Fold fold) {
     var inputs = Set.copyOf(fold.inputs());
+    if (draft != null && trail().fold(inputs, fold.outputs())) {
+      return;
+    }
     List<Waiting> run =
         waiting.stream()
             .filter(

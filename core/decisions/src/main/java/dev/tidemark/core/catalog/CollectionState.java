@@ -92,6 +92,10 @@ public record CollectionState(
     return !seal.needsConverting() && (seal.opensEdition() || opening() == null);
   }
 
+  public Optional<Trail> trail() {
+    return Optional.ofNullable(draft).map(Draft::trail);
+  }
+
   public Optional<Checkpoint> checkpoint(String name) {
     return checkpoints.stream().filter(each -> each.name().equals(name)).findFirst();
   }
@@ -139,7 +143,7 @@ public record CollectionState(
 
   /** The bytes of current and the waiting changes that are in the log, and not yet in the store. */
   public long loggedBytes() {
-    long bytes = 0;
+    long bytes = trail().map(Trail::loggedBytes).orElse(0L);
     for (Piece piece : current.pieces()) {
       bytes += piece.content().loggedBytes();
     }
@@ -156,7 +160,10 @@ public record CollectionState(
     return bytes;
   }
 
-  /** Every file in the store that a retained version, a waiting change or a checkpoint uses. */
+  /**
+   * Every file in the store that a retained version, a waiting change, a checkpoint or a trail
+   * uses.
+   */
   public Set<String> files() {
     var files = new HashSet<String>();
     for (Version version : versions()) {
@@ -170,6 +177,9 @@ public record CollectionState(
     for (Checkpoint checkpoint : checkpoints) {
       checkpoint.rows().pieces().forEach(piece -> addFiles(piece.content().objects(), files));
     }
+    trail().stream()
+        .flatMap(Trail::pieces)
+        .forEach(piece -> addFiles(piece.content().objects(), files));
     return files;
   }
 

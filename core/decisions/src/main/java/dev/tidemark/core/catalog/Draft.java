@@ -1,22 +1,32 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.CollectionSpec;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What makes a collection a draft.
  *
- * @param lastOwn its newest seal that is not a followed write
- * @param overrun whether it has missed writes that it was to follow, and so can never be published
- * @param leftOut the collection's fields that it was made without
+ * @param lastOwn its newest seal that did not come from its trail
+ * @param overrun whether it has missed writes, since its trail was full
+ * @param leftOut in a draft of format 2: the collection's fields that it was made without
+ * @param changed whether it has had a change of its own
+ * @param trail null in a draft of format 2, which does not know where it began, and in one that
+ *     only loads a checkpoint for a rollback
  */
 public record Draft(
     boolean fromCurrent,
     boolean follows,
     long lastOwn,
     boolean overrun,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean changed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail) {
   public Draft {
     leftOut = Objects.requireNonNullElse(leftOut, List.of());
   }
@@ -27,17 +37,78 @@ public record Draft(
   public static final int MAX_WAITING = 4_096;
 
   public static final String OVERRUN =
-      "the draft fell too far behind the writes that it follows, and has missed some";
+      "the draft fell too far behind the collection's writes, and has missed some";
 
-  public boolean takesWrites() {
-    return follows && !overrun;
+  /**
+   * Whether it takes the collection's writes in order of arrival with its own. In any other draft
+   * they come after all of its own.
+   */
+  public boolean mirrors() {
+    return fromCurrent && follows;
+  }
+
+  /** Whether it still notes the collection's writes. */
+  public boolean takesWritesOf(CollectionState collection) {
+    return !overrun && (trail == null ? follows : trail.missed() == null && trail.isOf(collection));
+  }
+
+  /** Why publishing it would lose something that its collection has acknowledged, if it would. */
+  public Optional<String> obstacle(CollectionState collection, CollectionState draft) {
+    CollectionSpec spec = collection.newestSpec();
+    if (overrun) {
+      return Optional.of(OVERRUN);
+    }
+    if (trail == null) {
+      boolean sawAll =
+          collection.counters().seal() == 0
+              || (mirrors()
+                  && spec.edition() == 0
+                  && !spec.opaque()
+                  && leftOut.containsAll(spec.fieldsNotIn(draft.newestSpec())));
+      return sawAll
+          ? Optional.empty()
+          : Optional.of(
+              "the draft is from before 0.4.0, and may lack later changes of " + spec.name());
+    }
+    if (!trail.isOf(collection)) {
+      return Optional.of(
+          "%s was published or rolled back as change %d after the draft began, and that would be undone"
+              .formatted(spec.name(), spec.edition()));
+    }
+    return Optional.ofNullable(trail.missed())
+        .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));
+  }
+
+  /** Its rows, with the positions of sources that its collection has after its publish. */
+  SavedRows published(SavedRows rows, CollectionState collection, boolean discards) {
+    if (trail == null) {
+      return rows;
+    }
+    var positions = new TreeMap<>(discards ? trail.start().sources() : collection.sources());
+    rows.sources()
+        .forEach(
+            (source, position) -> {
+              if (!fromCurrent || !position.equals(trail.start().sources().get(source))) {
+                positions.put(source, position);
+              }
+            });
+    return new SavedRows(
+        rows.spec(), rows.through(), rows.pieces(), Collections.unmodifiableMap(positions));
   }
 
   Draft afterOwn(long seal) {
-    return new Draft(fromCurrent, follows, seal, overrun, leftOut);
+    return new Draft(fromCurrent, follows, seal, overrun, leftOut, changed, trail);
+  }
+
+  Draft afterChange() {
+    return new Draft(fromCurrent, follows, lastOwn, overrun, leftOut, true, trail);
   }
 
   Draft afterOverrun() {
-    return new Draft(fromCurrent, follows, lastOwn, true, leftOut);
+    return new Draft(fromCurrent, follows, lastOwn, true, leftOut, changed, trail);
+  }
+
+  Draft with(Trail newer) {
+    return new Draft(fromCurrent, follows, lastOwn, overrun, leftOut, changed, newer);
   }
 }

@@ -2,7 +2,9 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -37,6 +39,18 @@ public record SavedRows(
   /** The seal that makes them a collection's rows, before the catalog has numbered it. */
   public Waiting.Seal asEditionOf(CollectionSpec collection) {
     return Waiting.Seal.of(0, pieces, Transfer.Kind.EDITION, spec, collection.shards());
+  }
+
+  /** Its pieces that a node which holds {@code version} would have to read from the store. */
+  public List<Piece> storedBeyond(Version version) {
+    var held = new HashSet<StoredObject>();
+    version.pieces().forEach(piece -> held.addAll(piece.content().objects()));
+    return pieces.stream()
+        .filter(
+            piece ->
+                piece.content().objects().stream()
+                    .anyMatch(object -> !object.inLog() && !held.contains(object)))
+        .toList();
   }
 
   public long charge() {

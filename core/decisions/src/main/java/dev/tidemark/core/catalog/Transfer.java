@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
@@ -10,15 +11,27 @@ import java.util.List;
  * @param spec the definition that they were built for
  * @param shards for each segment, the shards for which its rows count
  * @param placedShards how many shards the placement had when it was saved
+ * @param after of {@link Kind#CARRIED} seals: the collection's last seal before them
  */
-public record Transfer(Kind kind, CollectionSpec spec, List<ShardSet> shards, int placedShards) {
+public record Transfer(
+    Kind kind,
+    CollectionSpec spec,
+    List<ShardSet> shards,
+    int placedShards,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long after) {
   /** What is to become of the segments. */
   public enum Kind {
     /** They replace all earlier rows, and their definition becomes the collection's. */
     EDITION,
     /** They are all the rows of one shard, to be rewritten for a draft's definition. */
     COPY,
-    /** They are one write that a draft follows, to be rewritten for its definition. */
-    FOLLOWED
+    /** They are one write, to be rewritten line for line for a draft's definition. */
+    FOLLOWED,
+    /** They are writes of which a draft is to get the lines that took effect in its collection. */
+    CARRIED,
+    /** They are one delete by filter, which is to run again on a draft's rows. */
+    REFILTERED,
+    /** They are all a collection's rows, of which a draft is to get the deleted ones' revisions. */
+    TOMBSTONES
   }
 }

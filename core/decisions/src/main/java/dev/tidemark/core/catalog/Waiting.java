@@ -41,7 +41,7 @@ public sealed interface Waiting {
       return new Seal(
           number,
           pieces.stream().map(Piece::segment).toList(),
-          new Transfer(kind, spec, pieces.stream().map(Piece::shards).toList(), placedShards));
+          new Transfer(kind, spec, pieces.stream().map(Piece::shards).toList(), placedShards, 0));
     }
 
     /** Whether it replaces all earlier rows. */

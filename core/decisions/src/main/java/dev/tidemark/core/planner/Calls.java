@@ -44,7 +44,7 @@ final class Calls {
     this.runtimes = runtimes;
     this.lifecycle = lifecycle;
     this.statuses = statuses;
-    this.submissions = new Submissions(planner, runtimes);
+    this.submissions = new Submissions(planner, drafts.trails());
     this.membership = membership;
     this.registrar = new Registrar(planner, membership);
   }
@@ -56,7 +56,10 @@ final class Calls {
       return;
     }
     if (call instanceof Call.Submit write
-        && drafts.holdsBack(write, () -> handle(call, responder))) {
+        && runtimes
+            .find(write.collection())
+            .filter(it -> drafts.heldWrites().holdsBack(it, write, () -> handle(call, responder)))
+            .isPresent()) {
       return;
     }
     Consumer<Runnable> hold =
@@ -159,7 +162,8 @@ final class Calls {
           Call.Trace _,
           Call.ListSlow _,
           Call.CreateDraft _,
-          Call.Switch _,
+          Call.Publish _,
+          Call.Rollback _,
           Call.SetCheckpoint _ ->
           throw new AssertionError("it is answered elsewhere");
       case Call.SetCopies c ->

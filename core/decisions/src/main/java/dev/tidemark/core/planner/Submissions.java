@@ -6,10 +6,10 @@ import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.draft.Drafts;
+import dev.tidemark.core.planner.draft.HeldWrites;
+import dev.tidemark.core.planner.draft.Trails;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
-import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
@@ -17,11 +17,10 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /** Saves changes exactly once, if there is room for them and their writers need not wait. */
-record Submissions(PlannerState planner, Runtimes runtimes) {
+record Submissions(PlannerState planner, Trails trails) {
   private static final int MAX_WAITING = 3 * PushBack.MAX_WAITING_SEALS;
 
   Call.Saved submit(CollectionRuntime runtime, Call.Submit call) {
@@ -39,6 +38,7 @@ record Submissions(PlannerState planner, Runtimes runtimes) {
           segments.stream()
               .allMatch(
                   content -> content.rowCount() > 0 && content.deleteCount() == content.rowCount());
+      HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.whenBuilt(runtime, segments, onlyDeletes).ifPresent(why -> refuse(runtime, why));
       if (state.draft() == null) {
         runtime.writes().admit(segments, onlyDeletes);
@@ -52,18 +52,9 @@ record Submissions(PlannerState planner, Runtimes runtimes) {
       refuse(runtime, PushBack.waiting(runtime));
     }
     superseded.forEach(runtime.losses()::discard);
+    trails.saving(runtime, call);
     runtime.replicas().record(saved);
-
-    for (String name :
-        call.change() instanceof Change.Seal
-            ? planner.catalog().draftsOf(runtime.name())
-            : List.<String>of()) {
-      ReplicaSet draft = runtimes.get(name).replicas();
-      if (Objects.requireNonNull(draft.state().draft()).takesWrites()) {
-        draft.record(new CatalogRecord.Followed(name, saved.sources()));
-        draft.wake();
-      }
-    }
+    trails.saved(runtime, call, saved.sources());
     runtime.replicas().wake();
     return new Call.Saved(runtime.state().counters().change(), false);
   }
@@ -73,6 +64,7 @@ record Submissions(PlannerState planner, Runtimes runtimes) {
     Optional<Call.Saved> earlier =
         CallRules.earlier(planner.catalog(), runtime.state().spec(), call.write());
     if (earlier.isEmpty()) {
+      HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
     }
     return new Call.Admitted(

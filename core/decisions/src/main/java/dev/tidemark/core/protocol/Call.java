@@ -105,13 +105,8 @@ public sealed interface Call<R> {
    */
   sealed interface Steer extends About {}
 
-  /** A {@link Steer} that answers as a write does. */
-  sealed interface Switch extends Steer, Call<Saved> {
-    @Override
-    default Class<Saved> replyType() {
-      return Saved.class;
-    }
-  }
+  /** A {@link Steer} that replaces all rows, and so saves a change. */
+  sealed interface Switch extends Steer {}
 
   /** A call that answers with a collection's checkpoints. */
   sealed interface OnCheckpoints extends Call<CheckpointList> {
@@ -139,17 +134,33 @@ public sealed interface Call<R> {
   /**
    * Makes a draft the collection's next edition, and drops it.
    *
+   * @param minRowsShare null for the default
+   * @param discardChanges whether to drop what the collection acknowledged after the draft began
    * @param mayRedefine whether the caller may change the collection's shards, fields and indexes
    */
   record Publish(
       String collection,
       String draft,
       @Nullable Long expectSaved,
-      double minRowsShare,
+      @Nullable Double minRowsShare,
+      boolean discardChanges,
       boolean mayRedefine)
-      implements Switch {}
+      implements Switch, Call<Published> {
+    @Override
+    public Class<Published> replyType() {
+      return Published.class;
+    }
+  }
 
-  record Rollback(String collection, String checkpoint) implements Switch {}
+  /** A saved publish, with the rows that were served before it and that its draft served. */
+  record Published(long change, @Nullable Long rowsBefore, @Nullable Long rows) {}
+
+  record Rollback(String collection, String checkpoint) implements Switch, Call<Saved> {
+    @Override
+    public Class<Saved> replyType() {
+      return Saved.class;
+    }
+  }
 
   /** Makes a checkpoint, or deletes one. */
   record SetCheckpoint(String collection, String name, boolean kept)
@@ -248,9 +259,19 @@ public sealed interface Call<R> {
    * @param key makes a repeat the same change
    * @param digest of what the caller sent. The same key with another digest is a conflict.
    * @param token null for a job, which is planned for one collection id and runs in one process
+   * @param byFilter whether it is a delete by filter
    */
   record Write(
-      String key, long digest, @Nullable WriteToken token, @Nullable SourcePosition source) {
+      String key,
+      long digest,
+      @Nullable WriteToken token,
+      @Nullable SourcePosition source,
+      boolean byFilter) {
+    public Write(
+        String key, long digest, @Nullable WriteToken token, @Nullable SourcePosition source) {
+      this(key, digest, token, source, false);
+    }
+
     public Write(String key, long digest, @Nullable WriteToken token) {
       this(key, digest, token, null);
     }

@@ -75,9 +75,15 @@ public sealed interface Job {
    * submits a {@link Change.Fold}.
    *
    * @param whole whether the inputs are all the rows of their shards, so that edits are settled
+   * @param carry null if they are rewritten line for line
    */
   record Convert(
-      BuildRules rules, CollectionSpec source, List<Piece> inputs, boolean whole, boolean quick)
+      BuildRules rules,
+      CollectionSpec source,
+      List<Piece> inputs,
+      boolean whole,
+      boolean quick,
+      @Nullable Carry carry)
       implements Job {
     private static final long MAX_LOGGED_BYTES = 64 << 10;
 
@@ -88,6 +94,24 @@ public sealed interface Job {
     public boolean staysInLog(long length) {
       long logged = inputs.stream().mapToLong(piece -> piece.content().loggedBytes()).sum();
       return !whole && length <= Math.min(2 * logged, MAX_LOGGED_BYTES);
+    }
+  }
+
+  /**
+   * What a {@link Convert} makes of inputs from a draft's trail.
+   *
+   * @param number the seal number that every row of its outputs gets
+   * @param after the collection's last seal before the inputs
+   */
+  record Carry(Kind kind, long number, long after, List<Piece> context) {
+    /** What is kept, and what the context is. */
+    public enum Kind {
+      /** The lines that took effect after the context, which is the collection's earlier writes. */
+      OUTCOMES,
+      /** A delete for each row of the context, which is the draft, that passes their filter. */
+      MATCHES,
+      /** The revisions of deleted rows of which the context, which is the draft, knows nothing. */
+      TOMBSTONES
     }
   }
 

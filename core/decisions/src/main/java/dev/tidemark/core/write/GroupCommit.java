@@ -134,7 +134,10 @@ final class GroupCommit<W extends Write, R extends Write.Rows> {
       add(first);
     }
 
-    /** A full node takes a seal of nothing but deletes, which other rows would spoil. */
+    /**
+     * A full node takes a seal of nothing but deletes, which other rows would spoil. A delete by
+     * filter goes alone, since a draft runs it again in place of its whole seal.
+     */
     boolean fits(Parsed<W, R> write) {
       Parsed<W, R> first = writes.getFirst();
       // A quarter leaves room for indexes, so that the seal stays one segment.
@@ -142,6 +145,8 @@ final class GroupCommit<W extends Write, R extends Write.Rows> {
       return bytes + write.write().bytes() <= maxBytes
           && ids.size() + write.rows().ids().size() <= Segment.TINY_ROWS
           && write.rows().onlyDeletes() == first.rows().onlyDeletes()
+          && !write.write().identity().byFilter()
+          && !first.write().identity().byFilter()
           && Objects.equals(write.rules().spec(), first.rules().spec())
           && !keys.contains(write.write().identity().key())
           && sourceOf(write).filter(sources::contains).isEmpty()

@@ -8,6 +8,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.draft.Trails;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
@@ -81,7 +82,7 @@ class SharedSealTest implements OutputBuffer.Io {
     catalog = planner.catalog();
     var runtimes = new Runtimes(planner, new Ledgers(planner), new Workers(planner));
     shop = runtimes.get("shop");
-    return new Submissions(planner, runtimes);
+    return new Submissions(planner, new Trails(planner, runtimes));
   }
 
   private Call.Saved submit(Call.Submit call) {

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.backup;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
@@ -64,9 +65,11 @@ public record Manifest(CatalogImage catalog, long takenAtMs, @Nullable Long clus
 
   static List<StoredObject> objectsOf(CollectionState state) {
     Stream<StoredObject> ofPieces =
-        Stream.concat(
+        Stream.of(
                 state.current().pieces().stream(),
-                state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()))
+                state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()),
+                state.trail().stream().flatMap(Trail::pieces))
+            .flatMap(pieces -> pieces)
             .flatMap(piece -> piece.content().objects().stream());
     return Stream.concat(ofPieces, state.waiting().stream().flatMap(it -> it.objects().stream()))
         .filter(object -> !object.inLog())

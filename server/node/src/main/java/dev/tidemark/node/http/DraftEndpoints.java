@@ -5,6 +5,7 @@ import dev.tidemark.api.DraftList;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.PublishRequest;
+import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.core.protocol.Call;
@@ -78,11 +79,7 @@ record DraftEndpoints(HttpService service) {
                     "rollback",
                     "POST " + Endpoints.COLLECTION + "/rollback",
                     Access.MANAGE,
-                    r ->
-                        saved(
-                            r,
-                            new Call.Rollback(
-                                r.collection(), r.json(RollbackRequest.class).checkpoint())))));
+                    this::rollBack)));
     ofCollections.stream()
         .filter(each -> SHARED.contains(each.name()))
         .map(Endpoint::ofDraft)
@@ -110,14 +107,22 @@ record DraftEndpoints(HttpService service) {
 
   private CompletableFuture<Reply> publish(Request request) {
     PublishRequest conditions = request.json(PublishRequest.class);
-    return saved(
-        request,
+    var call =
         new Call.Publish(
             DraftName.owner(request.collection()),
             request.collection(),
             conditions.expectSaved(),
-            conditions.share(),
-            request.grant().role().allows(Access.MANAGE)));
+            conditions.minRowsShare(),
+            conditions.discardChanges(),
+            request.grant().role().allows(Access.MANAGE));
+    return saved(request, call)
+        .thenApply(it -> Reply.json(new PublishResponse(it.change(), it.rowsBefore(), it.rows())));
+  }
+
+  private CompletableFuture<Reply> rollBack(Request request) {
+    String checkpoint = request.json(RollbackRequest.class).checkpoint();
+    return saved(request, new Call.Rollback(request.collection(), checkpoint))
+        .thenApply(saved -> Reply.json(new WriteResponse(saved.change())));
   }
 
   private CompletableFuture<Reply> checkpoint(Request request, boolean kept) {
@@ -128,14 +133,12 @@ record DraftEndpoints(HttpService service) {
   }
 
   /** A repeat must not replace the rows again, so its key counts even without a token. */
-  private CompletableFuture<Reply> saved(Request request, Call.Switch call) {
+  private <R> CompletableFuture<R> saved(Request request, Call<R> call) {
     if (request.source() != null) {
       throw Checks.bad(
           "a publish or rollback brings its rows' own positions, and takes no " + Headers.SOURCE);
     }
-    return service
-        .change(call, request.writeArrival())
-        .thenApply(saved -> Reply.json(new WriteResponse(saved.change())));
+    return service.change(call, request.writeArrival());
   }
 
   private CompletableFuture<Reply> change(Request request, Call<?> call) {

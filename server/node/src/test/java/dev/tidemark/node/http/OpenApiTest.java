@@ -101,7 +101,7 @@ class OpenApiTest {
                   .following()
                   .withShards(4)
                   .withFields(SampleService.SPEC.fields())),
-          Map.entry("publish", new PublishRequest(41L, 0.5)),
+          Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
           Map.entry("compact", Map.of()));
 

@@ -176,7 +176,8 @@ class SampleService implements HttpService {
                           1,
                           0.5)));
           case Call.Fence _ -> new Call.Fenced();
-          case Call.Switch _ -> new Call.Saved(57, false);
+          case Call.Publish _ -> new Call.Published(57, 1_000L, 990L);
+          case Call.Rollback _ -> new Call.Saved(57, false);
           case Call.OnCheckpoints _ ->
               new CheckpointList(
                   List.of(

@@ -79,7 +79,7 @@ class SecurityTest {
           .isEqualTo(403);
       server.send("POST " + draft + "/publish", "{}", token);
       assertThat(service.asked)
-          .containsExactly(new Call.Publish("shop", "shop/d", null, 0.5, false));
+          .containsExactly(new Call.Publish("shop", "shop/d", null, null, false, false));
     }
   }
 

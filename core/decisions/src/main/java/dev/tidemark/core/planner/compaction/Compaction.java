@@ -178,7 +178,9 @@ public final class Compaction {
     }
     Waiting.Seal opening = collection.state().opening();
     if (opening != null) {
-      return new Survey(mend(opening), false, 0);
+      var jobs = new ArrayList<>(mend(opening));
+      jobs.addAll(collection.now() < retryAt ? List.of() : conversions.trailJobs(rules(), running));
+      return new Survey(jobs, false, 0);
     }
     BuildRules rules = rules();
     CompactionPolicy.Facts facts = facts(rules);
@@ -363,6 +365,7 @@ public final class Compaction {
 
   void started(Job job) {
     running.add(job);
+    conversions.started(job);
     if (job instanceof Job.Summarize) {
       summaries.started();
     }

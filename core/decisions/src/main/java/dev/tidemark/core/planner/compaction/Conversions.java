@@ -1,10 +1,13 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.core.catalog.Step;
+import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Piece;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs that rewrite, for a draft's shards and fields, the rows that it copies and follows. */
+/** The jobs that rewrite, for a draft, the rows that it copies and those of its trail. */
 public final class Conversions {
   /** Leaves the workers' other slots to the compactions of what is being served. */
   private static final int MAX_COPYING = 4;
@@ -34,6 +37,10 @@ public final class Conversions {
   private final Map<Long, String> failures = new HashMap<>();
 
   private long hurriedUntil;
+  private long lastJobMs;
+
+  /** When the job for a seal started, by the seal's first segment. */
+  private final Map<Long, Long> startedAt = new HashMap<>();
 
   Conversions(ReplicaSet collection) {
     this.collection = collection;
@@ -54,30 +61,81 @@ public final class Conversions {
         following += convert.whole() ? 0 : 1;
       }
     }
-    var jobs = new ArrayList<Job>();
+    var jobs = new ArrayList<>(trailJobs(rules, running));
     List<Waiting.Seal> seals = collection.backlog().seals();
+    boolean oldest = true;
     for (int at = 0; at < seals.size(); ) {
       Waiting.Seal first = seals.get(at++);
-      if (!first.needsConverting() || taken.contains(idOf(first))) {
+      if (!first.needsConverting()) {
         continue;
       }
       Transfer transfer = Objects.requireNonNull(first.transfer());
+      boolean readsDraft =
+          transfer.kind() == Transfer.Kind.REFILTERED
+              || transfer.kind() == Transfer.Kind.TOMBSTONES;
+      boolean mayStart = !taken.contains(idOf(first)) && (oldest || !readsDraft);
+      oldest = false;
+      if (!mayStart) {
+        continue;
+      }
       boolean whole = transfer.kind() == Transfer.Kind.COPY;
-      var inputs = new ArrayList<>(first.pieces());
+      var run = new ArrayList<>(List.of(first));
       long rows = rowsOf(first);
       while (!whole
+          && !readsDraft
           && at < seals.size()
           && rows < RUN_ROWS
           && joins(seals.get(at), transfer, taken)) {
         rows += rowsOf(seals.get(at));
-        inputs.addAll(seals.get(at++).pieces());
+        run.add(seals.get(at++));
       }
       boolean due = collection.now() < hurriedUntil || collection.waitedMs(first) >= GATHER_MS;
       if (whole ? copying++ < MAX_COPYING : due && following++ < MAX_FOLLOWING) {
-        jobs.add(new Job.Convert(rules, transfer.spec(), inputs, whole, !whole && rows < RUN_ROWS));
+        List<Piece> inputs = run.stream().flatMap(seal -> seal.pieces().stream()).toList();
+        jobs.add(
+            new Job.Convert(
+                rules, transfer.spec(), inputs, whole, !whole && rows < RUN_ROWS, carryOf(run)));
       }
     }
     return jobs;
+  }
+
+  /** Those that need none of the draft's own rows, and so may run while these are being loaded. */
+  List<Job> trailJobs(BuildRules rules, List<Job> running) {
+    return running.stream().anyMatch(Job.Fold.class::isInstance)
+        ? List.of()
+        : collection.state().trail().flatMap(trail -> TrailFolds.job(trail, rules)).stream()
+            .toList();
+  }
+
+  private Job.@Nullable Carry carryOf(List<Waiting.Seal> run) {
+    Transfer transfer = Objects.requireNonNull(run.getFirst().transfer());
+    long number = run.getLast().number();
+    return switch (transfer.kind()) {
+      case EDITION, COPY, FOLLOWED -> null;
+      case CARRIED -> {
+        boolean edits =
+            run.stream()
+                .flatMap(seal -> seal.segments().stream())
+                .anyMatch(segment -> segment.content().editCount() > 0);
+        Trail trail = collection.state().trail().orElseThrow();
+        yield new Job.Carry(
+            Job.Carry.Kind.OUTCOMES,
+            number,
+            transfer.after(),
+            edits ? trail.rowsThrough(transfer.after()) : List.of());
+      }
+      case REFILTERED -> new Job.Carry(Job.Carry.Kind.MATCHES, number, 0, rowsBefore(number));
+      case TOMBSTONES -> new Job.Carry(Job.Carry.Kind.TOMBSTONES, number, 0, rowsBefore(number));
+    };
+  }
+
+  private List<Piece> rowsBefore(long seal) {
+    List<Waiting> earlier =
+        collection.state().waiting().stream()
+            .filter(change -> change instanceof Waiting.Seal && change.number() < seal)
+            .toList();
+    return Step.from(collection.state().current(), 0, earlier).version().rowPieces();
   }
 
   private static boolean joins(Waiting.Seal seal, Transfer run, Set<Long> taken) {
@@ -96,10 +154,24 @@ public final class Conversions {
     return seal.segments().stream().mapToLong(segment -> segment.content().rowCount()).sum();
   }
 
+  void started(Job job) {
+    if (job instanceof Job.Convert convert && !convert.whole()) {
+      startedAt.put(convert.inputs().getFirst().id(), collection.now());
+    }
+  }
+
   void ended(Job job, @Nullable String failure) {
     if (job instanceof Job.Convert convert) {
-      failures.compute(convert.inputs().getFirst().id(), (_, _) -> failure);
+      long id = convert.inputs().getFirst().id();
+      failures.compute(id, (_, _) -> failure);
+      Long since = startedAt.remove(id);
+      lastJobMs = since == null ? lastJobMs : collection.now() - since;
     }
+  }
+
+  /** How long the last job for the trail's writes took. */
+  public long lastJobMs() {
+    return lastJobMs;
   }
 
   /**

@@ -7,7 +7,6 @@ import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
-import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CheckpointList;
@@ -68,20 +67,13 @@ public final class Checkpoints {
         .toList();
   }
 
-  Call.Saved rollBack(CollectionRuntime runtime, String name) {
-    return open(
-        runtime,
-        find(runtime.state(), name).rows(),
-        0,
-        new CatalogRecord.RolledBack(runtime.name(), name));
-  }
-
   /**
    * Saves {@code rows} as the collection's next edition if they fit, and keeps what they replace.
    *
    * @param above the highest change number that their own line of versions has given out
+   * @return the edition's change
    */
-  Call.Saved open(
+  long open(
       CollectionRuntime runtime, SavedRows rows, long above, CatalogRecord.OfCollection record) {
     runtime.writes().admitEdition(rows.asEditionOf(runtime.state().spec()));
     long change = Math.max(above, runtime.state().counters().change()) + 1;
@@ -98,7 +90,7 @@ public final class Checkpoints {
     ledger.book(runtime.state());
     runtime.replicas().record(record);
     runtime.replicas().wake();
-    return new Call.Saved(change, false);
+    return change;
   }
 
   /**
@@ -152,7 +144,7 @@ public final class Checkpoints {
     ledger.book(runtime.state());
   }
 
-  private static Checkpoint find(CollectionState state, String name) {
+  static Checkpoint find(CollectionState state, String name) {
     return state
         .checkpoint(name)
         .orElseThrow(

@@ -4,9 +4,6 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.catalog.SavedRows;
-import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.compaction.Conversions;
 import dev.tidemark.core.planner.compaction.Jobs;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -17,14 +14,15 @@ import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.write.Outcome;
-import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,53 +30,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries out the calls that steer versions. One that has to wait is simply tried again each turn,
  * from its token on, so it has no state that a failover could lose.
- *
- * <p>A draft that follows with other shards or fields nearly always has a few writes left to
- * convert. A publish has them converted as they come, and takes the first moment with none left. If
- * the writes leave no such gap, the next ones wait here for one job. Writes that were built for the
- * old edition are then refused, and their worker builds them again.
  */
 public final class Drafts {
+  /** How long a call waits for a draft. It ends before its node tries another coordinator. */
+  static final long PATIENCE_MS = 2_500;
+
+  /** What was begun for a publish or rollback goes on for this long after its last call. */
+  static final long RESUMABLE_MS = 60_000;
+
   private static final int MAX_DRAFTS = 8;
   private static final int MAX_PENDING = 256;
-
-  /** How long a call waits for a draft. With the hold, it ends before its node tries elsewhere. */
-  private static final long PATIENCE_MS = 2_500;
-
-  /** How long a publish waits for a moment with nothing to convert, which delays no writer. */
-  private static final long GAP_MS = 500;
-
-  /** The longest that a publish holds writes back, and how far behind its draft may be to try. */
-  private static final long HOLD_MS = 1_000;
 
   /** A draft that has given way is back sooner than this if the room was needed only in passing. */
   private static final long LACKING_MS = 3 * Timing.TICK_MS;
 
-  /** A call that waits. */
-  private static final class Pending {
-    final Call.Guarded<?> call;
-    final Outcome<Object> outcome;
-    long deadline;
-
-    /** When it stops waiting for a gap in the writes, and holds them back. */
-    long holdAt = Long.MAX_VALUE;
-
-    /** The writes that it holds back, once it does. */
-    @Nullable List<Runnable> held;
-
-    Pending(Call.Guarded<?> call, Outcome<Object> outcome, long deadline) {
-      this.call = call;
-      this.outcome = outcome;
-      this.deadline = deadline;
-    }
-  }
-
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final Statuses statuses;
-  private final Jobs jobs;
-  private final Consumer<CollectionRuntime> drop;
   private final Checkpoints checkpoints;
+  private final Trails trails;
+  private final Publishes publishes;
+  private final Rollbacks rollbacks;
+  private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
   private final List<Pending> pending = new ArrayList<>();
 
   public Drafts(
@@ -90,21 +63,32 @@ public final class Drafts {
     this.planner = planner;
     this.runtimes = runtimes;
     this.statuses = statuses;
-    this.jobs = jobs;
-    this.drop = drop;
     this.checkpoints = new Checkpoints(planner, runtimes);
+    this.trails = new Trails(planner, runtimes);
+    this.publishes = new Publishes(trails, checkpoints, jobs, drop);
+    this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
   }
 
   public Checkpoints checkpoints() {
     return checkpoints;
   }
 
+  public Trails trails() {
+    return trails;
+  }
+
+  public HeldWrites heldWrites() {
+    return heldWrites;
+  }
+
   public Call.Summaries list(CollectionRuntime collection) {
-    return new Call.Summaries(
-        planner.catalog().draftsOf(collection.name()).stream()
-            .map(runtimes::get)
-            .map(statuses::summary)
-            .toList());
+    return new Call.Summaries(draftsOf(collection).map(statuses::summary).toList());
+  }
+
+  private Stream<CollectionRuntime> draftsOf(CollectionRuntime collection) {
+    return planner.catalog().draftsOf(collection.name()).stream()
+        .filter(name -> !DraftName.isStage(name))
+        .map(runtimes::get);
   }
 
   /** Takes a guarded {@link Call.Steer}. */
@@ -119,21 +103,17 @@ public final class Drafts {
 
   /** Tries the waiting calls again. */
   public void advance() {
+    trails.advance();
     if (!pending.isEmpty()) {
       List.copyOf(pending).forEach(this::attempt);
     }
+    rollbacks.advance();
+    heldWrites.advance();
   }
 
-  /** Whether a write must wait for a publish. If so, {@code resume} is run once that has ended. */
-  public boolean holdsBack(Call.Submit write, Runnable resume) {
-    for (Pending each : pending) {
-      if (each.held != null
-          && write.change() instanceof Change.Seal
-          && ((Call.Steer) each.call.call()).collection().equals(write.collection())) {
-        return each.held.add(resume);
-      }
-    }
-    return false;
+  private boolean publishHolds(String collection) {
+    return !pending.isEmpty()
+        && pending.stream().anyMatch(each -> each.holds && each.collection().equals(collection));
   }
 
   private void attempt(Pending waiting) {
@@ -147,9 +127,6 @@ public final class Drafts {
       waiting.outcome.refused().accept(refusal);
     }
     pending.remove(waiting);
-    if (waiting.held != null) {
-      waiting.held.forEach(Runnable::run);
-    }
   }
 
   /** The reply, or null if there is none yet. */
@@ -162,14 +139,12 @@ public final class Drafts {
       switch (call) {
         case Call.CreateDraft create -> create(collection, create);
         case Call.SetCheckpoint set -> checkpoints.set(collection, set.name(), set.kept());
-        case Call.Rollback back ->
-            receipt = receipt.saving(checkpoints.rollBack(collection, back.checkpoint()).change());
-        case Call.Publish publish -> {
-          CollectionRuntime draft = runtimes.get(publish.draft());
-          if (!isReady(new PublishChecks(publish, collection, draft), waiting)) {
+        case Call.Switch it -> {
+          OptionalLong change = attemptSwitch(collection, it, waiting);
+          if (change.isEmpty()) {
             return null;
           }
-          receipt = receipt.saving(publish(collection, draft));
+          receipt = receipt.saving(change.getAsLong());
         }
       }
       planner.record(receipt);
@@ -177,7 +152,19 @@ public final class Drafts {
     return switch (call) {
       case Call.CreateDraft create -> statusOnceServed(runtimes.get(create.draft()), waiting);
       case Call.SetCheckpoint _ -> checkpoints.list(collection);
-      case Call.Switch _ -> CallRules.savedBy(planner.catalog(), guarded);
+      case Call.Rollback _ -> CallRules.savedBy(planner.catalog(), guarded);
+      case Call.Publish _ ->
+          publishes.reply(collection, CallRules.savedBy(planner.catalog(), guarded).change());
+    };
+  }
+
+  private OptionalLong attemptSwitch(
+      CollectionRuntime collection, Call.Switch call, Pending waiting) {
+    return switch (call) {
+      case Call.Rollback back -> rollbacks.attempt(collection, back.checkpoint(), waiting);
+      case Call.Publish publish ->
+          publishes.attempt(
+              new PublishChecks(publish, collection, runtimes.get(publish.draft())), waiting);
     };
   }
 
@@ -200,7 +187,7 @@ public final class Drafts {
             ErrorCode.CONFLICT,
             "draft " + call.draft() + " exists, and was made otherwise; discard it first");
       }
-    } else if (planner.catalog().draftsOf(collection.name()).size() >= MAX_DRAFTS) {
+    } else if (draftsOf(collection).count() >= MAX_DRAFTS) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "a collection has at most " + MAX_DRAFTS + " drafts; publish or discard one first");
@@ -220,48 +207,12 @@ public final class Drafts {
     return ends ? statuses.status(draft) : null;
   }
 
-  private boolean isReady(PublishChecks checks, Pending waiting) {
-    CollectionRuntime draft = checks.draft();
-    Conversions conversions = draft.compaction().conversions();
-    checks.checkAtOnce();
-    if (checks.isFilled()) {
-      checks.checkShare();
-      Waiting.Seal oldest = conversions.oldest().orElse(null);
-      if (oldest == null) {
-        return true;
-      }
-      waiting.holdAt = Math.min(waiting.holdAt, Math.min(planner.now() + GAP_MS, waiting.deadline));
-      if (waiting.held == null
-          && planner.now() >= waiting.holdAt
-          && conversions.failure().isEmpty()
-          && draft.replicas().waitedMs(oldest) < HOLD_MS) {
-        waiting.held = new ArrayList<>();
-        waiting.deadline = planner.now() + HOLD_MS;
-      }
-      if (conversions.hurryUntil(waiting.deadline)) {
-        jobs.review(draft.compaction());
-      }
-    }
-    if (planner.now() >= waiting.deadline) {
-      // A node repeats an unavailable call until its caller has gone, who would never hear why.
-      throw new TidemarkException(
-          conversions.failure().isPresent() ? ErrorCode.BACKLOG : ErrorCode.UNAVAILABLE,
-          "the draft is not ready to be published: "
-              + conversions.failure().orElse("its status says what it waits for"));
-    }
-    return false;
-  }
-
-  private long publish(CollectionRuntime collection, CollectionRuntime draft) {
+  /** Whether every shard serves all that a draft was given, but for writes from its trail. */
+  static boolean isServed(CollectionRuntime draft) {
     CollectionState state = draft.state();
-    Call.Saved saved =
-        checkpoints.open(
-            collection,
-            SavedRows.of(state),
-            state.counters().change(),
-            new CatalogRecord.Published(collection.name(), draft.name()));
-    drop.accept(draft);
-    return saved.change();
+    return state.opening() == null
+        && state.current().through() >= Objects.requireNonNull(state.draft()).lastOwn()
+        && draft.replicas().isCoveredBy(draft.replicas().inSync());
   }
 
   /** Refuses to fill or publish a draft that lacks memory. */

@@ -9,68 +9,84 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.TidemarkException;
-import java.util.ArrayList;
 import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Whether a draft may be published. Each check throws the refusal that says why not. */
 record PublishChecks(Call.Publish call, CollectionRuntime collection, CollectionRuntime draft) {
+  private static final double DEFAULT_SHARE = 0.9;
+
+  /** In a small collection a few rows are a large share. */
+  private static final int FEW_ROWS = 100;
+
+  private static final double DEFAULT_SHARE_OF_FEW = 0.5;
+
   /** Those that no waiting would change. */
   void checkAtOnce() {
     CollectionState state = draft.state();
-    if (call.expectSaved() != null && call.expectSaved() != state.counters().seal()) {
-      throw conflict(
-          "the draft's newest write is %d, and not %d"
-              .formatted(state.counters().seal(), call.expectSaved()));
-    }
     Draft own = Objects.requireNonNull(state.draft());
-    if (own.overrun()) {
-      throw conflict(Draft.OVERRUN);
+    long newest = state.counters().seal();
+    // What a publish carries over is no write of the draft's, although it gets a number there.
+    long lastWrite = own.mirrors() ? newest : own.lastOwn();
+    Long expected = call.expectSaved();
+    if (expected != null && (expected < lastWrite || expected > newest)) {
+      throw conflict("the draft's newest write is %d, and not %d".formatted(lastWrite, expected));
     }
-    var gained = new ArrayList<>(collection.state().newestSpec().fieldsNotIn(state.newestSpec()));
-    gained.removeAll(own.leftOut());
-    if (own.follows() && !gained.isEmpty()) {
-      throw conflict(
-          "the collection gained the fields %s after the draft was made, and their values would be lost; discard the draft and make it again"
-              .formatted(gained));
-    }
-    if (!call.mayRedefine() && !state.newestSpec().hasLayoutOf(collection.state().newestSpec())) {
-      throw new TidemarkException(
-          ErrorCode.FORBIDDEN,
-          "the draft has other shards, fields or indexes, so publishing it needs an admin token");
+    if (!call.discardChanges()) {
+      own.obstacle(collection.state(), state)
+          .ifPresent(
+              why -> {
+                throw wouldLose(why);
+              });
     }
     Drafts.requireRoom(draft);
   }
 
-  /** Whether all that it was given is being served, but for followed writes, and so is counted. */
-  boolean isFilled() {
-    CollectionState state = draft.state();
-    return state.current().through() >= Objects.requireNonNull(state.draft()).lastOwn()
-        && draft.replicas().isCoveredBy(draft.replicas().inSync());
+  /** Once the draft has taken over what the collection's definition has gained. */
+  void checkRights() {
+    if (!call.mayRedefine()
+        && !draft.state().newestSpec().hasLayoutOf(collection.state().newestSpec())) {
+      throw new TidemarkException(
+          ErrorCode.FORBIDDEN,
+          "the draft has other shards, fields or indexes, so publishing it needs an admin token");
+    }
+  }
+
+  static TidemarkException wouldLose(String why) {
+    return conflict(
+        why + "; make the draft again, or publish it with discard_changes if that loss is meant");
   }
 
   /** Refuses what looks like a feed that was cut short. */
   void checkShare() {
-    long has = size(draft);
-    long had = size(collection);
-    if (has < call.minRowsShare() * had) {
+    boolean opaque = draft.state().spec().opaque();
+    long has = opaque ? bytes(draft) : rows(draft);
+    long had = opaque ? bytes(collection) : rows(collection);
+    double share =
+        Objects.requireNonNullElse(
+            call.minRowsShare(),
+            rows(collection) < FEW_ROWS ? DEFAULT_SHARE_OF_FEW : DEFAULT_SHARE);
+    if (has < share * had) {
       throw conflict(
           "the draft has %d %s and the collection %d, which is under the min_rows_share of %s; lower that if it is meant"
-              .formatted(
-                  has, draft.state().spec().opaque() ? "bytes" : "rows", had, call.minRowsShare()));
+              .formatted(has, opaque ? "bytes" : "rows", had, share));
     }
   }
 
   /** Where no node has counted the rows, all that were written stand in for them. */
-  private static long size(CollectionRuntime runtime) {
-    Stream<Content> segments = runtime.state().current().pieces().stream().map(Piece::content);
-    if (runtime.state().spec().opaque()) {
-      return segments.mapToLong(content -> content.rows().length()).sum();
-    }
+  static long rows(CollectionRuntime runtime) {
     Long counted = Statuses.rows(runtime);
     return counted != null
         ? counted
-        : segments.mapToLong(content -> content.rowCount() - content.deleteCount()).sum();
+        : segments(runtime).mapToLong(content -> content.rowCount() - content.deleteCount()).sum();
+  }
+
+  private static long bytes(CollectionRuntime runtime) {
+    return segments(runtime).mapToLong(content -> content.rows().length()).sum();
+  }
+
+  private static Stream<Content> segments(CollectionRuntime runtime) {
+    return runtime.state().current().pieces().stream().map(Piece::content);
   }
 
   private static TidemarkException conflict(String message) {

@@ -68,8 +68,11 @@ public final class ReplicaSet {
         || record instanceof CatalogRecord.RewriteOrdered) {
       touchedAt = now();
     }
-    if (state.counters().change() != lastChange) {
-      savedAt.put(state.counters().change(), now());
+    for (Waiting change : state.waiting().reversed()) {
+      if (change.number() <= lastChange) {
+        break;
+      }
+      savedAt.put(change.number(), now());
     }
     if (binds(record)) {
       awaitCommit();

@@ -1,0 +1,147 @@
+package dev.tidemark.core.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A collection's history from the point where one of its drafts began. The draft's publish carries
+ * all of it over, or is refused. No node loads a trail.
+ *
+ * @param start the collection at that point. With the entries, it says what each line did there.
+ * @param source the collection's definition, as far as the draft has taken it over
+ * @param entries the collection's seals since, in order and under the collection's own numbers
+ * @param carried the entries through this number have become seals of the draft
+ * @param overlay null unless they lie on top of the draft's own rows, and can be lifted off again
+ * @param missed something else that the collection acknowledged, which cannot be carried over
+ */
+public record Trail(
+    SavedRows start,
+    CollectionSpec source,
+    List<Entry> entries,
+    long carried,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Overlay overlay,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missed) {
+  /**
+   * A seal, or a folded run of seals under the number of its last.
+   *
+   * @param byFilter whether it is one delete by filter, which is to run again on the draft's rows
+   */
+  public record Entry(
+      long through,
+      List<Segment> segments,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter) {
+    public List<Piece> pieces() {
+      return segments.stream().map(Piece::whole).toList();
+    }
+  }
+
+  /**
+   * What the draft goes back to if it gets another write of its own.
+   *
+   * @param beneath its rows before the first entry was laid on them
+   * @param carried the trail's {@link Trail#carried} then
+   * @param tombstones whether the revisions of rows that the collection had deleted are laid on too
+   */
+  public record Overlay(SavedRows beneath, long carried, boolean tombstones) {}
+
+  static Trail from(SavedRows start) {
+    return new Trail(start, start.spec(), List.of(), start.through(), null, null);
+  }
+
+  /** Whether the collection has had no publish or rollback since the start. */
+  public boolean isOf(CollectionState collection) {
+    return start.spec().edition() == collection.newestSpec().edition();
+  }
+
+  public boolean isBehind() {
+    return !entries.isEmpty() && entries.getLast().through() > carried;
+  }
+
+  List<Entry> notCarried() {
+    return entries.reversed().stream()
+        .takeWhile(entry -> entry.through() > carried)
+        .toList()
+        .reversed();
+  }
+
+  /** Pieces that have all the collection's writes through a seal, and maybe some later ones. */
+  public List<Piece> rowsThrough(long seal) {
+    var pieces = new ArrayList<>(start.pieces());
+    pieces.removeIf(Piece::isSummary);
+    long last = start.through();
+    for (int at = 0; at < entries.size() && last < seal; at++) {
+      pieces.addAll(entries.get(at).pieces());
+      last = entries.get(at).through();
+    }
+    return pieces;
+  }
+
+  /** All that it keeps in the store. */
+  public Stream<Piece> pieces() {
+    return Stream.of(
+            start.pieces().stream(),
+            entries.stream().flatMap(entry -> entry.pieces().stream()),
+            overlay == null ? Stream.<Piece>empty() : overlay.beneath().pieces().stream())
+        .flatMap(pieces -> pieces);
+  }
+
+  /** The bytes of its entries that are in the log, and not yet in the store. */
+  public long loggedBytes() {
+    return entries.stream()
+        .flatMap(entry -> entry.segments().stream())
+        .mapToLong(segment -> segment.content().loggedBytes())
+        .sum();
+  }
+
+  /**
+   * Whether a run of entries can be folded across this one's end. A carry takes whole entries, and
+   * one that is lifted off begins again where it began before.
+   */
+  public boolean mayFoldPast(Entry entry) {
+    return entry.through() != carried && (overlay == null || entry.through() != overlay.carried());
+  }
+
+  /** The run of entries whose segments are exactly these. It is empty if there is none. */
+  List<Entry> runOf(Set<Long> segments) {
+    List<Entry> run =
+        entries.stream()
+            .dropWhile(entry -> !segments.contains(entry.segments().getFirst().id()))
+            .takeWhile(entry -> segments.contains(entry.segments().getFirst().id()))
+            .toList();
+    int count = run.stream().mapToInt(entry -> entry.segments().size()).sum();
+    return count == segments.size() ? run : List.of();
+  }
+
+  Trail with(Entry entry) {
+    var longer = new ArrayList<>(entries);
+    longer.add(entry);
+    return new Trail(start, source, List.copyOf(longer), carried, overlay, missed);
+  }
+
+  Trail folded(List<Entry> run, List<Segment> outputs) {
+    var shorter = new ArrayList<>(entries);
+    int at = shorter.indexOf(run.getFirst());
+    shorter.subList(at, at + run.size()).clear();
+    shorter.add(at, new Entry(run.getLast().through(), outputs, false));
+    return new Trail(start, source, List.copyOf(shorter), carried, overlay, missed);
+  }
+
+  Trail carriedThrough(long seal, @Nullable Overlay over) {
+    return new Trail(start, source, entries, seal, over, missed);
+  }
+
+  Trail withSource(CollectionSpec newer) {
+    return new Trail(start, newer, entries, carried, overlay, missed);
+  }
+
+  Trail missing(String what) {
+    return new Trail(start, source, entries, carried, overlay, what);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tidemark.core.planner.draft;
+
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The writes that wait for a publish or rollback: first for it to be saved, if it asks for that,
+ * and then for it to be served.
+ *
+ * <p>No write is saved behind a switch that is not served yet. If the switch then blocked, rolling
+ * it back would lose the write. See {@code SwitchesTest}.
+ */
+public final class HeldWrites {
+  private final Predicate<String> publishHolds;
+  private final Map<CollectionRuntime, List<Runnable>> held = new LinkedHashMap<>();
+
+  /**
+   * @param publishHolds says whether a publish of the collection of that name wants its writes held
+   */
+  HeldWrites(Predicate<String> publishHolds) {
+    this.publishHolds = publishHolds;
+  }
+
+  /** Whether a write must wait. If so, {@code resume} is run once it need not. */
+  public boolean holdsBack(CollectionRuntime collection, Call.Submit write, Runnable resume) {
+    return write.change() instanceof Change.Seal
+        && write.edition() == collection.state().newestSpec().edition()
+        && holds(collection)
+        && held.computeIfAbsent(collection, _ -> new ArrayList<>()).add(resume);
+  }
+
+  /** Refuses a write behind a switch that has been too long in coming. */
+  public static void requireNoStalledSwitch(CollectionRuntime collection) {
+    if (isSwitching(collection) && !isSwitchingBriefly(collection)) {
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "%s takes no writes until its publish or rollback is served; its status says what that waits for, and a rollback to before-%d undoes it"
+              .formatted(collection.name(), collection.state().newestSpec().edition()));
+    }
+  }
+
+  void advance() {
+    for (CollectionRuntime collection :
+        held.isEmpty() ? List.<CollectionRuntime>of() : List.copyOf(held.keySet())) {
+      if (collection.replicas().isDropped() || !holds(collection)) {
+        held.remove(collection).forEach(Runnable::run);
+      }
+    }
+  }
+
+  private boolean holds(CollectionRuntime collection) {
+    return isSwitchingBriefly(collection) || publishHolds.test(collection.name());
+  }
+
+  private static boolean isSwitching(CollectionRuntime collection) {
+    return collection.state().opening() != null && !collection.replicas().isDraft();
+  }
+
+  private static boolean isSwitchingBriefly(CollectionRuntime collection) {
+    Waiting.Seal opening = collection.state().opening();
+    return opening != null
+        && isSwitching(collection)
+        && collection.replicas().waitedMs(opening) < Drafts.PATIENCE_MS;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tidemark.core.planner.draft;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.catalog.Transfer;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.compaction.Conversions;
+import dev.tidemark.core.planner.compaction.Jobs;
+import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Publishes drafts. A publish is saved once every shard serves the draft, and that has taken in all
+ * of its trail.
+ *
+ * <p>Beside a stream of writes a draft nearly always has a few left to convert. A publish has them
+ * converted as they come, and takes the first moment with none left. If the writes leave no such
+ * gap, the next ones wait for one job. Writes that were built for the old edition are then refused,
+ * and their worker builds them again.
+ */
+final class Publishes {
+  /** How long a publish waits for a moment with nothing to convert, which delays no writer. */
+  private static final long GAP_MS = 500;
+
+  /**
+   * The longest that a publish holds writes back, and how far behind its draft may be to try, are
+   * three times what the last job took, within these. A job for patches reads the rows of their
+   * shards, so a large collection would never be published within a fixed second.
+   */
+  private static final long MIN_HOLD_MS = 1_000;
+
+  private static final long MAX_HOLD_MS = 10_000;
+
+  private final Trails trails;
+  private final Checkpoints checkpoints;
+  private final Jobs jobs;
+  private final Consumer<CollectionRuntime> drop;
+
+  /** Each collection's last publish, for a repeat of its call. */
+  private final Map<CollectionRuntime, Call.Published> last = new HashMap<>();
+
+  Publishes(Trails trails, Checkpoints checkpoints, Jobs jobs, Consumer<CollectionRuntime> drop) {
+    this.trails = trails;
+    this.checkpoints = checkpoints;
+    this.jobs = jobs;
+    this.drop = drop;
+  }
+
+  /** The publish's change, once it is saved. */
+  OptionalLong attempt(PublishChecks checks, Pending waiting) {
+    try {
+      return isReady(checks, waiting) ? OptionalLong.of(save(checks)) : OptionalLong.empty();
+    } catch (TidemarkException refusal) {
+      if (!refusal.code().retryable()) {
+        trails.ended(checks.draft());
+      }
+      throw refusal;
+    }
+  }
+
+  Call.Published reply(CollectionRuntime collection, long change) {
+    Call.Published known = last.get(collection);
+    return known != null && known.change() == change
+        ? known
+        : new Call.Published(change, null, null);
+  }
+
+  private boolean isReady(PublishChecks checks, Pending waiting) {
+    CollectionRuntime draft = checks.draft();
+    Conversions conversions = draft.compaction().conversions();
+    long now = draft.replicas().now();
+    checks.checkAtOnce();
+    boolean prepared = trails.prepare(draft, checks.call().discardChanges());
+    checks.checkAtOnce(); // The collection's definition may only now have been found to conflict.
+    Waiting.Seal oldest = conversions.oldest().orElse(null);
+    if (prepared && Drafts.isServed(draft)) {
+      checks.checkRights();
+      checks.checkShare();
+      if (oldest == null) {
+        return true;
+      }
+      long holdMs = Math.clamp(3 * conversions.lastJobMs(), MIN_HOLD_MS, MAX_HOLD_MS);
+      waiting.holdAt = Math.min(waiting.holdAt, Math.min(now + GAP_MS, waiting.deadline));
+      if (!waiting.holds
+          && now >= waiting.holdAt
+          && conversions.failure().isEmpty()
+          && draft.replicas().waitedMs(oldest) < holdMs) {
+        waiting.holds = true;
+        waiting.deadline = now + holdMs;
+      }
+    }
+    if (oldest != null && conversions.hurryUntil(waiting.deadline)) {
+      jobs.review(draft.compaction());
+    }
+    if (now < waiting.deadline) {
+      return false;
+    }
+    String failure = conversions.failure().orElse(null);
+    if (failure != null && isOfTrail(Objects.requireNonNull(oldest))) {
+      throw PublishChecks.wouldLose("the collection's changes cannot be carried over: " + failure);
+    }
+    // A node repeats an unavailable call until its caller has gone, who would never hear why.
+    throw new TidemarkException(
+        failure != null ? ErrorCode.BACKLOG : ErrorCode.UNAVAILABLE,
+        "the draft is not ready to be published: "
+            + Objects.requireNonNullElse(failure, "its status says what it waits for"));
+  }
+
+  private static boolean isOfTrail(Waiting.Seal seal) {
+    return Objects.requireNonNull(seal.transfer()).kind() != Transfer.Kind.COPY;
+  }
+
+  private long save(PublishChecks checks) {
+    CollectionRuntime collection = checks.collection();
+    CollectionRuntime draft = checks.draft();
+    CollectionState state = draft.state();
+    long had = PublishChecks.rows(collection);
+    long has = PublishChecks.rows(draft);
+    long change =
+        checkpoints.open(
+            collection,
+            SavedRows.of(state),
+            state.counters().change(),
+            new CatalogRecord.Published(
+                collection.name(), draft.name(), checks.call().discardChanges()));
+    last.keySet().removeIf(each -> each.replicas().isDropped());
+    if (!state.spec().opaque()) {
+      last.put(collection, new Call.Published(change, had, has));
+    }
+    trails.ended(draft);
+    drop.accept(draft);
+    return change;
+  }
+}

@@ -1,0 +1,118 @@
+package dev.tidemark.core.planner.draft;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/**
+ * Rolls collections back. A checkpoint's files may have been lost since it was made, so a rollback
+ * is saved only once the nodes hold them. What they lack is loaded as a draft that no user can
+ * name, a <em>stage</em>, while the collection goes on as it was.
+ */
+final class Rollbacks {
+  private final PlannerState planner;
+  private final Runtimes runtimes;
+  private final Checkpoints checkpoints;
+  private final Consumer<CollectionRuntime> drop;
+
+  /** Each stage, and when it goes unless its rollback is asked for again. */
+  private final Map<CollectionRuntime, Long> stages = new LinkedHashMap<>();
+
+  Rollbacks(
+      PlannerState planner,
+      Runtimes runtimes,
+      Checkpoints checkpoints,
+      Consumer<CollectionRuntime> drop) {
+    this.planner = planner;
+    this.runtimes = runtimes;
+    this.checkpoints = checkpoints;
+    this.drop = drop;
+    runtimes.all().stream().filter(each -> DraftName.isStage(each.name())).forEach(this::keep);
+  }
+
+  /** The rollback's change, once it is saved. */
+  OptionalLong attempt(CollectionRuntime collection, String checkpoint, Pending waiting) {
+    CollectionState state = collection.state();
+    SavedRows rows = Checkpoints.find(state, checkpoint).rows();
+    String name = DraftName.stage(collection.name(), checkpoint, rows.through());
+    if (runtimes.find(name).isEmpty()) {
+      collection.writes().admitEdition(rows.asEditionOf(state.spec()));
+      ReplicaSet replicas = collection.replicas();
+      boolean served = replicas.isCoveredBy(replicas.inSync());
+      if (served && rows.storedBeyond(state.current()).isEmpty()) {
+        return save(collection, checkpoint, rows);
+      }
+      planner.record(new CatalogRecord.Staged(name, checkpoint, !served));
+      runtimes.add(name).replicas().wake();
+    }
+    CollectionRuntime stage = runtimes.get(name);
+    keep(stage);
+    try {
+      Drafts.requireRoom(stage);
+      requireIntact(stage, rows);
+      if (Drafts.isServed(stage)) {
+        OptionalLong change = save(collection, checkpoint, rows);
+        drop.accept(stage);
+        return change;
+      }
+    } catch (TidemarkException refusal) {
+      drop.accept(stage);
+      throw refusal;
+    }
+    if (planner.now() >= waiting.deadline) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE,
+          "the nodes are still loading checkpoint " + checkpoint + "; send the call again");
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Drops the stages that nobody waits for. */
+  void advance() {
+    for (CollectionRuntime stage :
+        stages.isEmpty() ? List.<CollectionRuntime>of() : List.copyOf(stages.keySet())) {
+      if (stage.replicas().isDropped()) {
+        stages.remove(stage);
+      } else if (stages.getOrDefault(stage, 0L) < planner.now()) {
+        drop.accept(stage);
+      }
+    }
+  }
+
+  private void keep(CollectionRuntime stage) {
+    stages.put(stage, planner.now() + Drafts.RESUMABLE_MS);
+  }
+
+  private OptionalLong save(CollectionRuntime collection, String checkpoint, SavedRows rows) {
+    return OptionalLong.of(
+        checkpoints.open(
+            collection, rows, 0, new CatalogRecord.RolledBack(collection.name(), checkpoint)));
+  }
+
+  /** The cluster can build an index again, unless it is an engine's own. */
+  private static void requireIntact(CollectionRuntime stage, SavedRows rows) {
+    for (StoredObject lost : stage.losses().lost().keySet()) {
+      if (stage.losses().isGone(lost)
+          && (rows.spec().opaque()
+              || rows.pieces().stream().anyMatch(piece -> piece.content().rows().equals(lost)))) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            "the store has lost file %s of the checkpoint, or has it corrupt, so nothing was rolled back; restore the file from a backup, or choose another checkpoint"
+                .formatted(lost.file()));
+      }
+    }
+  }
+}

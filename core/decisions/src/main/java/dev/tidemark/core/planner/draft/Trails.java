@@ -1,0 +1,228 @@
+package dev.tidemark.core.planner.draft;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Draft;
+import dev.tidemark.core.catalog.Trail;
+import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.IndexSettings;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Sees to it that a publish overwrites only what its draft saw. Every change that a collection
+ * acknowledges is put on each draft's {@link Trail}, or marks that as having missed it. The trail
+ * is carried into the draft while that is being published, and all along if it follows.
+ */
+public final class Trails {
+  /** A draft that follows takes its trail in once it has had no write of its own for this long. */
+  private static final long QUIET_MS = 1_000;
+
+  private static final long UNKNOWN = -1;
+
+  /** A publish. It outlasts one call, since carrying a long trail over may. */
+  private static final class Publishing {
+    final boolean discards;
+    long until;
+
+    /** The draft's newest seal once it had taken in all that was there when the publish began. */
+    long bulk = UNKNOWN;
+
+    Publishing(boolean discards) {
+      this.discards = discards;
+    }
+  }
+
+  private final PlannerState planner;
+  private final Runtimes runtimes;
+  private final Map<CollectionRuntime, Publishing> publishing = new HashMap<>();
+
+  /** The drafts that may have something to carry. */
+  private final Set<CollectionRuntime> behind = new LinkedHashSet<>();
+
+  public Trails(PlannerState planner, Runtimes runtimes) {
+    this.planner = planner;
+    this.runtimes = runtimes;
+    runtimes.all().stream().filter(each -> each.replicas().isDraft()).forEach(behind::add);
+  }
+
+  /** To be called before a change is saved. A draft's own rows go beneath all that it carries. */
+  public void saving(CollectionRuntime runtime, Call.Submit call) {
+    if (runtime.replicas().isDraft() && call.change() instanceof Change.Seal) {
+      publishing.remove(runtime);
+      lift(runtime);
+    }
+  }
+
+  /** To be called once a change has been saved. */
+  public void saved(CollectionRuntime collection, Call.Submit call, Map<String, Long> sources) {
+    boolean seal = call.change() instanceof Change.Seal;
+    if (!seal && !call.external()) {
+      return;
+    }
+    for (String name : planner.catalog().draftsOf(collection.name())) {
+      CollectionRuntime draft = runtimes.get(name);
+      CollectionSpec source = collection.state().newestSpec();
+      long change = collection.state().counters().change();
+      if (!takesWrites(draft)) {
+        continue;
+      } else if (!seal) {
+        miss(draft, "a pipeline's compaction or swap, change " + change);
+      } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
+        miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
+      } else {
+        inherit(draft);
+      }
+      if (seal && takesWrites(draft)) {
+        boolean byFilter = call.writes().stream().anyMatch(Call.Write::byFilter);
+        draft.replicas().record(new CatalogRecord.Followed(name, sources, byFilter));
+        behind.add(draft);
+      }
+      draft.replicas().wake();
+    }
+  }
+
+  /** Carries over what is due. */
+  void advance() {
+    if (!publishing.isEmpty()) {
+      publishing.values().removeIf(each -> each.until < planner.now());
+    }
+    if (!behind.isEmpty()) {
+      behind.removeIf(draft -> draft.replicas().isDropped() || carry(draft));
+    }
+  }
+
+  /**
+   * Gets a draft ready to be published, and says whether it has all of its trail that it should,
+   * with all but the newest writes in service.
+   */
+  boolean prepare(CollectionRuntime draft, boolean discards) {
+    Publishing its =
+        publishing.compute(
+            draft,
+            (_, old) -> old != null && old.discards == discards ? old : new Publishing(discards));
+    its.until = planner.now() + Drafts.RESUMABLE_MS;
+    if (discards) {
+      lift(draft);
+    }
+    if (draft.state().opening() != null) {
+      return false;
+    }
+    if (takesWrites(draft)) {
+      inherit(draft);
+    }
+    return carry(draft) && draft.state().current().through() >= its.bulk;
+  }
+
+  /** A publish has been saved, or refused for good. */
+  void ended(CollectionRuntime draft) {
+    publishing.remove(draft);
+  }
+
+  /** Returns false if it has to wait. */
+  private boolean carry(CollectionRuntime runtime) {
+    CollectionState state = runtime.state();
+    Draft draft = Objects.requireNonNull(state.draft());
+    Trail trail = draft.trail();
+    Publishing its = publishing.get(runtime);
+    if (trail == null || draft.mirrors() || (its == null ? !draft.follows() : its.discards)) {
+      return true;
+    }
+    Trail.Overlay overlay = trail.overlay();
+    boolean tombstones =
+        its != null
+            && !draft.fromCurrent()
+            && !state.spec().opaque()
+            && trail.start().pieces().stream().anyMatch(piece -> !piece.isSummary())
+            && (overlay == null || !overlay.tombstones());
+    if (trail.isBehind() || tombstones) {
+      boolean early = its == null && draft.changed() && runtime.replicas().untouchedMs() < QUIET_MS;
+      if (overlay == null && (early || runtime.compaction().conversions().oldest().isPresent())) {
+        return false;
+      }
+      runtime.replicas().record(new CatalogRecord.Carried(runtime.name(), tombstones));
+      runtime.replicas().wake();
+    }
+    if (its != null && its.bulk == UNKNOWN) {
+      its.bulk = runtime.state().counters().seal();
+    }
+    return true;
+  }
+
+  private void lift(CollectionRuntime draft) {
+    if (draft.state().trail().map(Trail::overlay).isPresent()) {
+      draft.replicas().record(new CatalogRecord.Lifted(draft.name()));
+      draft.replicas().wake();
+      behind.add(draft);
+    }
+  }
+
+  /** Gives a draft the fields and index settings that its collection has got since it last did. */
+  private void inherit(CollectionRuntime draft) {
+    ReplicaSet replicas = draft.replicas();
+    Trail trail = Objects.requireNonNull(draft.state().draft()).trail();
+    CollectionSpec now = collectionOf(draft).newestSpec();
+    if (trail == null || now.hasLayoutOf(trail.source())) {
+      return;
+    }
+    CollectionSpec was = trail.source();
+    CollectionSpec own = draft.state().newestSpec();
+    for (Field field : now.fields()) {
+      String name = field.name();
+      IndexSettings wanted = now.indexes().get(name);
+      boolean added = !was.fields().contains(field);
+      if (!added && Objects.equals(wanted, was.indexes().get(name))) {
+        continue;
+      }
+      Optional<Field> its = own.fields().stream().filter(f -> f.name().equals(name)).findFirst();
+      IndexSettings has = own.indexes().get(name);
+      CollectionSpec before = own;
+      if (its.isEmpty() && added && own.fields().size() < CollectionSpec.MAX_FIELDS) {
+        own = own.withField(field, wanted);
+      } else if (its.isEmpty() && !added) {
+        continue; // The draft was made without it.
+      } else if (its.equals(Optional.of(field)) && Objects.equals(has, wanted)) {
+        continue;
+      } else if (its.equals(Optional.of(field))
+          && wanted != null
+          && Objects.equals(has, was.indexes().get(name))) {
+        own = own.withIndex(name, wanted);
+      }
+      if (own.equals(before) || draft.state().opening() != null) {
+        miss(draft, (added ? "the new field " : "the new index settings of ") + name);
+        return;
+      }
+    }
+    if (!own.equals(draft.state().newestSpec())) {
+      replicas.record(new CatalogRecord.Redefined(draft.name(), own));
+      replicas.wake();
+    }
+    replicas.record(new CatalogRecord.Inherited(draft.name()));
+  }
+
+  private static void miss(CollectionRuntime draft, String what) {
+    if (draft.state().trail().isPresent()) {
+      draft.replicas().record(new CatalogRecord.Missed(draft.name(), what));
+    }
+  }
+
+  private boolean takesWrites(CollectionRuntime draft) {
+    return Objects.requireNonNull(draft.state().draft()).takesWritesOf(collectionOf(draft));
+  }
+
+  private CollectionState collectionOf(CollectionRuntime draft) {
+    return runtimes.get(DraftName.owner(draft.name())).state();
+  }
+}

@@ -1,0 +1,178 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Edit;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowFields;
+import dev.tidemark.api.RowParser;
+import dev.tidemark.api.RowValues;
+import dev.tidemark.engine.IdWalk.Entry;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the rows that give a draft what its collection has acknowledged. They make one seal of
+ * the draft, and all have its number.
+ */
+public final class CarriedRows {
+  private final BuildRules draftRules;
+  private final RowMerge collection;
+  private final RowMerge draft;
+  private final RowParser parser;
+  private final RowConverter converter;
+  private final long number;
+  private final Engine engine;
+
+  /**
+   * @param rules the draft's
+   * @param from the collection's definition
+   */
+  public CarriedRows(
+      Engine engine, BuildRules rules, CollectionSpec from, long number, ObjectSource source) {
+    this.engine = engine;
+    this.draftRules = rules;
+    this.collection = new RowMerge(engine, rules.withSpec(from), source);
+    this.draft = new RowMerge(engine, rules, source);
+    this.parser = new RowParser(from);
+    this.converter = new RowConverter(from, rules.spec());
+    this.number = number;
+  }
+
+  /**
+   * The lines of {@code seals} that took effect in the collection, without their conditions.
+   *
+   * @param earlier has all the collection's writes through seal {@code after}. Only the shards in
+   *     which a line depends on them are read.
+   */
+  public void outcomes(
+      List<Piece> seals, List<Piece> earlier, long after, SegmentBuilder.Outputs outputs)
+      throws IOException {
+    ShardSet shards = RowMerge.shardsOf(seals);
+    List<PieceRows> lines = collection.open(seals, shards);
+    List<PieceRows> rows = collection.open(earlier, shardsWithEdits(lines));
+    walk(shards, lines, rows, walk -> outcome(walk, after), converter);
+    build(converter, outputs);
+  }
+
+  /** A delete for each of the draft's rows that passes the filter of a delete by filter. */
+  public void matches(List<Piece> delete, List<Piece> draftRows, SegmentBuilder.Outputs outputs)
+      throws IOException {
+    PieceRows first = collection.open(delete, RowMerge.shardsOf(delete)).getFirst();
+    var own = new RowParser(draftRules.spec());
+    // Each of its lines has the filter as its condition.
+    List<Filter> filter =
+        own.storedLine(Step.unpack(first.table().steps(0), number).getFirst().line())
+            .edit()
+            .condition();
+    var deletes = new RowConverter(draftRules.spec(), draftRules.spec());
+    ShardSet shards = RowMerge.shardsOf(draftRows);
+    walk(
+        shards,
+        draft.open(draftRows, shards),
+        List.of(),
+        walk -> {
+          RowFields fields = new RowHistory(walk.entries(), own).fields();
+          return fields != null && RowConditions.hold(filter, RowValues.byName(fields))
+              ? row(walk, null, RowMark.PLAIN)
+              : null;
+        },
+        deletes);
+    build(deletes, outputs);
+  }
+
+  /** The revisions of the collection's deleted rows, but for ids that the draft knows better. */
+  public void tombstones(List<Piece> rows, List<Piece> draftRows, SegmentBuilder.Outputs outputs)
+      throws IOException {
+    ShardSet shards = RowMerge.shardsOf(rows);
+    List<PieceRows> all = collection.open(rows, shards);
+    var marked = new ArrayList<>(all);
+    marked.removeIf(each -> !each.table().hasMarks());
+    var plain = new ArrayList<>(all);
+    plain.removeIf(each -> each.table().hasMarks());
+    var found = new ArrayList<SealedRow>();
+    walk(shards, marked, plain, this::tombstone, (row, _) -> found.add(row));
+    List<PieceRows> own =
+        found.isEmpty() ? List.of() : draft.open(draftRows, draftRules.spec().allShards());
+    var ownParser = new RowParser(draftRules.spec());
+    for (SealedRow row : found) {
+      List<Entry> entries =
+          IdWalk.entriesOf(ShardHash.shard(row.id(), draftRules.spec().shards()), row.id(), own);
+      if (entries.isEmpty() || !new RowHistory(entries, ownParser).mattersFrom(draftRules.age())) {
+        converter.accept(row, SegmentBuilder.rawBytes(row));
+      }
+    }
+    build(converter, outputs);
+  }
+
+  private @Nullable SealedRow tombstone(IdWalk walk) {
+    var history = new RowHistory(walk.entries(), parser);
+    return history.exists() || !history.mattersFrom(draftRules.age())
+        ? null
+        : row(walk, null, history.settled(Math.max(1, draftRules.age())));
+  }
+
+  private @Nullable SealedRow outcome(IdWalk walk, long after) {
+    List<Entry> lines = walk.entries().stream().filter(Entry::leads).toList();
+    if (lines.stream().noneMatch(entry -> entry.mark().isEdit())) {
+      Entry last = lines.getLast();
+      return row(walk, last.isDelete() ? null : fieldsOf(last), RowMark.PLAIN);
+    }
+    String id = new String(walk.id(), StandardCharsets.UTF_8);
+    var steps = new ArrayList<Step>();
+    for (Step step : RowHistory.effectiveSteps(walk.entries(), after, id, parser)) {
+      Row line = parser.storedLine(step.line());
+      Edit edit = line.edit();
+      var unconditional = new Edit(edit.patch(), edit.removed(), edit.revision(), List.of());
+      steps.add(new Step(number, step.mark(), line.with(unconditional)));
+    }
+    return steps.isEmpty() ? null : Step.pack(walk.shard(), walk.id(), steps);
+  }
+
+  private RowFields fieldsOf(Entry entry) {
+    return entry.rows().table().fields(entry.row(), parser);
+  }
+
+  private SealedRow row(IdWalk walk, @Nullable RowFields fields, RowMark mark) {
+    return new SealedRow(walk.shard(), walk.id(), number, fields, mark, SealedRow.NOTHING);
+  }
+
+  private static ShardSet shardsWithEdits(List<PieceRows> pieces) {
+    ShardSet shards = ShardSet.EMPTY;
+    for (PieceRows rows : pieces) {
+      shards =
+          rows.piece().content().editCount() > 0 ? shards.union(rows.piece().shards()) : shards;
+    }
+    return shards;
+  }
+
+  private static void walk(
+      ShardSet shards,
+      List<PieceRows> leading,
+      List<PieceRows> others,
+      Function<IdWalk, @Nullable SealedRow> keep,
+      RowMerge.Sink sink)
+      throws IOException {
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      var walk =
+          new IdWalk(shard, PieceRows.having(shard, leading), PieceRows.having(shard, others));
+      while (walk.next()) {
+        SealedRow row = keep.apply(walk);
+        if (row != null) {
+          sink.accept(row, SegmentBuilder.rawBytes(row));
+        }
+      }
+    }
+  }
+
+  private void build(RowConverter rows, SegmentBuilder.Outputs outputs) throws IOException {
+    new SegmentBuilder(engine, draftRules).cut(rows, true, outputs);
+  }
+}
