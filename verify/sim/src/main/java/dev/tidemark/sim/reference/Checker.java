@@ -6,11 +6,10 @@ import dev.tidemark.sim.reference.Reply.Code;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,47 +17,62 @@ import org.jspecify.annotations.Nullable;
  * Looks for an order of a trial's calls in which the {@link Reference} gives every reply that was
  * got. A call that ended before another was sent comes first, and so does a lower change number. It
  * is a depth-first search that never visits a state twice, as is usual for linearizability.
+ *
+ * <p>A backup is a read of everything. It fits a state if the calls after the restore have an order
+ * that starts from that state, which a second checker looks for.
  */
 final class Checker {
   /** One moment at which a call acts. */
-  private record Step(Event event, Part part) {}
+  private record Step(Event event, Part part) {
+    boolean changesNothing() {
+      return event.action() instanceof Action.Read
+          || event.action() instanceof Action.Backup
+          || (part == Part.WHOLE && event.reply().code() != Code.DONE);
+    }
+  }
 
+  /** The steps of one call, in their order. */
   private enum Part {
-    WHOLE,
     /** The search of a delete by filter, which comes before its write. */
     SELECT,
     /** An attempt that may have taken effect in a collection whose drop then took its key along. */
-    FORGOTTEN
+    FORGOTTEN,
+    WHOLE
   }
 
-  private record State(
-      @Nullable Saved saved, @Nullable Saved backup, Map<Integer, List<Line>> selected) {
-    State with(@Nullable Saved next) {
-      return new State(next, backup, selected);
-    }
-  }
+  /**
+   * What the model holds.
+   *
+   * @param selected what the search of each delete by filter that is under way has found
+   */
+  private record State(@Nullable Saved saved, Map<Integer, List<Line>> selected) {}
 
   private record Visit(BitSet taken, State state) {}
 
   private final Answers answers;
+  private final @Nullable Checker restored;
+
+  /** In the order in which their calls ended. */
   private final List<Step> steps = new ArrayList<>();
+
   private final List<BitSet> predecessors = new ArrayList<>();
-  private final Set<Visit> visited = new LinkedHashSet<>();
-  private final int restoredAt;
+
+  /** Whether each visit led to an order of all the steps. */
+  private final Map<Visit, Boolean> visited = new LinkedHashMap<>();
 
   private Checker(List<Event> history, Answers answers) {
     this.answers = answers;
-    restoredAt =
-        history.stream()
-            .filter(event -> event.action() instanceof Action.Restore)
-            .mapToInt(Event::sent)
-            .findFirst()
-            .orElse(0);
-    for (Event event : history) {
+    List<Event> calls =
+        history.stream().takeWhile(event -> !(event.action() instanceof Action.Restore)).toList();
+    restored =
+        calls.size() == history.size()
+            ? null
+            : new Checker(history.subList(calls.size() + 1, history.size()), answers);
+    for (Event event : calls) {
       if (event.action() instanceof Action.DeleteWhere) {
         steps.add(new Step(event, Part.SELECT));
       }
-      if (history.stream().anyMatch(drop -> mayForget(drop, event))) {
+      if (calls.stream().anyMatch(drop -> mayForget(drop, event))) {
         steps.add(new Step(event, Part.FORGOTTEN));
       }
       steps.add(new Step(event, Part.WHOLE));
@@ -73,17 +87,19 @@ final class Checker {
     }
   }
 
+  /** Checks a history, which is in the order of sending. */
   static Optional<Failure> check(
       List<Event> all, BiFunction<String, Table.Row, Map<String, String>> shown) {
     List<Event> history =
         all.stream().filter(each -> each.reply().code() != Code.NOT_SENT).toList();
     var answers = new Answers(history, shown);
+    var checker = new Checker(history, answers);
     return history.stream()
         .filter(each -> each.reply().code() == Code.BROKEN)
         .findFirst()
         .map(each -> new Failure(each, "every call must get one of the documented final replies"))
         .or(answers::contradiction)
-        .or(() -> new Checker(history, answers).search());
+        .or(() -> checker.completesFrom(null) ? Optional.empty() : checker.blame());
   }
 
   /** A repeated drop gets 404, and a key is new again once its collection has been dropped. */
@@ -95,11 +111,9 @@ final class Checker {
         && (drop.request().isLive() || drop.request().draft().equals(event.request().draft()));
   }
 
-  private boolean precedes(Step a, Step b) {
+  private static boolean precedes(Step a, Step b) {
     if (a.event.equals(b.event)) {
-      return a.part != Part.WHOLE && b.part == Part.WHOLE;
-    } else if ((a.event.sent() <= restoredAt) != (b.event.sent() <= restoredAt)) {
-      return a.event.ended() < b.event.sent(); // A restore brings old numbers back.
+      return a.part.compareTo(b.part) < 0;
     }
     boolean mayLag =
         b.event.action() == Action.Read.READ_SERVED && b.event.reply() instanceof Answer;
@@ -123,52 +137,37 @@ final class Checker {
     return seals && event.reply().code() == Code.DONE ? 2 * event.change() : -1;
   }
 
-  private Optional<Failure> search() {
-    if (completes(new Visit(new BitSet(), new State(null, null, Map.of())))) {
-      return Optional.empty();
-    }
-    // The call to blame is the first to end that no order has room for.
-    int stuck = visited.stream().mapToInt(visit -> visit.taken.nextClearBit(0)).max().orElseThrow();
-    List<Visit> ends = visited.stream().filter(end -> end.taken.nextClearBit(0) == stuck).toList();
-    var placed = new BitSet();
-    ends.forEach(end -> placed.or(end.taken));
-    // If it was never due, a call with a lower change number is in its way.
-    for (int at = stuck; at < steps.size(); at = placed.nextClearBit(at + 1)) {
-      int blamed = at;
-      Event event = steps.get(at).event;
-      Optional<String> why =
-          ends.stream()
-              .filter(end -> isDue(blamed, end.taken))
-              .map(end -> explain(event, end.state))
-              .min(Comparator.comparingInt(String::length));
-      if (why.isPresent()) {
-        return Failure.of(event, why.get());
-      }
-    }
-    return Failure.of(steps.get(stuck).event, "its change number fits no order of the calls");
+  private boolean completesFrom(@Nullable Saved saved) {
+    return completes(new Visit(new BitSet(), new State(saved, Map.of())));
   }
 
   private boolean completes(Visit visit) {
-    if (!visited.add(visit)) {
-      return false;
-    } else if (visit.taken.cardinality() == steps.size()) {
-      return true;
+    Boolean known = visited.get(visit);
+    if (known == null) {
+      known =
+          visit.taken.cardinality() == steps.size()
+              || choices(visit).stream().anyMatch(this::completes);
+      visited.put(visit, known);
     }
+    return known;
+  }
+
+  private List<Visit> choices(Visit visit) {
     var choices = new ArrayList<Visit>();
     for (int at = 0; at < steps.size(); at++) {
       if (isDue(at, visit.taken)) {
         var taken = (BitSet) visit.taken.clone();
         taken.set(at);
         for (State next : after(steps.get(at), visit.state)) {
-          // A read changes nothing, so there is no gain in leaving one that fits until later.
-          if (steps.get(at).event.action() instanceof Action.Read) {
-            return completes(new Visit(taken, next));
+          // If it fits now, there is no gain in leaving it until later.
+          if (steps.get(at).changesNothing()) {
+            return List.of(new Visit(taken, next));
           }
           choices.add(new Visit(taken, next));
         }
       }
     }
-    return choices.stream().anyMatch(this::completes);
+    return choices;
   }
 
   private boolean isDue(int at, BitSet taken) {
@@ -180,28 +179,24 @@ final class Checker {
   private List<State> after(Step step, State state) {
     Event event = step.event;
     int number = event.request().number();
-    if (event.action() instanceof Action.Backup) {
-      return List.of(new State(state.saved, state.saved, state.selected));
-    } else if (event.action() instanceof Action.Restore) {
-      return List.of(state.with(state.backup));
-    } else if (step.part == Part.SELECT && event.action() instanceof Action.DeleteWhere delete) {
-      List<Table> views = state.saved == null ? List.of() : state.saved.views(event.request());
-      return views.isEmpty()
-          ? List.of(state)
-          : views.stream()
-              .map(view -> Maps.with(state.selected, number, view.deletesOf(delete.filter())))
-              .map(selected -> new State(state.saved, state.backup, selected))
-              .toList();
-    }
     var states = new ArrayList<State>();
-    if (step.part == Part.FORGOTTEN) {
+    if (event.action() instanceof Action.Backup) {
+      return restored == null || restored.completesFrom(state.saved) ? List.of(state) : List.of();
+    } else if (step.part == Part.SELECT && event.action() instanceof Action.DeleteWhere delete) {
+      for (Table view :
+          state.saved == null ? List.<Table>of() : state.saved.views(event.request())) {
+        List<Line> found = view.deletesOf(delete.filter());
+        states.add(new State(state.saved, Maps.with(state.selected, number, found)));
+      }
+      return states.isEmpty() ? List.of(state) : states;
+    } else if (step.part == Part.FORGOTTEN) {
       states.add(state);
-      outcomes(event, state).forEach(outcome -> states.add(state.with(outcome.next())));
+      outcomes(event, state).forEach(each -> states.add(new State(each.next(), state.selected)));
       return states;
     }
     for (Outcome outcome : outcomes(event, state)) {
       if (outcome.code() == event.reply().code() && differences(event, state).isEmpty()) {
-        states.add(new State(outcome.next(), state.backup, Maps.without(state.selected, number)));
+        states.add(new State(outcome.next(), Maps.without(state.selected, number)));
       }
     }
     return states;
@@ -216,6 +211,33 @@ final class Checker {
     return event.reply() instanceof Answer answer && state.saved != null
         ? answers.differences(event, answer, state.saved)
         : List.of();
+  }
+
+  /** The call to blame is the first to end that no order has room for. */
+  private Optional<Failure> blame() {
+    int stuck =
+        visited.keySet().stream().mapToInt(each -> each.taken.nextClearBit(0)).max().orElseThrow();
+    if (restored != null && steps.get(stuck).event.action() instanceof Action.Backup) {
+      return restored.blame();
+    }
+    List<Visit> ends =
+        visited.keySet().stream().filter(end -> end.taken.nextClearBit(0) == stuck).toList();
+    var placed = new BitSet();
+    ends.forEach(end -> placed.or(end.taken));
+    // If it was never due, a call with a lower change number is in its way.
+    for (int at = stuck; at < steps.size(); at = placed.nextClearBit(at + 1)) {
+      int blamed = at;
+      Event event = steps.get(at).event;
+      Optional<String> why =
+          ends.stream()
+              .filter(end -> isDue(blamed, end.taken) && !(event.action() instanceof Action.Backup))
+              .map(end -> explain(event, end.state))
+              .min(Comparator.comparingInt(String::length));
+      if (why.isPresent()) {
+        return Failure.of(event, why.get());
+      }
+    }
+    return Failure.of(steps.get(stuck).event, "its change number fits no order of the calls");
   }
 
   private String explain(Event event, State state) {

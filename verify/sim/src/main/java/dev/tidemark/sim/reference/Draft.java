@@ -5,14 +5,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A draft: the table that it began with, and all that it and its collection have acknowledged
  * since. What it shows and what its publish comes to are worked out from those (docs/drafts.md).
+ *
+ * @param log in the order in which they apply
  */
-record Draft(Action.CreateDraft made, Order order, Table start, List<Entry> log) {
+record Draft(
+    Action.CreateDraft made, Order order, Table start, List<Entry> log, boolean overtaken) {
   /** How the collection's changes are put together with the draft's own. */
   enum Order {
     /** After all of the draft's own, and by their outcome in the collection. */
@@ -53,31 +55,35 @@ record Draft(Action.CreateDraft made, Order order, Table start, List<Entry> log)
         made,
         order,
         analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer),
-        List.of());
+        List.of(),
+        false);
   }
 
   Draft with(Entry entry) {
-    return new Draft(made, order, start, Stream.concat(log.stream(), Stream.of(entry)).toList());
+    var longer = new ArrayList<>(log);
+    boolean goesFirst = entry.own && order == Order.OWN_FIRST;
+    longer.add(goesFirst ? (int) log.stream().filter(Entry::own).count() : log.size(), entry);
+    return new Draft(made, order, start, longer, overtaken);
+  }
+
+  /** After a call that leaves it nothing to carry over, but that a publish may be refused for. */
+  Draft overtake() {
+    return new Draft(made, order, start, log, true);
   }
 
   /** What a search of it may show. One that follows may lack the newest of what it follows. */
   List<Table> views() {
-    List<Entry> entries = inOrder();
-    var views = new ArrayList<Table>();
-    for (int followed = made.follow() ? entries.size() : 0; followed >= 0; followed--) {
-      Table table = start;
-      for (int at = 0; at < entries.size(); at++) {
-        Entry entry = entries.get(at);
-        if (entry.own || (at < followed && entry.action instanceof Action.Edit)) {
-          table = Objects.requireNonNullElse(after(table, entry), table);
+    var views = new ArrayList<>(List.of(start));
+    for (Entry entry : log) {
+      if (entry.own || (made.follow() && entry.action instanceof Action.Edit)) {
+        Table next = Objects.requireNonNullElse(after(views.getLast(), entry), views.getLast());
+        if (entry.own) {
+          views.clear();
         }
-      }
-      views.add(table);
-      if (followed > 0 && entries.get(followed - 1).own) {
-        break;
+        views.add(next);
       }
     }
-    return views;
+    return views.reversed();
   }
 
   /** What a publish that discards the collection's changes may give. */
@@ -93,7 +99,7 @@ record Draft(Action.CreateDraft made, Order order, Table start, List<Entry> log)
   /** What a publish gives, or null if something cannot be carried over. */
   @Nullable Table withChanges(Table live) {
     Table table = start;
-    for (Entry entry : inOrder()) {
+    for (Entry entry : log) {
       boolean misplaced = !entry.own && start.isOpaque() && start.shards() != live.shards();
       table = misplaced && entry.action instanceof Action.Edit ? null : after(table, entry);
       if (table == null) {
@@ -106,20 +112,14 @@ record Draft(Action.CreateDraft made, Order order, Table start, List<Entry> log)
   /** Whether a publish may not be refused: nothing happened, or it is a rebuild beside writes. */
   boolean mustCarry() {
     boolean rebuild = (!made.copy() || made.follow()) && !start.isOpaque();
-    return log.stream().allMatch(entry -> entry.own || (rebuild && isPlainWrite(entry)));
+    return !overtaken
+        && log.stream().allMatch(entry -> entry.own || (rebuild && isPlainWrite(entry)));
   }
 
   private boolean isPlainWrite(Entry entry) {
     return entry.action instanceof Action.Write write
         && write.path() != Action.Path.PIPELINE
         && write.lines().stream().allMatch(line -> line.isPlain() && start.hasFieldsOf(line));
-  }
-
-  private List<Entry> inOrder() {
-    return order != Order.OWN_FIRST
-        ? log
-        : Stream.concat(log.stream().filter(Entry::own), log.stream().filter(each -> !each.own))
-            .toList();
   }
 
   private Map<String, Long> ownPositions() {

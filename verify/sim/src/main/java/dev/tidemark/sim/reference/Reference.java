@@ -111,20 +111,20 @@ final class Reference {
       case Action.Create create ->
           create.shards() == live.shards()
                   && live.fields().equals(Saved.created(create).table().fields())
-              ? List.of(done(setting(live).withCopies(Saved.DEFAULT_COPIES)))
+              ? List.of(done(saved.touched().withCopies(Saved.DEFAULT_COPIES)))
               : only(CONFLICT);
       case Action.Drop _ ->
           List.of(new Outcome(DONE, request.isLive() ? null : saved.withoutDraft(request.draft())));
       case Action.Edit edit ->
           saved.views(request).stream().flatMap(view -> edit(edit, view).stream()).toList();
-      case Action.Rewrite _ -> List.of(done(setting(live)));
+      case Action.Rewrite _ -> List.of(done(saved.touched()));
       case Action.AddField(String name, String type) -> addField(name, type);
       case Action.SetAnalyzer(String field, String analyzer) ->
           live.analyzers().containsKey(field)
               ? List.of(done(setting(live.withAnalyzer(field, analyzer))))
               : List.of(unchanged(BAD_REQUEST), unchanged(NOT_FOUND));
-      case Action.SetSynonyms set -> List.of(done(setting(live).withSynonyms(set.groups())));
-      case Action.SetCopies set -> List.of(done(setting(live).withCopies(set.copies())));
+      case Action.SetSynonyms set -> List.of(done(saved.touched().withSynonyms(set.groups())));
+      case Action.SetCopies set -> List.of(done(saved.touched().withCopies(set.copies())));
       case Action.Publish publish -> publish(publish);
       case Action.Checkpoint(String name) ->
           List.of(done(saved.withCheckpoints(Maps.with(saved.checkpoints(), name, live))));
@@ -141,10 +141,8 @@ final class Reference {
     };
   }
 
-  /** A call that sets what is so already gives a draft nothing to carry over. */
   private Saved setting(Table table) {
-    return saved.changed(
-        table, Entry.of(table.equals(live) ? Action.Rewrite.COMPACT : event.action()));
+    return table.equals(live) ? saved.touched() : saved.changed(table, Entry.of(event.action()));
   }
 
   private List<Outcome> addField(String name, String type) {
@@ -176,7 +174,7 @@ final class Reference {
         };
     if (next == null && edit instanceof Action.Swap) {
       // Its file is in current until what replaces it is served, and the index then goes with it.
-      return List.of(done(setting(live)));
+      return List.of(done(saved.touched()));
     } else if (next == null || !refusals.isEmpty()) {
       return refusals;
     }

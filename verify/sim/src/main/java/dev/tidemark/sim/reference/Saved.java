@@ -3,6 +3,7 @@ package dev.tidemark.sim.reference;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * All that is saved of one collection, and so all that a backup holds of it.
@@ -25,8 +26,17 @@ record Saved(
 
   /** After a change to the collection itself, which every draft must then account for. */
   Saved changed(Table changed, Draft.Entry entry) {
+    return telling(changed, draft -> draft.with(entry));
+  }
+
+  /** After a call that was acknowledged, and left the table as it was. */
+  Saved touched() {
+    return telling(table, Draft::overtake);
+  }
+
+  private Saved telling(Table changed, UnaryOperator<Draft> news) {
     var told = new TreeMap<>(drafts);
-    told.replaceAll((_, draft) -> draft.with(entry));
+    told.replaceAll((_, draft) -> news.apply(draft));
     return new Saved(changed, copies, synonyms, told, checkpoints, keys);
   }
 

@@ -37,7 +37,8 @@ class CheckerTest {
     call("x", PUBLISH, Reply.done(3));
 
     assertThat(afterReading(3, "a", "2", "b", "3")).isEmpty();
-    assertThat(afterReading(3, "a", "3", "b", "3")).contains("row a is {stock=3}, not {stock=2} from [0]");
+    assertThat(afterReading(3, "a", "3", "b", "3"))
+        .contains("row a is {stock=3}, not {stock=2} from [0]");
   }
 
   @Test
