@@ -163,6 +163,7 @@ class OpenApiTest {
                 .replace("{draft}", "nightly")
                 .replace("{checkpoint}", "monday")
                 .replace("{version}", "7")
+                .replace("{change}", "41")
                 .replace("{node}", "n1")
                 .replace("{cell}", "east")
                 .replace("{file}", "main.js");

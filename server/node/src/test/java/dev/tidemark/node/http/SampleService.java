@@ -28,6 +28,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CheckpointList;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
@@ -35,6 +36,8 @@ import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.Freshness;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.SlowChanges;
+import dev.tidemark.model.status.Stage;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
@@ -60,6 +63,10 @@ class SampleService implements HttpService {
                   Field.of("price", FieldType.DOUBLE),
                   new Field("look", FieldType.VECTOR, 2)))
           .toSpec("shop");
+
+  private static final ChangeTrace TRACE =
+      new ChangeTrace(
+          "shop", 41, true, 12.5, 900, 80, List.of(new ChangeTrace.Span(Stage.UPLOAD, "w1", 12.5)));
 
   private static final StoredObject OBJECT = new StoredObject("1/2-a", 0, 100, -7);
   static final Content CONTENT =
@@ -190,6 +197,8 @@ class SampleService implements HttpService {
           case Call.GetVersion _ -> new Version(7, 41, List.of(7L, 7L), PIECES);
           case Call.ListCollections _ ->
               new Call.Summaries(List.of(summary("shop", WAIT), summary("other", null)));
+          case Call.Trace _ -> TRACE;
+          case Call.ListSlow _ -> new SlowChanges(List.of(TRACE));
           case Call.Cluster _ ->
               new ClusterStatus(
                   "c1",
