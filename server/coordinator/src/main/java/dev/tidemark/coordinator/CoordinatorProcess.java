@@ -213,7 +213,8 @@ public final class CoordinatorProcess implements AutoCloseable {
         case Call.Cluster cluster ->
             inbox
                 .call(cluster)
-                .thenCombine(tracer.freshness(), (s, recent) -> type.cast(withMembers(s, recent)));
+                .thenCombineAsync(
+                    tracer.freshness(), (s, recent) -> type.cast(withMembers(s, recent)));
         case Call.Submit submit ->
             fence.guard(
                 call,

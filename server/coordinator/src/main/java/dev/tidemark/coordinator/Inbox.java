@@ -8,11 +8,9 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.PeerServer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,11 +24,6 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Seals wait in a line of their own and get only what room a burst has left. A planner that is
  * behind thus finishes the seals it has taken before it takes more, and keeps its throughput.
- *
- * <p>Listings read every collection. With 12,000 of them, a few pollers took all of the planner's
- * time, so nothing settled, they kept polling, and live nodes were taken for dead. So equal
- * listings that wait together get one answer, and all of them a tenth of its time. See {@code
- * InboxTest}.
  */
 final class Inbox implements PeerServer.Events {
   static final int MAX_CALLS = 8_192;
@@ -48,8 +41,6 @@ final class Inbox implements PeerServer.Events {
   /** About how many reports one seal brings. */
   private static final int REPORTS_PER_SEAL = 8;
 
-  private static final int REST_PER_LISTING = 9;
-
   sealed interface Event {}
 
   record Linked(String peer, boolean connected) implements Event {}
@@ -61,13 +52,9 @@ final class Inbox implements PeerServer.Events {
   /** Only wakes the thread, which then looks at the log for itself. */
   record Wake() implements Event {}
 
-  /** A listing that waits, with a place for each caller who may share its answer. */
-  private record Listing(Called<?> first, Semaphore places) {}
-
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final BlockingQueue<Event> seals = new LinkedBlockingQueue<>(MAX_SEALS);
-  private final SequencedMap<Call<?>, Listing> listings = new LinkedHashMap<>();
-  private long nextListingNanos = System.nanoTime();
+
   private final Semaphore calls = new Semaphore(MAX_CALLS);
   private final Semaphore messages = new Semaphore(MAX_MESSAGES);
 
@@ -115,9 +102,7 @@ final class Inbox implements PeerServer.Events {
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
     var called = new Called<>(call, new CompletableFuture<R>());
-    if (isListing(called)) {
-      return join(called);
-    }
+
     boolean seal = isSeal(call);
     if (!(seal ? seals.offer(called) : calls.tryAcquire())) {
       return overloaded();
@@ -129,31 +114,6 @@ final class Inbox implements PeerServer.Events {
   private static <R> CompletableFuture<R> overloaded() {
     return CompletableFuture.failedFuture(
         new TidemarkException(ErrorCode.OVERLOADED, "too many calls are waiting for the planner"));
-  }
-
-  /** Its answer is made after it has left this line, and so after every caller has arrived. */
-  private <R> CompletableFuture<R> join(Called<R> listing) {
-    Listing shared;
-    synchronized (listings) {
-      shared =
-          listings.computeIfAbsent(
-              listing.call(), _ -> new Listing(listing, new Semaphore(MAX_CALLS)));
-    }
-    if (!shared.places().tryAcquire()) {
-      return overloaded();
-    }
-    wake();
-    return shared.first().answer().thenApply(listing.call().replyType()::cast);
-  }
-
-  static boolean isListing(Event event) {
-    return event instanceof Called<?>(Call<?> call, var _)
-        && (call instanceof Call.ListCollections || call instanceof Call.Cluster);
-  }
-
-  /** Says how long the planner took over a listing. */
-  void listed(long tookNanos) {
-    nextListingNanos = System.nanoTime() + REST_PER_LISTING * tookNanos;
   }
 
   private static boolean isSeal(Call<?> call) {
@@ -171,12 +131,7 @@ final class Inbox implements PeerServer.Events {
   /** Waits up to {@code timeoutMs} for an event, and returns it with those behind it. */
   List<Event> takeBurst(long timeoutMs) throws InterruptedException {
     var burst = new ArrayList<Event>();
-    Event first =
-        events.poll(
-            seals.isEmpty()
-                ? Math.min(TimeUnit.MILLISECONDS.toNanos(timeoutMs), nanosUntilListing())
-                : 0,
-            TimeUnit.NANOSECONDS);
+    Event first = events.poll(seals.isEmpty() ? timeoutMs : 0, TimeUnit.MILLISECONDS);
     if (first != null) {
       burst.add(first);
       events.drainTo(burst, BURST - 1);
@@ -184,18 +139,7 @@ final class Inbox implements PeerServer.Events {
       burst.replaceAll(this::release);
     }
     seals.drainTo(burst, (BURST - burst.size()) / REPORTS_PER_SEAL);
-    if (nanosUntilListing() <= 0) {
-      synchronized (listings) {
-        burst.add(listings.pollFirstEntry().getValue().first());
-      }
-    }
     return burst;
-  }
-
-  private long nanosUntilListing() {
-    synchronized (listings) {
-      return listings.isEmpty() ? Long.MAX_VALUE : nextListingNanos - System.nanoTime();
-    }
   }
 
   private Event release(Event event) {

@@ -111,12 +111,7 @@ final class PlannerLoop implements AutoCloseable {
       PlannerTerm planner = currentTerm();
       if (planner != null) {
         while (taken < burst.size()) {
-          Inbox.Event event = burst.get(taken++);
-          long startNanos = System.nanoTime();
-          planner.handle(event);
-          if (Inbox.isListing(event)) {
-            inbox.listed(System.nanoTime() - startNanos);
-          }
+          planner.handle(burst.get(taken++));
         }
         planner.advance(around.nowMs());
       }

@@ -11,8 +11,6 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
@@ -61,27 +59,5 @@ class InboxTest {
 
     inbox.takeBurst(0);
     assertThat(inbox.call(SEAL)).isNotDone();
-  }
-
-  @Test
-  void listingsThatWaitTogetherShareAnAnswerAndLeaveThePlannerItsTime()
-      throws InterruptedException {
-    var quiet = new Inbox();
-    var first = quiet.call(new Call.ListCollections());
-    var second = quiet.call(new Call.ListCollections());
-    List<Inbox.Event> burst = quiet.takeBurst(0);
-    assertThat(burst).hasSize(1);
-    var late = quiet.call(new Call.ListCollections());
-    ((Inbox.Called<?>) burst.getFirst())
-        .answer()
-        .completeExceptionally(new IllegalStateException());
-    assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
-    assertThat(late).isNotDone();
-
-    quiet.listed(TimeUnit.HOURS.toNanos(1));
-    quiet.connected("n1");
-    assertThat(quiet.takeBurst(0)).containsExactly(new Inbox.Linked("n1", true));
-    quiet.listed(0);
-    assertThat(quiet.takeBurst(0)).singleElement().matches(Inbox::isListing);
   }
 }

@@ -10,6 +10,8 @@ import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.status.CellView;
+import dev.tidemark.core.planner.status.Listings;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Outcome;
@@ -27,6 +29,7 @@ final class Calls {
   private final Runtimes runtimes;
   private final Lifecycle lifecycle;
   private final Statuses statuses;
+  private final Listings listings;
   private final Submissions submissions;
   private final Membership membership;
   private final Registrar registrar;
@@ -37,6 +40,7 @@ final class Calls {
       Runtimes runtimes,
       Lifecycle lifecycle,
       Statuses statuses,
+      Listings listings,
       Drafts drafts,
       Membership membership) {
     this.planner = planner;
@@ -44,6 +48,7 @@ final class Calls {
     this.runtimes = runtimes;
     this.lifecycle = lifecycle;
     this.statuses = statuses;
+    this.listings = listings;
     this.submissions = new Submissions(planner, drafts.trails());
     this.membership = membership;
     this.registrar = new Registrar(planner, membership);
@@ -105,7 +110,20 @@ final class Calls {
   }
 
   private void carryOut(Call<?> call, Consumer<Object> reply, Consumer<TidemarkException> refuse) {
+    var outcome = new Outcome<>(reply, refuse);
     switch (call) {
+      case Call.Status c -> listings.describe(runtimes.get(c.collection()), outcome);
+      case Call.ListCollections _ -> listings.list(CellView::summaries, outcome);
+      case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
+      case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
+      case Call.Drain c -> {
+        lifecycle.drain(planner.node(c.node()), c.draining());
+        listings.list(CellView::nodes, outcome);
+      }
+      case Call.Forget c -> {
+        lifecycle.forget(planner.node(c.node()));
+        listings.list(CellView::nodes, outcome);
+      }
       case Call.Create create -> create(create, null, reply, refuse);
       case Call.CreateAt at -> create(at.create(), at.home(), reply, refuse);
       default -> reply.accept(answer(call));
@@ -126,7 +144,7 @@ final class Calls {
               ErrorCode.NOT_FOUND,
               "an earlier attempt of this call has dropped collection " + drop.collection());
       case Call.About about -> reply.accept(statuses.status(runtimes.get(about.collection())));
-      case Call.OnNodes _ -> reply.accept(statuses.nodes());
+      case Call.OnNodes _ -> listings.list(CellView::nodes, new Outcome<>(reply, refuse));
       default -> reply.accept(membership.cells());
     }
   }
@@ -156,7 +174,13 @@ final class Calls {
       case Call.NameEngine c ->
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);
-      case Call.Create _,
+      case Call.Status _,
+          Call.ListCollections _,
+          Call.Cluster _,
+          Call.ListNodes _,
+          Call.Drain _,
+          Call.Forget _,
+          Call.Create _,
           Call.CreateAt _,
           Call.Guarded<?> _,
           Call.Trace _,
@@ -176,7 +200,7 @@ final class Calls {
       case Call.AddField c -> statuses.status(lifecycle.addField(runtimes.get(c.collection()), c));
       case Call.CompactAll c -> statuses.status(lifecycle.compactAll(runtimes.get(c.collection())));
       case Call.Drop c -> lifecycle.drop(runtimes.get(c.collection()));
-      case Call.Status c -> statuses.status(runtimes.get(c.collection()));
+
       case Call.Describe c -> runtimes.get(c.collection()).compaction().rules();
       case Call.Locate c ->
           new Call.Located(
@@ -196,14 +220,10 @@ final class Calls {
                       new TidemarkException(
                           ErrorCode.NOT_FOUND,
                           "version " + c.version() + " of " + c.collection() + " is not retained"));
-      case Call.ListCollections _ ->
-          new Call.Summaries(runtimes.withoutDrafts().map(statuses::summary).toList());
+
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
-      case Call.ListNodes _ -> statuses.nodes();
-      case Call.Drain c -> lifecycle.drain(planner.node(c.node()), c.draining());
-      case Call.Forget c -> lifecycle.forget(planner.node(c.node()));
-      case Call.Cluster _ -> statuses.cluster();
+
       case Call.Unused c -> new Call.FileList(FileUse.unused(planner.catalog(), c.files()));
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.ReportCell c -> membership.report(c);

@@ -10,6 +10,7 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.session.Sessions;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.status.Listings;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
@@ -38,6 +39,7 @@ final class Lifecycle {
   private final Allocator allocator;
   private final Sessions sessions;
   private final Statuses statuses;
+  private final Listings listings;
   private final List<Creation> creations = new ArrayList<>();
 
   Lifecycle(
@@ -46,13 +48,15 @@ final class Lifecycle {
       Ledgers ledgers,
       Allocator allocator,
       Sessions sessions,
-      Statuses statuses) {
+      Statuses statuses,
+      Listings listings) {
     this.planner = planner;
     this.runtimes = runtimes;
     this.ledgers = ledgers;
     this.allocator = allocator;
     this.sessions = sessions;
     this.statuses = statuses;
+    this.listings = listings;
   }
 
   CollectionRuntime create(CollectionSpec spec, long expectedBytes) {
@@ -157,16 +161,15 @@ final class Lifecycle {
     sessions.dropped(runtime);
     runtimes.remove(runtime);
     allocator.forget(runtime);
-    statuses.forget(runtime);
+    listings.changed(runtime);
     return last;
   }
 
-  Call.Nodes drain(NodeState node, boolean draining) {
+  void drain(NodeState node, boolean draining) {
     planner.record(new CatalogRecord.NodeSet(new Registration(node.info(), draining, 0)));
-    return statuses.nodes();
   }
 
-  Call.Nodes forget(NodeState node) {
+  void forget(NodeState node) {
     if (node.isLive() || !node.replicas().isEmpty()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
@@ -175,7 +178,6 @@ final class Lifecycle {
     planner.record(new CatalogRecord.NodeForgotten(node.id()));
     sessions.forget(node);
     ledgers.forget(node);
-    return statuses.nodes();
   }
 
   void answerCreations() {

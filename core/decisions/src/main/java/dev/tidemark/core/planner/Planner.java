@@ -17,6 +17,7 @@ import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.status.Listings;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -56,6 +57,7 @@ public final class Planner {
   private final Allocator allocator;
   private final Jobs jobs;
   private final Statuses statuses;
+  private final Listings listings;
   private final Lifecycle lifecycle;
 
   private final Calls calls;
@@ -85,11 +87,14 @@ public final class Planner {
     sessions = new Sessions(state, runtimes, workers, io::send);
     allocator = new Allocator(state, runtimes, ledgers);
     jobs = new Jobs(state, workers);
-    statuses = new Statuses(state, runtimes, ledgers, allocator, sessions, workers);
-    lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses);
+    statuses = new Statuses(state, ledgers, allocator, sessions, workers);
+    listings = new Listings(state, runtimes, statuses, io);
+    lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings);
 
     drafts = new Drafts(state, runtimes, statuses, jobs, lifecycle::drop);
-    calls = new Calls(state, runtimes, lifecycle, statuses, drafts, new Membership(state, ledgers));
+    calls =
+        new Calls(
+            state, runtimes, lifecycle, statuses, listings, drafts, new Membership(state, ledgers));
   }
 
   public void connected(String peer) {
@@ -143,6 +148,7 @@ public final class Planner {
     review();
     sessions.send(ticks);
     lifecycle.answerCreations();
+    listings.advance();
     state.output().flush();
   }
 
@@ -164,7 +170,7 @@ public final class Planner {
         allocator.advance(runtime);
         sessions.publish(runtime);
         reviews.putIfAbsent(runtime, state.now() + Timing.TICK_MS);
-        statuses.forget(runtime);
+        listings.changed(runtime);
         advanced.add(runtime);
       }
     }

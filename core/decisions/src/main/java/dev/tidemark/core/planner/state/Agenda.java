@@ -2,6 +2,7 @@ package dev.tidemark.core.planner.state;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,8 @@ public final class Agenda {
     nextTick.add(collection);
   }
 
-  public boolean contains(ReplicaSet collection) {
-    return due.contains(collection);
+  public void forEachDue(Consumer<ReplicaSet> action) {
+    due.forEach(action);
   }
 
   public void tick() {

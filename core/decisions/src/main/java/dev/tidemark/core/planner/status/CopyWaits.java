@@ -17,15 +17,16 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.status.Wait.Cause;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 
 /** The waits that concern placement: copies that are down, missing, moving or crowded. */
 record CopyWaits(
     CollectionRuntime runtime, Allocator allocator, Ledgers ledgers, Findings findings) {
-  void add() {
+  void add(List<Crowding> crowding) {
     copies();
     moves();
     copyCount();
-    for (Crowding each : allocator.crowding(runtime)) {
+    for (Crowding each : crowding) {
       String noun = each.domain().noun();
       findings.add(
           Weight.NOTE,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One collection's waits, by how much they matter. */
 final class Findings {
-  private static final int MAX_LISTED = 32;
+  static final int MAX_LISTED = 32;
 
   /** What a wait means for the collection's state. */
   enum Weight {
@@ -69,10 +69,13 @@ final class Findings {
   }
 
   @Nullable Wait blocked() {
-    return waits.getOrDefault(Weight.BLOCKING, List.of()).stream().findFirst().orElse(null);
+    List<Wait> blocking = waits.get(Weight.BLOCKING);
+    return blocking == null ? null : blocking.getFirst();
   }
 
   List<Wait> all() {
-    return waits.values().stream().flatMap(List::stream).limit(MAX_LISTED).toList();
+    return waits.isEmpty()
+        ? List.of()
+        : waits.values().stream().flatMap(List::stream).limit(MAX_LISTED).toList();
   }
 }

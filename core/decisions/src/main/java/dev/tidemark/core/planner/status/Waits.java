@@ -32,7 +32,9 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
   private static final long BLOCKED_AFTER_MS = 1_000;
 
   void add() {
-    runtime.losses().lost().forEach(this::lost);
+    runtime.losses().lost().entrySet().stream()
+        .limit(Findings.MAX_LISTED)
+        .forEach(each -> lost(each.getKey(), each.getValue()));
     runtime.replicas().replicas().forEach(this::stalled);
     memory();
     loads();

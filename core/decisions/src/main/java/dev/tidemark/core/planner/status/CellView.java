@@ -1,0 +1,98 @@
+package dev.tidemark.core.planner.status;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.status.ClusterStatus;
+import dev.tidemark.model.status.Freshness;
+import dev.tidemark.model.status.Memory;
+import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.State;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * All that status says of the cell. It is immutable, and is read off the promoting thread.
+ *
+ * @param collections with their drafts, oldest first
+ */
+public record CellView(Totals totals, List<CollectionView> collections) {
+  /** What is not about one collection. */
+  public record Totals(long term, List<Node> nodes, int workers, Freshness freshness) {}
+
+  /** One query node, as it last reported. */
+  public record Node(
+      NodeInfo info, boolean live, boolean draining, long reserve, Memory memory, double load) {}
+
+  private Stream<CollectionView> withoutDrafts() {
+    return collections.stream().filter(each -> !each.isDraft());
+  }
+
+  public Call.Summaries summaries() {
+    return new Call.Summaries(withoutDrafts().map(CollectionView::summary).toList());
+  }
+
+  public Call.Nodes nodes() {
+    var copies = new HashMap<String, Integer>();
+    var needed = new HashSet<String>();
+    for (CollectionView collection : collections) {
+      for (String node :
+          collection.catalog().placement().all().stream().map(Copy::node).distinct().toList()) {
+        copies.merge(node, 1, Integer::sum);
+        if (collection.dependsOn(node)) {
+          needed.add(node);
+        }
+      }
+    }
+    return new Call.Nodes(
+        totals.nodes().stream()
+            .map(
+                node ->
+                    status(
+                        node,
+                        copies.getOrDefault(node.info().id(), 0),
+                        !needed.contains(node.info().id())))
+            .sorted(
+                Comparator.comparingInt((NodeStatus node) -> node.id().length())
+                    .thenComparing(NodeStatus::id))
+            .toList());
+  }
+
+  private static NodeStatus status(Node node, int copies, boolean safeToStop) {
+    NodeInfo info = node.info();
+    return new NodeStatus(
+        info.id(),
+        info.url(),
+        info.machine(),
+        info.zone(),
+        node.live(),
+        node.draining(),
+        safeToStop,
+        info.budgetBytes(),
+        node.reserve(),
+        node.memory(),
+        copies,
+        node.load());
+  }
+
+  public ClusterStatus cluster() {
+    List<State> states = withoutDrafts().map(CollectionView::state).toList();
+    int up = (int) totals.nodes().stream().filter(Node::live).count();
+    return new ClusterStatus(
+        "",
+        totals.term(),
+        List.of(),
+        up,
+        totals.nodes().size() - up,
+        totals.workers(),
+        states.size(),
+        Collections.frequency(states, State.ROLLING),
+        Collections.frequency(states, State.BLOCKED),
+        (int) withoutDrafts().filter(CollectionView::crowded).count(),
+        totals.freshness());
+  }
+}

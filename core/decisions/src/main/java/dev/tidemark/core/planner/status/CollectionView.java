@@ -1,0 +1,114 @@
+package dev.tidemark.core.planner.status;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.SliceRows;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Version;
+import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.CollectionStatus.CopyStatus;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.State;
+import dev.tidemark.model.status.Target;
+import dev.tidemark.model.status.Wait;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that status says of one collection, as it was at one moment. It is immutable, so any thread
+ * may read it. Taking it costs in proportion to the copies, and reading it to the segments.
+ *
+ * @param waits the most serious first
+ * @param entries the URLs of the live ones
+ * @param crowded whether some shard has two copies on one machine or in one zone
+ */
+public record CollectionView(
+    CollectionState catalog,
+    State state,
+    @Nullable Wait blocked,
+    List<Wait> waits,
+    long lagMs,
+    List<CopyStatus> copies,
+    List<Copy> inSync,
+    List<String> entries,
+    List<SliceRows> rows,
+    boolean crowded) {
+
+  public boolean isDraft() {
+    return catalog.draft() != null;
+  }
+
+  public CollectionSummary summary() {
+    CollectionSpec spec = catalog.spec();
+    return new CollectionSummary(
+        spec.name(),
+        spec.shards(),
+        spec.copies(),
+        Target.of(catalog.current()),
+        catalog.next() == null ? null : Target.of(catalog.newest()),
+        catalog.counters().seal(),
+        state,
+        blocked,
+        lagMs,
+        catalog.current().all().segments(),
+        catalog.current().all().charge());
+  }
+
+  public CollectionStatus status() {
+    CollectionSummary line = summary();
+    CollectionSpec spec = catalog.spec();
+    return new CollectionStatus(
+            spec.name(),
+            spec.id(),
+            spec.shards(),
+            spec.copies(),
+            spec.fields(),
+            spec.indexes(),
+            line.current(),
+            line.next(),
+            line.saved(),
+            state,
+            blocked,
+            lagMs,
+            line.segments(),
+            line.bytes(),
+            waits,
+            catalog.versions().stream().map(Version::number).toList(),
+            (int) indexes().filter(index -> !spec.wants(index)).count(),
+            copies,
+            entries)
+        .withRows(SliceRows.total(catalog.current(), rows))
+        .withSources(catalog.sources());
+  }
+
+  /** Those of current, and those that waiting changes would bring into it. */
+  private Stream<Index> indexes() {
+    Stream<Segment> segments =
+        Stream.concat(
+            catalog.current().pieces().stream().map(Piece::segment),
+            catalog.waiting().stream().flatMap(change -> change.added().stream()));
+    Stream<Index> swapped =
+        catalog.waiting().stream()
+            .flatMap(
+                change ->
+                    change instanceof Waiting.Swap swap ? Stream.of(swap.index()) : Stream.empty());
+    return Stream.concat(
+        segments.flatMap(segment -> segment.content().indexes().stream()), swapped);
+  }
+
+  /** Whether a node has some shard that no other node has in sync. */
+  boolean dependsOn(String node) {
+    ShardSet held =
+        Copy.shardsOf(
+            catalog.placement().all().stream().filter(copy -> copy.node().equals(node)).toList());
+    ShardSet elsewhere =
+        Copy.shardsOf(inSync.stream().filter(copy -> !copy.node().equals(node)).toList());
+    return !isDraft() && held.intersects(catalog.spec().allShards().minus(elsewhere));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.tidemark.core.planner.status;
+
+import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.Adviser;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.write.Outcome;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers status calls from immutable views, on advisers' threads.
+ *
+ * <p>One adviser keeps the latest view of every collection. A listing begins a <em>pass</em>, in
+ * which the promoting thread hands it new views of those that may have changed, a few in each turn.
+ * A pass begins after its callers have arrived, so an answer is never older than its call, and all
+ * callers who wait together share one.
+ */
+public final class Listings {
+  /** About a fifth of a millisecond. */
+  static final int VIEWS_PER_TURN = 32;
+
+  private static final int MAX_WAITING = 8_192;
+
+  /** Only a pass lets go of dropped collections, so this many begin one that nobody asked for. */
+  private static final int MAX_DROPPED = 64;
+
+  /** A caller, and what it wants to know. */
+  private record Asker(Function<CellView, Object> read, Outcome<Object> outcome) {}
+
+  /** The callers whom it will answer, and the collections that it has yet to look at. */
+  private record Pass(List<Asker> askers, Iterator<CollectionRuntime> left) {}
+
+  private record Single(CollectionView view, Outcome<Object> outcome) {}
+
+  private final PlannerState planner;
+  private final Runtimes runtimes;
+  private final Statuses statuses;
+  private final Adviser lister;
+
+  /** Apart from the lister, so that one collection's status waits for no pass. */
+  private final Adviser describer;
+
+  /** By collection id. Only the lister's questions touch it. */
+  private final Map<Long, CollectionView> views = new TreeMap<>();
+
+  /** Those whose view may be out of date. That of an unsettled one always is, as its waits age. */
+  private Set<CollectionRuntime> stale;
+
+  private List<Asker> askers = new ArrayList<>();
+  private List<Single> singles = new ArrayList<>();
+  private @Nullable Pass pass;
+  private int dropped;
+
+  public Listings(PlannerState planner, Runtimes runtimes, Statuses statuses, Adviser.Io io) {
+    this.planner = planner;
+    this.runtimes = runtimes;
+    this.statuses = statuses;
+    lister = new Adviser(io);
+    describer = new Adviser(io);
+    stale = new LinkedHashSet<>(runtimes.all());
+  }
+
+  /** To be called whenever the planner has looked at a collection, or dropped it. */
+  public void changed(CollectionRuntime runtime) {
+    stale.add(runtime);
+    dropped += runtime.replicas().isDropped() ? 1 : 0;
+  }
+
+  /** Gives {@code outcome} the collection's status as it is now. */
+  public void describe(CollectionRuntime runtime, Outcome<Object> outcome) {
+    if (hasRoom(singles, outcome)) {
+      singles.add(new Single(statuses.view(runtime), outcome));
+    }
+  }
+
+  /** Gives {@code outcome} what {@code read} makes of the cell, on another thread. */
+  public void list(Function<CellView, Object> read, Outcome<Object> outcome) {
+    if (hasRoom(askers, outcome)) {
+      askers.add(new Asker(read, outcome));
+    }
+  }
+
+  private static boolean hasRoom(List<?> line, Outcome<Object> outcome) {
+    if (line.size() >= MAX_WAITING) {
+      outcome
+          .refused()
+          .accept(new TidemarkException(ErrorCode.OVERLOADED, "too many calls wait for status"));
+    }
+    return line.size() < MAX_WAITING;
+  }
+
+  /** To be called in every turn. */
+  public void advance() {
+    if (!singles.isEmpty() && describer.isIdle()) {
+      List<Single> asked = singles;
+      singles = new ArrayList<>();
+      describer.ask(
+          () -> asked.stream().map(each -> each.view().status()).toList(),
+          answers -> answer(asked.stream().map(Single::outcome).toList(), answers));
+    }
+    if (pass == null && (!askers.isEmpty() || dropped > MAX_DROPPED)) {
+      planner.agenda().forEachDue(due -> runtimes.find(due.name()).ifPresent(stale::add));
+      pass = new Pass(askers, stale.iterator());
+      askers = new ArrayList<>();
+      stale = new LinkedHashSet<>();
+      dropped = 0;
+    }
+    if (pass != null && lister.isIdle()) {
+      goOn(pass);
+    }
+  }
+
+  private void goOn(Pass now) {
+    var fresh = new HashMap<Long, @Nullable CollectionView>();
+    while (fresh.size() < VIEWS_PER_TURN && now.left().hasNext()) {
+      CollectionRuntime runtime = now.left().next();
+      CollectionView view = runtime.replicas().isDropped() ? null : statuses.view(runtime);
+      fresh.put(runtime.state().spec().id(), view);
+      if (view != null && view.state() != State.SETTLED) {
+        stale.add(runtime);
+      }
+    }
+    boolean last = !now.left().hasNext();
+    CellView.Totals totals = last ? statuses.totals() : null;
+    pass = last ? null : now;
+    lister.ask(
+        () -> {
+          fresh.forEach((id, view) -> views.compute(id, (_, _) -> view));
+          return totals == null ? List.of() : read(now.askers(), totals);
+        },
+        answers -> {
+          if (last) {
+            answer(now.askers().stream().map(Asker::outcome).toList(), answers);
+          }
+        });
+  }
+
+  /** Callers who ask the same share its answer. */
+  private List<Object> read(List<Asker> all, CellView.Totals totals) {
+    var cell = new CellView(totals, List.copyOf(views.values()));
+    var answers = new HashMap<Function<CellView, Object>, Object>();
+    return all.stream()
+        .map(asker -> answers.computeIfAbsent(asker.read(), read -> read.apply(cell)))
+        .toList();
+  }
+
+  private static void answer(List<Outcome<Object>> outcomes, @Nullable List<?> answers) {
+    for (int at = 0; at < outcomes.size(); at++) {
+      if (answers == null) {
+        outcomes
+            .get(at)
+            .refused()
+            .accept(
+                new TidemarkException(
+                    ErrorCode.INTERNAL, "status failed; see the coordinator's log"));
+      } else {
+        outcomes.get(at).done().accept(answers.get(at));
+      }
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.NodeStatus;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ListingsTest {
+  private static final int COLLECTIONS = 200;
+
+  private final Rig rig = new Rig();
+
+  @BeforeEach
+  void manyCollections() {
+    rig.addNodes(4, 1_000 * MB);
+    for (int number = 0; number < COLLECTIONS; number++) {
+      rig.create("shop" + number, 2, 2);
+    }
+    rig.pass(1_000);
+  }
+
+  private List<Call.Summaries> ask() {
+    var replies = new ArrayList<Call.Summaries>();
+    rig.offer(new Call.ListCollections(), replies::add, _ -> {});
+    return replies;
+  }
+
+  private int turnsOf(List<?> replies) {
+    int turns = 0;
+    for (; replies.isEmpty(); turns++) {
+      rig.turn();
+    }
+    return turns;
+  }
+
+  @Test
+  void aListingLooksAtAFewCollectionsInEachTurnAndAgainOnlyAtThoseThatChanged() {
+    assertThat(turnsOf(ask())).isGreaterThan(COLLECTIONS / 32);
+    rig.write("shop7", MB);
+    List<Call.Summaries> again = ask();
+    assertThat(turnsOf(again)).isLessThan(4);
+    assertThat(again.getFirst().collections())
+        .hasSize(COLLECTIONS)
+        .filteredOn(each -> each.saved() > 0)
+        .extracting(CollectionSummary::name)
+        .containsExactly("shop7");
+  }
+
+  @Test
+  void callersWhoWaitTogetherShareAnAnswerAndNoneIsOlderThanItsCall() {
+    List<Call.Summaries> first = ask();
+    List<Call.Summaries> second = ask();
+    rig.turn();
+    rig.offer(new Call.Drop("shop0"), _ -> {}, _ -> {});
+    List<Call.Summaries> late = ask();
+    rig.settle();
+
+    assertThat(first.getFirst()).isSameAs(second.getFirst());
+    assertThat(first.getFirst().collections().getFirst().name()).isEqualTo("shop0");
+    assertThat(late.getFirst().collections().getFirst().name()).isEqualTo("shop1");
+  }
+
+  @Test
+  void aSettledCollectionIsLookedAtAgainWhenItsNodeFails() {
+    assertThat(rig.call(new Call.ListNodes()).nodes()).allMatch(NodeStatus::safeToStop);
+    rig.planner.disconnected("n1");
+    assertThat(rig.call(new Call.ListNodes()).nodes())
+        .anyMatch(node -> node.up() && !node.safeToStop());
+  }
+}
