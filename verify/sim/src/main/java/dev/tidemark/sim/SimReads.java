@@ -15,7 +15,6 @@ import dev.tidemark.sim.reference.Action;
 import dev.tidemark.sim.reference.Reply;
 import dev.tidemark.sim.reference.Schema;
 import dev.tidemark.sim.reference.Table;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -102,7 +101,7 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
     var rows = new TreeMap<String, Map<String, String>>();
     for (Part<SimSearch.Found> part : answer.parts()) {
       List<Piece> pieces = part.found().pieces();
-      for (IdWrites writes : byId(shards, pieces)) {
+      for (IdWrites writes : sim.engine.byId(shards, pieces)) {
         Row row = writes.outcome();
         if (row != null && !row.delete() && part.views().shards().contains(row.shard(shards))) {
           rows.put(SimPipeline.id(row.id()), opaque ? fileOf(row, pieces) : valuesOf(row));
@@ -119,20 +118,6 @@ record SimReads(Simulation sim, String name, SimPipeline pipeline) {
         rows,
         null,
         status != null && describes ? statusOf(status, answer.version(), opaque) : null);
-  }
-
-  private Collection<IdWrites> byId(int shards, List<Piece> pieces) {
-    var byId = new TreeMap<Integer, IdWrites>();
-    for (Piece piece : pieces) {
-      for (Row stored : sim.engine.rows(piece.content())) {
-        if (piece.shards().contains(stored.shard(shards))) {
-          long seal = stored.seal() == 0 ? piece.segment().change() : stored.seal();
-          byId.computeIfAbsent(stored.id(), _ -> new IdWrites())
-              .add(stored.as(stored.mark(), seal), piece);
-        }
-      }
-    }
-    return byId.values();
   }
 
   private Map<String, String> fileOf(Row row, List<Piece> pieces) {

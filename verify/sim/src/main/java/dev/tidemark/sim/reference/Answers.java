@@ -51,7 +51,14 @@ final class Answers {
 
   /** How an answer differs from the closest of the tables that it may show. */
   List<String> differences(Event read, Answer answer, Saved saved) {
-    return saved.views(read.request()).stream()
+    boolean tried =
+        history.stream()
+            .anyMatch(
+                other ->
+                    other.action() instanceof Action.Publish
+                        && other.request().draft().equals(read.request().draft())
+                        && other.sent() < read.ended());
+    return saved.views(read.request(), tried).stream()
         .map(table -> differences(read, answer, saved, table))
         .reduce((a, b) -> a.size() <= b.size() ? a : b)
         .orElseThrow();

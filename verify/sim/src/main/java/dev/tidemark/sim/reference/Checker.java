@@ -72,7 +72,7 @@ final class Checker {
       if (event.action() instanceof Action.DeleteWhere) {
         steps.add(new Step(event, Part.SELECT));
       }
-      if (calls.stream().anyMatch(drop -> mayForget(drop, event))) {
+      if (calls.stream().anyMatch(other -> mayForget(other, event))) {
         steps.add(new Step(event, Part.FORGOTTEN));
       }
       steps.add(new Step(event, Part.WHOLE));
@@ -102,13 +102,17 @@ final class Checker {
         .or(() -> checker.completesFrom(null) ? Optional.empty() : checker.blame());
   }
 
-  /** A repeated drop gets 404, and a key is new again once its collection has been dropped. */
-  private static boolean mayForget(Event drop, Event event) {
+  /** What a call was about may go before the call is repeated, and take the call's key along. */
+  private static boolean mayForget(Event other, Event event) {
+    boolean sameDraft = other.request().draft().equals(event.request().draft());
     return event.repeated()
         && !(event.action() instanceof Action.Read)
-        && drop.action() instanceof Action.Drop
-        && drop.overlaps(event)
-        && (drop.request().isLive() || drop.request().draft().equals(event.request().draft()));
+        && other.overlaps(event)
+        && switch (other.action()) {
+          case Action.Drop _ -> other.request().isLive() || sameDraft;
+          case Action.Publish _ -> sameDraft && !(event.action() instanceof Action.Publish);
+          default -> false;
+        };
   }
 
   private static boolean precedes(Step a, Step b) {
@@ -224,20 +228,24 @@ final class Checker {
         visited.keySet().stream().filter(end -> end.taken.nextClearBit(0) == stuck).toList();
     var placed = new BitSet();
     ends.forEach(end -> placed.or(end.taken));
-    // If it was never due, a call with a lower change number is in its way.
+    // Any call that no order took may be at fault: the stuck one, or one that it had to follow.
+    Failure failure = null;
     for (int at = stuck; at < steps.size(); at = placed.nextClearBit(at + 1)) {
       int blamed = at;
       Event event = steps.get(at).event;
-      Optional<String> why =
+      String why =
           ends.stream()
               .filter(end -> isDue(blamed, end.taken) && !(event.action() instanceof Action.Backup))
               .map(end -> explain(event, end.state))
-              .min(Comparator.comparingInt(String::length));
-      if (why.isPresent()) {
-        return Failure.of(event, why.get());
+              .min(Comparator.comparingInt(String::length))
+              .orElse(null);
+      if (why != null && event.sent() < steps.get(stuck).event.ended()) {
+        failure = failure == null ? new Failure(event, why) : failure.alongWith(event, why);
       }
     }
-    return Failure.of(steps.get(stuck).event, "its change number fits no order of the calls");
+    return failure != null
+        ? Optional.of(failure)
+        : Failure.of(steps.get(stuck).event, "its change number fits no order of the calls");
   }
 
   private String explain(Event event, State state) {

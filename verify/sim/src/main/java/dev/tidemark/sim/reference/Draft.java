@@ -5,121 +5,132 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A draft: the table that it began with, and all that it and its collection have acknowledged
+ * A draft: how things stood when it began, and all that it and its collection have acknowledged
  * since. What it shows and what its publish comes to are worked out from those (docs/drafts.md).
  *
+ * @param origin the collection's table when it began
  * @param log in the order in which they apply
+ * @param overtaken whether the collection has acknowledged a call that left its table as it was
  */
-record Draft(
-    Action.CreateDraft made, Order order, Table start, List<Entry> log, boolean overtaken) {
-  /** How the collection's changes are put together with the draft's own. */
-  enum Order {
-    /** After all of the draft's own, and by their outcome in the collection. */
-    OWN_FIRST,
-    /** In order of arrival, and by their outcome. */
-    ARRIVAL,
-    /** In order of arrival, with their conditions judged again. */
-    ARRIVAL_AS_SENT;
-
-    static List<Order> allowedFor(Action.CreateDraft made) {
-      return made.copy() && made.follow() ? List.of(ARRIVAL, ARRIVAL_AS_SENT) : List.of(OWN_FIRST);
-    }
-  }
-
+record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean overtaken) {
   /**
    * One acknowledged change.
    *
    * @param own whether it was made to the draft, and not to the collection
-   * @param outcome those of the lines {@code sent} that the collection did not ignore
+   * @param lines its own as they were sent, and the collection's by their outcome there
    */
-  record Entry(boolean own, Action action, List<Line> sent, List<Line> outcome) {
+  record Entry(boolean own, Action action, List<Line> lines) {
     static Entry of(Action action) {
-      return new Entry(false, action, List.of(), List.of());
+      return new Entry(false, action, List.of());
     }
 
-    boolean isSwitch() {
-      return action instanceof Action.Publish || action instanceof Action.Rollback;
+    boolean defines() {
+      return action instanceof Action.AddField || action instanceof Action.SetAnalyzer;
     }
   }
 
-  static Draft of(Action.CreateDraft made, Order order, Table live) {
-    Table table =
-        (made.copy() ? live : live.emptied())
-            .withShards(Objects.requireNonNullElse(made.shards(), live.shards()))
-            .withFields(Objects.requireNonNullElse(made.fields(), live.fields()));
-    String analyzer = made.analyzer();
-    return new Draft(
-        made,
-        order,
-        analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer),
-        List.of(),
-        false);
+  static Draft of(Action.CreateDraft made, Table live) {
+    return new Draft(made, live, List.of(), false);
   }
 
+  private boolean isCopyThatFollows() {
+    return made.copy() && made.follow();
+  }
+
+  /** Its own rows are the base. Only a copy that follows takes changes in order of arrival. */
   Draft with(Entry entry) {
     var longer = new ArrayList<>(log);
-    boolean goesFirst = entry.own && order == Order.OWN_FIRST;
+    boolean goesFirst = entry.own && !isCopyThatFollows();
     longer.add(goesFirst ? (int) log.stream().filter(Entry::own).count() : log.size(), entry);
-    return new Draft(made, order, start, longer, overtaken);
+    return new Draft(made, origin, longer, overtaken);
   }
 
-  /** After a call that leaves it nothing to carry over, but that a publish may be refused for. */
   Draft overtake() {
-    return new Draft(made, order, start, log, true);
+    return new Draft(made, origin, log, true);
   }
 
-  /** What a search of it may show. One that follows may lack the newest of what it follows. */
-  List<Table> views() {
-    var views = new ArrayList<>(List.of(start));
-    for (Entry entry : log) {
-      if (entry.own || (made.follow() && entry.action instanceof Action.Edit)) {
-        Table next = Objects.requireNonNullElse(after(views.getLast(), entry), views.getLast());
-        if (entry.own) {
-          views.clear();
+  /**
+   * What a search of it may show: all its own changes, and some first part of the collection's.
+   *
+   * @param tried whether a publish of it may have been tried
+   */
+  List<Table> views(boolean tried) {
+    var views = new ArrayList<Table>();
+    for (Table start : starts()) {
+      var tables = new ArrayList<>(List.of(start));
+      for (Entry entry : log) {
+        if (entry.own || ((made.follow() || tried) && entry.action instanceof Action.Edit)) {
+          Table next = Objects.requireNonNullElse(after(tables.getLast(), entry), tables.getLast());
+          if (entry.own) {
+            tables.clear();
+          }
+          tables.add(next);
         }
-        views.add(next);
       }
+      views.addAll(tables);
     }
     return views.reversed();
   }
 
-  /** What a publish that discards the collection's changes may give. */
-  List<Table> withoutChanges(Table live) {
+  /** What it began with, and that with each of the collection's later definitions in turn. */
+  private List<Table> starts() {
+    Table table =
+        (made.copy() ? origin : origin.emptied())
+            .withShards(Objects.requireNonNullElse(made.shards(), origin.shards()))
+            .withFields(Objects.requireNonNullElse(made.fields(), origin.fields()));
+    String analyzer = made.analyzer();
+    var starts = new ArrayList<Table>();
+    starts.add(analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer));
+    for (Entry entry : log) {
+      if (entry.defines()) {
+        starts.add(Objects.requireNonNullElse(after(starts.getLast(), entry), starts.getLast()));
+      }
+    }
+    return starts;
+  }
+
+  /** What a publish with {@code discard_changes} may give. */
+  List<Table> withoutChanges() {
+    if (isCopyThatFollows()) {
+      return views(true);
+    }
     var tables = new ArrayList<Table>();
-    for (Table view : views()) {
-      tables.add(view);
-      tables.add(view.withSources(Maps.overlaid(live.sources(), ownPositions())));
+    for (Table start : starts()) {
+      Table own = Objects.requireNonNullElse(after(start, Entry::own), start);
+      tables.add(own.withSources(Maps.overlaid(origin.sources(), ownPositions())));
+      tables.add(tables.getLast().withTombstonesOf(origin));
     }
     return tables;
   }
 
-  /** What a publish gives, or null if something cannot be carried over. */
-  @Nullable Table withChanges(Table live) {
-    Table table = start;
-    for (Entry entry : log) {
-      boolean misplaced = !entry.own && start.isOpaque() && start.shards() != live.shards();
-      table = misplaced && entry.action instanceof Action.Edit ? null : after(table, entry);
-      if (table == null) {
-        return null;
-      }
+  /** What a publish may give, which is nothing if some change cannot be carried over. */
+  List<Table> withChanges(Table live) {
+    Table start = starts().getLast();
+    Table table = after(start, _ -> true);
+    boolean misplaced = start.isOpaque() && start.shards() != live.shards();
+    if (table == null || (misplaced && !log.stream().allMatch(Entry::own))) {
+      return List.of();
     }
-    return table.withSources(Maps.overlaid(live.sources(), ownPositions()));
+    table = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
+    // The rows that the collection "had deleted" may be those of either moment.
+    return made.copy()
+        ? List.of(table)
+        : List.of(table.withTombstonesOf(live), table.withTombstonesOf(origin));
   }
 
   /** Whether a publish may not be refused: nothing happened, or it is a rebuild beside writes. */
   boolean mustCarry() {
-    boolean rebuild = (!made.copy() || made.follow()) && !start.isOpaque();
-    return !overtaken
-        && log.stream().allMatch(entry -> entry.own || (rebuild && isPlainWrite(entry)));
-  }
-
-  private boolean isPlainWrite(Entry entry) {
-    return entry.action instanceof Action.Write write
-        && write.path() != Action.Path.PIPELINE
-        && write.lines().stream().allMatch(line -> line.isPlain() && start.hasFieldsOf(line));
+    Table start = starts().getFirst();
+    Predicate<Entry> plainWrite =
+        entry ->
+            entry.action instanceof Action.Write write
+                && write.path() != Action.Path.PIPELINE
+                && write.lines().stream().allMatch(it -> it.isPlain() && start.hasFieldsOf(it));
+    return !overtaken && log.stream().allMatch(plainWrite.or(Entry::own));
   }
 
   private Map<String, Long> ownPositions() {
@@ -132,13 +143,21 @@ record Draft(
     return positions;
   }
 
-  private @Nullable Table after(Table table, Entry entry) {
-    boolean asSent = entry.own || order == Order.ARRIVAL_AS_SENT;
+  private @Nullable Table after(Table start, Predicate<Entry> taken) {
+    Table table = start;
+    for (Entry entry : log) {
+      if (table != null && taken.test(entry)) {
+        table = after(table, entry);
+      }
+    }
+    return table;
+  }
+
+  private static @Nullable Table after(Table table, Entry entry) {
     return switch (entry.action) {
-      case Action.Write write ->
-          table.after(asSent ? entry.sent : entry.outcome).at(write.position());
-      case Action.DeleteWhere delete ->
-          table.after(asSent ? entry.sent : table.deletesOf(delete.filter())).at(delete.position());
+      case Action.Write write -> table.after(entry.lines).at(write.position());
+      case Action.DeleteWhere(Line.Condition filter, Action.Position position) ->
+          table.after(entry.own ? entry.lines : table.deletesOf(filter)).at(position);
       case Action.Merge merge -> table.after(merge);
       case Action.Swap swap -> table.after(swap);
       case Action.AddField(String name, String type) ->
@@ -147,7 +166,7 @@ record Draft(
               : null;
       case Action.SetAnalyzer(String field, String analyzer) ->
           table.analyzers().containsKey(field) ? table.withAnalyzer(field, analyzer) : table;
-      default -> entry.isSwitch() ? null : table;
+      default -> null; // Another publish, or a rollback.
     };
   }
 }

@@ -12,6 +12,11 @@ public record Failure(Event event, String why) {
     return Optional.of(new Failure(event, why));
   }
 
+  Failure alongWith(Event other, String whyNot) {
+    return new Failure(
+        event, why + "\n   nor does #" + other.request().number() + " fit: " + whyNot);
+  }
+
   /** The last calls that took effect before it or beside it, and then the call itself. */
   String describe(List<Event> history) {
     List<Event> before =

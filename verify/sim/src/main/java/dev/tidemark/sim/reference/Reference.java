@@ -80,25 +80,27 @@ final class Reference {
   }
 
   private List<Outcome> keyed() {
-    Event first = saved.keys().get(request.key());
-    if (first == null) {
-      var outcomes = new ArrayList<>(fresh());
-      outcomes.replaceAll(
-          each ->
-              each.code == DONE && each.next != null && keepsKey(request)
-                  ? done(each.next.withKey(event))
-                  : each);
-      if (isFromPipeline(request.action())) {
-        outcomes.add(unchanged(CONFLICT));
+    List<Event> earlier =
+        saved.keyed().values().stream().filter(it -> it.request().key() == request.key()).toList();
+    // A publish's key is for one draft, and not for a later one of the same name.
+    boolean anotherDraft = saved.drafts().containsKey(request.draft());
+    for (Event first : anotherDraft ? List.<Event>of() : earlier.reversed()) {
+      if (first.action().equals(request.action())) {
+        return first.change() == event.change() ? only(DONE) : List.of();
       }
-      return outcomes;
     }
-    if (!first.action().equals(request.action())) {
-      var refusals = new ArrayList<>(List.of(unchanged(CONFLICT)));
-      fresh().stream().filter(each -> each.code != DONE).forEach(refusals::add);
-      return refusals;
+    var outcomes = new ArrayList<Outcome>();
+    for (Outcome each : fresh()) {
+      if (each.code != DONE || each.next == null || !keepsKey(request)) {
+        outcomes.add(each);
+      } else if (earlier.isEmpty() || !(request.action() instanceof Action.Write)) {
+        outcomes.add(done(each.next.withKey(event)));
+      }
     }
-    return first.change() == event.change() ? only(DONE) : List.of();
+    if (isFromPipeline(request.action()) || !earlier.isEmpty()) {
+      outcomes.add(unchanged(CONFLICT));
+    }
+    return outcomes;
   }
 
   private List<Outcome> fresh() {
@@ -182,17 +184,14 @@ final class Reference {
     return List.of(
         done(
             draft == null
-                ? saved.changed(next, new Entry(false, edit, lines, view.outcomeOf(lines)))
-                : saved.withDraft(
-                    request.draft(), draft.with(new Entry(true, edit, lines, List.of())))));
+                ? saved.changed(next, new Entry(false, edit, view.outcomeOf(lines)))
+                : saved.withDraft(request.draft(), draft.with(new Entry(true, edit, lines)))));
   }
 
   private List<Outcome> createDraft(Action.CreateDraft create) {
     Draft old = saved.drafts().get(request.draft());
     if (old == null) {
-      return Draft.Order.allowedFor(create).stream()
-          .map(order -> done(saved.withDraft(request.draft(), Draft.of(create, order, live))))
-          .toList();
+      return List.of(done(saved.withDraft(request.draft(), Draft.of(create, live))));
     }
     // Two bodies can ask for the same draft, and one body for two, since it may leave things out.
     boolean alike = old.made().copy() == create.copy() && old.made().follow() == create.follow();
@@ -202,16 +201,13 @@ final class Reference {
   private List<Outcome> publish(Action.Publish publish) {
     Draft draft = Objects.requireNonNull(saved.drafts().get(request.draft()));
     var outcomes = new ArrayList<Outcome>();
-    Table carried = draft.withChanges(live);
     List<Table> results =
-        publish.discardChanges()
-            ? draft.withoutChanges(live)
-            : carried == null ? List.of() : List.of(carried);
+        publish.discardChanges() ? draft.withoutChanges() : draft.withChanges(live);
     double fewest = publish.anyShare() ? 0 : MIN_ROWS_SHARE * live.rows().size();
     // The share may be counted with or without what is carried over.
     List<Integer> counts = new ArrayList<>();
     results.forEach(table -> counts.add(table.rows().size()));
-    draft.views().forEach(table -> counts.add(table.rows().size()));
+    draft.views(true).forEach(table -> counts.add(table.rows().size()));
     if (counts.stream().anyMatch(count -> count >= fewest)) {
       Saved rest = saved.withoutDraft(request.draft());
       results.forEach(table -> outcomes.add(done(rest.switched(table, event))));

@@ -8,7 +8,7 @@ import java.util.function.UnaryOperator;
 /**
  * All that is saved of one collection, and so all that a backup holds of it.
  *
- * @param keys the call that each idempotency key was acknowledged for
+ * @param keyed by number, the acknowledged calls whose idempotency keys may be sent again
  */
 record Saved(
     Table table,
@@ -16,7 +16,7 @@ record Saved(
     List<List<String>> synonyms,
     Map<String, Draft> drafts,
     Map<String, Table> checkpoints,
-    Map<Integer, Event> keys) {
+    Map<Integer, Event> keyed) {
   static final int DEFAULT_COPIES = 2;
 
   static Saved created(Action.Create create) {
@@ -37,7 +37,7 @@ record Saved(
   private Saved telling(Table changed, UnaryOperator<Draft> news) {
     var told = new TreeMap<>(drafts);
     told.replaceAll((_, draft) -> news.apply(draft));
-    return new Saved(changed, copies, synonyms, told, checkpoints, keys);
+    return new Saved(changed, copies, synonyms, told, checkpoints, keyed);
   }
 
   /** After a publish or a rollback, which leaves a checkpoint of what it replaced. */
@@ -47,23 +47,23 @@ record Saved(
   }
 
   Saved withCopies(int count) {
-    return new Saved(table, count, synonyms, drafts, checkpoints, keys);
+    return new Saved(table, count, synonyms, drafts, checkpoints, keyed);
   }
 
   Saved withSynonyms(List<List<String>> groups) {
-    return new Saved(table, copies, groups, drafts, checkpoints, keys);
+    return new Saved(table, copies, groups, drafts, checkpoints, keyed);
   }
 
   Saved withDraft(String name, Draft draft) {
-    return new Saved(table, copies, synonyms, Maps.with(drafts, name, draft), checkpoints, keys);
+    return new Saved(table, copies, synonyms, Maps.with(drafts, name, draft), checkpoints, keyed);
   }
 
   Saved withoutDraft(String name) {
-    return new Saved(table, copies, synonyms, Maps.without(drafts, name), checkpoints, keys);
+    return new Saved(table, copies, synonyms, Maps.without(drafts, name), checkpoints, keyed);
   }
 
   Saved withCheckpoints(Map<String, Table> all) {
-    return new Saved(table, copies, synonyms, drafts, all, keys);
+    return new Saved(table, copies, synonyms, drafts, all, keyed);
   }
 
   Saved withKey(Event event) {
@@ -73,12 +73,17 @@ record Saved(
         synonyms,
         drafts,
         checkpoints,
-        Maps.with(keys, event.request().key(), event));
+        Maps.with(keyed, event.request().number(), event));
   }
 
   /** What a search of the collection or of a draft may show, and nothing if there is no such. */
   List<Table> views(Request request) {
+    return views(request, true);
+  }
+
+  /** The same, where it is known whether a publish of the draft may have been tried. */
+  List<Table> views(Request request, boolean tried) {
     Draft draft = drafts.get(request.draft());
-    return request.isLive() ? List.of(table) : draft == null ? List.of() : draft.views();
+    return request.isLive() ? List.of(table) : draft == null ? List.of() : draft.views(tried);
   }
 }

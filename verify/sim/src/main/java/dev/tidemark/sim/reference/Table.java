@@ -168,6 +168,14 @@ public record Table(
         : withSources(Maps.with(sources, position.source(), position.at()));
   }
 
+  /** With the revisions of the other's deleted rows, for ids that have no row or revision here. */
+  Table withTombstonesOf(Table other) {
+    var tombstones = new TreeMap<>(other.revisions);
+    tombstones.keySet().removeIf(id -> other.rows.containsKey(id) || rows.containsKey(id));
+    return new Table(
+        shards, fields, analyzers, rows, Maps.overlaid(tombstones, revisions), sources);
+  }
+
   Table emptied() {
     return new Table(shards, fields, analyzers, Map.of(), Map.of(), Map.of());
   }

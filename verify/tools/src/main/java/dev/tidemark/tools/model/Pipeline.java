@@ -3,6 +3,7 @@ package dev.tidemark.tools.model;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Json;
+import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -48,7 +49,7 @@ final class Pipeline {
                   .map(change -> Map.of("collection_id", rules.spec().id(), "change", change))
               : builtIn(action, pieces, builder))
           .map(Json.REPLIES::writeValueAsString);
-    } catch (IOException | TidemarkException _) {
+    } catch (IOException | InvalidObjectException | TidemarkException _) {
       return Optional.empty();
     }
   }
