@@ -177,7 +177,12 @@ public final class ChangeRules {
           throw bad("an opaque segment is of one shard, and has no two indexes of one name");
         }
       } else if (!indexed.equals(List.copyOf(spec.indexes().keySet()))) {
-        throw bad("a segment needs exactly one index for each of " + spec.indexes().keySet());
+        String need = "a segment needs exactly one index for each of " + spec.indexes().keySet();
+        // A build is not broken because a field was added while it ran.
+        boolean outdated =
+            Set.copyOf(indexed).size() == indexed.size()
+                && spec.indexes().keySet().containsAll(indexed);
+        throw outdated ? conflict(need + "; fetch the build rules and build again") : bad(need);
       }
       content.indexes().forEach(index -> checkSettings(spec, index));
     }

@@ -144,9 +144,7 @@ public record CollectionState(
   /** The bytes of current and the waiting changes that are in the log, and not yet in the store. */
   public long loggedBytes() {
     long bytes = trail().map(Trail::loggedBytes).orElse(0L);
-    for (Piece piece : current.pieces()) {
-      bytes += piece.content().loggedBytes();
-    }
+    bytes += current.all().loggedBytes();
     for (Waiting change : waiting) {
       // The shards of a copy share their segments, which the collection has counted already.
       boolean copy =

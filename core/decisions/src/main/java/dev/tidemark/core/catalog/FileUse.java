@@ -5,7 +5,7 @@ import dev.tidemark.model.FileName;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -15,20 +15,22 @@ import java.util.stream.Stream;
 public final class FileUse {
   private FileUse() {}
 
-  /** Takes out of {@code files} all that a collection or draft of this name, or its kin, uses. */
-  public static void removeUsed(Catalog catalog, String name, Set<String> files) {
+  /** The collection and drafts that may use the files of one of this name. */
+  public static List<CollectionState> kin(Catalog catalog, String name) {
     String owner = DraftName.owner(name);
-    Stream.concat(Stream.of(owner), catalog.draftsOf(owner).stream())
+    return Stream.concat(Stream.of(owner), catalog.draftsOf(owner).stream())
         .flatMap(each -> catalog.collection(each).stream())
-        .forEach(state -> files.removeAll(state.files()));
+        .toList();
   }
 
   /**
    * Those that are neither in use nor possible to commit. A file can never be committed once its
    * upload epoch has closed, or if it has been before. One of a collection that this catalog never
    * made is not its to judge.
+   *
+   * <p>It reads the catalog at once, and leaves the pass over the segments to any thread.
    */
-  public static List<String> unused(Catalog catalog, List<String> files) {
+  public static Supplier<List<String>> unused(Catalog catalog, List<String> files) {
     var unused = new LinkedHashSet<String>();
     var makers = new HashSet<Long>();
     for (String file : files) {
@@ -44,12 +46,15 @@ public final class FileUse {
                 makers.add(name.collectionId());
               });
     }
-    for (CollectionState state : catalog.collections()) {
-      boolean borrows = state.draft() != null || state.newestSpec().edition() > 0;
-      if (!unused.isEmpty() && (borrows || makers.contains(state.spec().id()))) {
-        unused.removeAll(state.files());
+    List<CollectionState> all = List.copyOf(catalog.collections());
+    return () -> {
+      for (CollectionState state : all) {
+        boolean borrows = state.draft() != null || state.newestSpec().edition() > 0;
+        if (!unused.isEmpty() && (borrows || makers.contains(state.spec().id()))) {
+          unused.removeAll(state.files());
+        }
       }
-    }
-    return List.copyOf(unused);
+      return List.copyOf(unused);
+    };
   }
 }

@@ -35,6 +35,13 @@ public record Placement(
     return leaving.isEmpty() ? following() : plus(following(), leaving);
   }
 
+  /** Whether both have the same copies, whichever of them lead. */
+  public boolean hasCopiesOf(Placement other) {
+    return Objects.equals(serving, other.serving)
+        && Objects.equals(moving, other.moving)
+        && Objects.equals(leaving, other.leaving);
+  }
+
   /** The nodes that admit searches. */
   public List<String> entries() {
     return following().stream().map(Copy::node).distinct().toList();

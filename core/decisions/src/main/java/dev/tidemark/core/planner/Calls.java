@@ -3,7 +3,6 @@ package dev.tidemark.core.planner;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Fences;
-import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
 import dev.tidemark.core.planner.draft.Drafts;
@@ -116,6 +115,7 @@ final class Calls {
       case Call.ListCollections _ -> listings.list(CellView::summaries, outcome);
       case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
       case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
+      case Call.Unused c -> planner.garbage().judge(planner.catalog(), c.files(), outcome::answer);
       case Call.Drain c -> {
         lifecycle.drain(planner.node(c.node()), c.draining());
         listings.list(CellView::nodes, outcome);
@@ -175,6 +175,7 @@ final class Calls {
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);
       case Call.Status _,
+          Call.Unused _,
           Call.ListCollections _,
           Call.Cluster _,
           Call.ListNodes _,
@@ -224,7 +225,6 @@ final class Calls {
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
-      case Call.Unused c -> new Call.FileList(FileUse.unused(planner.catalog(), c.files()));
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.ReportCell c -> membership.report(c);
       case Call.Join c -> registrar.join(c.report());

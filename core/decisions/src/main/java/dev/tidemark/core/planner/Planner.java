@@ -78,7 +78,8 @@ public final class Planner {
   public Planner(Catalog committed, PlannerSettings settings, Io io, long nowMs) {
     shellTime = nowMs;
     state =
-        new PlannerState(new Catalog(committed.image()), settings, new OutputBuffer(io, committed));
+        new PlannerState(
+            new Catalog(committed.image()), settings, new OutputBuffer(io, committed), io);
     state.record(new CatalogRecord.TermStarted());
     state.record(new CatalogRecord.VersionsSkipped());
     var ledgers = new Ledgers(state);

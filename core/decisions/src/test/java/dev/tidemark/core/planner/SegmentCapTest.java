@@ -25,7 +25,8 @@ class SegmentCapTest {
     catalog.replay(
         new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
     var planner =
-        new PlannerState(catalog, PlannerSettings.DEFAULTS, new OutputBuffer(null, catalog));
+        new PlannerState(
+            catalog, PlannerSettings.DEFAULTS, new OutputBuffer(null, catalog), _ -> {});
     var workers = new Workers(planner);
     Compaction shop = new Runtimes(planner, new Ledgers(planner), workers).get("shop").compaction();
     var jobs = new Jobs(planner, workers);

@@ -78,7 +78,8 @@ class SharedSealTest implements OutputBuffer.Io {
         new PlannerState(
             new Catalog(catalog.image()),
             PlannerSettings.DEFAULTS,
-            new OutputBuffer(this, catalog));
+            new OutputBuffer(this, catalog),
+            _ -> {});
     catalog = planner.catalog();
     var runtimes = new Runtimes(planner, new Ledgers(planner), new Workers(planner));
     shop = runtimes.get("shop");

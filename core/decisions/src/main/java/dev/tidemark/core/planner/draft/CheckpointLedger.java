@@ -6,6 +6,8 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.model.Piece;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +28,11 @@ final class CheckpointLedger {
   /** For a source's position or a synonym, with its text. */
   private static final long ENTRY_BYTES = 160;
 
-  private record Account(List<Checkpoint> checkpoints, long bytes) {}
+  /** What a checkpoint is charged while it follows {@code before}. */
+  private record Line(@Nullable SavedRows before, long bytes) {}
+
+  /** {@code lines} is by identity, so that only a new checkpoint or neighbour is weighed. */
+  private record Account(List<Checkpoint> checkpoints, Map<SavedRows, Line> lines, long bytes) {}
 
   private final Catalog catalog;
   private final long budget;
@@ -41,7 +47,7 @@ final class CheckpointLedger {
 
   /** The bytes that are missing for a collection to keep these in place of its own, or 0. */
   long lack(CollectionState state, List<Checkpoint> wanted) {
-    long charge = charge(wanted);
+    long charge = weigh(state, wanted).bytes();
     if (lack(state, charge) > 0) {
       forgetDropped();
     }
@@ -62,10 +68,10 @@ final class CheckpointLedger {
     if (old != null && old.checkpoints() == state.checkpoints()) {
       return old.bytes();
     }
-    long bytes = charge(state.checkpoints());
+    Account account = weigh(state, state.checkpoints());
+    long bytes = account.bytes();
     total += bytes - (old == null ? 0 : old.bytes());
-    accounts.compute(
-        state.spec().name(), (_, _) -> bytes == 0 ? null : new Account(state.checkpoints(), bytes));
+    accounts.compute(state.spec().name(), (_, _) -> bytes == 0 ? null : account);
     return bytes;
   }
 
@@ -79,26 +85,35 @@ final class CheckpointLedger {
     }
   }
 
-  private static long charge(List<Checkpoint> checkpoints) {
+  @SuppressWarnings("ReferenceEquality") // Comparing two checkpoints would read all their pieces.
+  private Account weigh(CollectionState state, List<Checkpoint> checkpoints) {
+    Account old = accounts.get(state.spec().name());
+    var lines = new IdentityHashMap<SavedRows, Line>();
     long bytes = 0;
     SavedRows before = null;
     for (Checkpoint checkpoint : checkpoints) {
       SavedRows rows = checkpoint.rows();
-      bytes += ofPieces(rows.pieces(), before == null ? List.of() : before.pieces());
-      bytes += ofSettings(rows, before);
+      Line line = old == null ? null : old.lines().get(rows);
+      if (line == null || line.before() != before) {
+        long pieces = ofPieces(rows.pieces(), before == null ? List.of() : before.pieces());
+        line = new Line(before, pieces + ofSettings(rows, before));
+      }
+      lines.put(rows, line);
+      bytes += line.bytes();
       before = rows;
     }
-    return bytes;
+    return new Account(checkpoints, lines, bytes);
   }
 
   private static long ofPieces(List<Piece> pieces, List<Piece> before) {
     long bytes = REFERENCE_BYTES * pieces.size();
-    int at = 0;
+    Iterator<Piece> older = before.iterator();
+    Piece old = null;
     for (Piece piece : pieces) {
-      while (at < before.size() && before.get(at).id() < piece.id()) {
-        at++;
+      while ((old == null || old.id() < piece.id()) && older.hasNext()) {
+        old = older.next();
       }
-      if (at == before.size() || !Objects.equals(before.get(at), piece)) {
+      if (!Objects.equals(old, piece)) {
         bytes += OBJECT_BYTES * piece.content().objects().size() + piece.content().loggedBytes();
       }
     }

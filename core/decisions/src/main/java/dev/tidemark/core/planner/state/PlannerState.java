@@ -20,14 +20,16 @@ public final class PlannerState {
   private final OutputBuffer output;
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final Agenda agenda = new Agenda();
-  private final Garbage garbage = new Garbage();
+  private final Garbage garbage;
   private long now;
   private long ticks;
 
-  public PlannerState(Catalog catalog, PlannerSettings settings, OutputBuffer output) {
+  public PlannerState(
+      Catalog catalog, PlannerSettings settings, OutputBuffer output, Adviser.Io advisers) {
     this.catalog = catalog;
     this.settings = settings;
     this.output = output;
+    garbage = new Garbage(advisers);
     catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node)));
   }
 

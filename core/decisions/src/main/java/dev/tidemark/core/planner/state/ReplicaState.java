@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.state;
 
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
@@ -17,10 +18,21 @@ public final class ReplicaState {
   /** Stalls that are less than this far apart are one spell, whichever objects they concern. */
   private static final long SPELL_MS = 3 * Timing.STALL_MS;
 
+  /** What a placement makes of the replica. A hot collection has many, so it is worked out once. */
+  private record Role(
+      Placement of,
+      int copies,
+      ShardSet served,
+      ShardSet asked,
+      ShardSet placed,
+      boolean leaving) {}
+
   private final ReplicaSet collection;
   private final NodeState node;
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
+  private ShardSet activeShards = ShardSet.EMPTY;
+  private @Nullable Role role;
   private @Nullable ReplicaReport report;
   private long stalledSince;
   private long lastStalledAt = -SPELL_MS;
@@ -48,24 +60,46 @@ public final class ReplicaState {
   }
 
   public void setActive(List<Copy> copies) {
-    active = List.copyOf(copies);
+    if (!active.equals(copies)) {
+      active = List.copyOf(copies);
+      activeShards = Copy.shardsOf(active);
+    }
   }
 
   public ShardSet activeShards() {
-    return Copy.shardsOf(active);
+    return activeShards;
   }
 
   /** The shards that it is meant to keep. */
   public ShardSet servedShards() {
-    return collection.placement().servedBy(node.id());
+    return role().served();
   }
 
   /**
    * Of a shard's serving copies, the oldest are those that the user asked for. The rest are extra.
    */
   public ShardSet askedShards() {
-    List<Copy> serving = collection.placement().serving();
+    return role().asked();
+  }
+
+  private Role role() {
+    Placement placement = collection.placement();
     int copies = collection.state().spec().copies();
+    if (role == null || role.copies() != copies || !role.of().hasCopiesOf(placement)) {
+      ShardSet served = placement.servedBy(node.id());
+      role =
+          new Role(
+              placement,
+              copies,
+              served,
+              asked(placement.serving(), copies),
+              served.union(shardsAmong(placement.moving())),
+              !shardsAmong(placement.leaving()).isEmpty());
+    }
+    return role;
+  }
+
+  private ShardSet asked(List<Copy> serving, int copies) {
     for (int at = 0; at < serving.size(); at++) {
       if (owns(serving.get(at))) {
         ShardSet shards = serving.get(at).shards();
@@ -79,7 +113,7 @@ public final class ReplicaState {
 
   /** The shards that it is meant to keep, and the ones that are moving away. */
   public ShardSet placedShards() {
-    return servedShards().union(shardsAmong(collection.placement().moving()));
+    return role().placed();
   }
 
   public boolean isEntry() {
@@ -87,7 +121,7 @@ public final class ReplicaState {
   }
 
   public boolean isPlaced() {
-    return isEntry() || !shardsAmong(collection.placement().leaving()).isEmpty();
+    return isEntry() || role().leaving();
   }
 
   public ShardSet shardsAmong(List<Copy> copies) {
@@ -125,7 +159,7 @@ public final class ReplicaState {
   }
 
   public void holdNothing() {
-    active = List.of();
+    setActive(List.of());
     held = new HeldObjects();
   }
 

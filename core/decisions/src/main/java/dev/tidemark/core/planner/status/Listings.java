@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.status;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Adviser;
+import dev.tidemark.core.planner.state.AdviserQueue;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
@@ -42,15 +43,13 @@ public final class Listings {
   /** The callers whom it will answer, and the collections that it has yet to look at. */
   private record Pass(List<Asker> askers, Iterator<CollectionRuntime> left) {}
 
-  private record Single(CollectionView view, Outcome<Object> outcome) {}
-
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final Statuses statuses;
   private final Adviser lister;
 
   /** Apart from the lister, so that one collection's status waits for no pass. */
-  private final Adviser describer;
+  private final AdviserQueue describer;
 
   /** By collection id. Only the lister's questions touch it. */
   private final Map<Long, CollectionView> views = new TreeMap<>();
@@ -59,7 +58,7 @@ public final class Listings {
   private Set<CollectionRuntime> stale;
 
   private List<Asker> askers = new ArrayList<>();
-  private List<Single> singles = new ArrayList<>();
+
   private @Nullable Pass pass;
   private int dropped;
 
@@ -68,7 +67,7 @@ public final class Listings {
     this.runtimes = runtimes;
     this.statuses = statuses;
     lister = new Adviser(io);
-    describer = new Adviser(io);
+    describer = new AdviserQueue(io);
     stale = new LinkedHashSet<>(runtimes.all());
   }
 
@@ -80,36 +79,30 @@ public final class Listings {
 
   /** Gives {@code outcome} the collection's status as it is now. */
   public void describe(CollectionRuntime runtime, Outcome<Object> outcome) {
-    if (hasRoom(singles, outcome)) {
-      singles.add(new Single(statuses.view(runtime), outcome));
+    if (hasRoom(describer.size(), outcome)) {
+      describer.ask(statuses.view(runtime)::status, outcome::answer);
     }
   }
 
   /** Gives {@code outcome} what {@code read} makes of the cell, on another thread. */
   public void list(Function<CellView, Object> read, Outcome<Object> outcome) {
-    if (hasRoom(askers, outcome)) {
+    if (hasRoom(askers.size(), outcome)) {
       askers.add(new Asker(read, outcome));
     }
   }
 
-  private static boolean hasRoom(List<?> line, Outcome<Object> outcome) {
-    if (line.size() >= MAX_WAITING) {
+  private static boolean hasRoom(int waiting, Outcome<Object> outcome) {
+    if (waiting >= MAX_WAITING) {
       outcome
           .refused()
           .accept(new TidemarkException(ErrorCode.OVERLOADED, "too many calls wait for status"));
     }
-    return line.size() < MAX_WAITING;
+    return waiting < MAX_WAITING;
   }
 
   /** To be called in every turn. */
   public void advance() {
-    if (!singles.isEmpty() && describer.isIdle()) {
-      List<Single> asked = singles;
-      singles = new ArrayList<>();
-      describer.ask(
-          () -> asked.stream().map(each -> each.view().status()).toList(),
-          answers -> answer(asked.stream().map(Single::outcome).toList(), answers));
-    }
+
     if (pass == null && (!askers.isEmpty() || dropped > MAX_DROPPED)) {
       planner.agenda().forEachDue(due -> runtimes.find(due.name()).ifPresent(stale::add));
       pass = new Pass(askers, stale.iterator());
@@ -141,8 +134,8 @@ public final class Listings {
           return totals == null ? List.of() : read(now.askers(), totals);
         },
         answers -> {
-          if (last) {
-            answer(now.askers().stream().map(Asker::outcome).toList(), answers);
+          for (int at = 0; last && at < now.askers().size(); at++) {
+            now.askers().get(at).outcome().answer(answers == null ? null : answers.get(at));
           }
         });
   }
@@ -154,20 +147,5 @@ public final class Listings {
     return all.stream()
         .map(asker -> answers.computeIfAbsent(asker.read(), read -> read.apply(cell)))
         .toList();
-  }
-
-  private static void answer(List<Outcome<Object>> outcomes, @Nullable List<?> answers) {
-    for (int at = 0; at < outcomes.size(); at++) {
-      if (answers == null) {
-        outcomes
-            .get(at)
-            .refused()
-            .accept(
-                new TidemarkException(
-                    ErrorCode.INTERNAL, "status failed; see the coordinator's log"));
-      } else {
-        outcomes.get(at).done().accept(answers.get(at));
-      }
-    }
   }
 }

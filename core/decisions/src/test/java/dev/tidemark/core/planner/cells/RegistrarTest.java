@@ -43,7 +43,10 @@ class RegistrarTest {
     Group(CatalogImage image, long budgetBytes) {
       cell =
           new PlannerState(
-              new Catalog(image), PlannerSettings.DEFAULTS, new OutputBuffer(this, new Catalog()));
+              new Catalog(image),
+              PlannerSettings.DEFAULTS,
+              new OutputBuffer(this, new Catalog()),
+              _ -> {});
       membership = new Membership(cell, new Ledgers(cell));
       registrar = new Registrar(cell, membership);
       cell.record(

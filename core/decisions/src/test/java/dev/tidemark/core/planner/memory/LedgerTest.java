@@ -26,7 +26,10 @@ class LedgerTest {
   LedgerTest() {
     var planner =
         new PlannerState(
-            new Catalog(), PlannerSettings.DEFAULTS, new OutputBuffer(null, new Catalog()));
+            new Catalog(),
+            PlannerSettings.DEFAULTS,
+            new OutputBuffer(null, new Catalog()),
+            _ -> {});
     planner.record(
         new CatalogRecord.NodeSet(
             new Registration(new NodeInfo("n1", "", "", "", "", 1_000, 1), false, 0)));
