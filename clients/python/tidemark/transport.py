@@ -5,6 +5,7 @@ import http.client
 import json
 import random
 import re
+import socket
 import ssl
 import threading
 import time
@@ -12,12 +13,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
+from .retry_budget import RetryBudget
 from .types import Json
 
 IDEMPOTENCY_KEY = "Idempotency-Key"
 WRITE_TOKEN = "Tidemark-Write-Token"
 _AVOID_S = 2.0
 _LONGEST_PAUSE_S = 1.0
+_PROMPT_RETRIES = 2
+#: After a cut TCP may leave a connection silent for as long again, where a fresh one gets through.
+_UNACKNOWLEDGED_S = 2.5
 #: How long a call that is given up waits for its fence. The next call waits for the rest.
 _FENCE_AT_ONCE_S = 1.0
 _KEYS_PER_FENCE = 1_000
@@ -56,6 +61,7 @@ class Transport:
         self._idle: dict[str, list[http.client.HTTPConnection]] = {url: [] for url in self._urls}
         #: By a collection's path, the keys of calls that were given up and have yet to be fenced.
         self._given_up: dict[str, dict[object, str]] = {}
+        self._retries: dict[str, RetryBudget] = {}
         self._lock = threading.Lock()
 
     def send(self, call: Call) -> Json:
@@ -68,8 +74,11 @@ class Transport:
         if collection is None or WRITE_TOKEN not in call.headers:
             return self._attempts(call, deadline)
         self._fence(collection[0], call, deadline)
+        retries = self._retries.setdefault(collection[0], RetryBudget())
         try:
-            return self._attempts(call, deadline)
+            reply = self._attempts(call, deadline, retries)
+            retries.succeeded()
+            return reply
         except BaseException as failure:
             final = isinstance(failure, TidemarkError) and not (
                 failure.retryable or failure.code == "internal"
@@ -100,7 +109,7 @@ class Transport:
                 for each, _ in some:
                     self._given_up[collection].pop(each, None)
 
-    def _attempts(self, call: Call, deadline: float) -> Json:
+    def _attempts(self, call: Call, deadline: float, retries: RetryBudget | None = None) -> Json:
         failure = TidemarkError("timeout", f"no node answered in {call.timeout_s} s", True)
         failures = 0
         in_doubt = False
@@ -122,6 +131,9 @@ class Transport:
             in_doubt = True
             time.sleep(min(0.005 * 2**failures, _LONGEST_PAUSE_S) * random.uniform(0.5, 1))
             failures = min(failures + 1, 20)
+            full = failure.code in ("overloaded", "backlog")
+            if retries is not None and (full or failures > _PROMPT_RETRIES):
+                retries.await_turn(deadline)
         raise failure
 
     def close(self) -> None:
@@ -137,9 +149,8 @@ class Transport:
         )
         connection = self._connection(url)
         try:
-            connection.timeout = timeout_s
-            if connection.sock is not None:
-                connection.sock.settimeout(timeout_s)
+            sock = connection.sock or _connect(connection, min(timeout_s, _UNACKNOWLEDGED_S))
+            sock.settimeout(timeout_s)
             connection.request(call.method, urlsplit(url).path + call.path, call.body, call.headers)
             response = connection.getresponse()
             body = response.read()
@@ -162,6 +173,17 @@ class Transport:
         if parts.scheme == "https":
             return http.client.HTTPSConnection(parts.netloc, context=self._context)
         return http.client.HTTPConnection(parts.netloc)
+
+
+def _connect(connection: http.client.HTTPConnection, timeout_s: float) -> socket.socket:
+    connection.timeout = timeout_s
+    connection.connect()
+    sock = connection.sock
+    assert sock is not None
+    if hasattr(socket, "TCP_USER_TIMEOUT"):  # Only Linux has it.
+        limit_ms = int(_UNACKNOWLEDGED_S * 1000)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, limit_ms)
+    return sock
 
 
 def _reply(url: str, status: int, body: bytes) -> Json:

@@ -1,3 +1,4 @@
+import { RetryBudget } from "./retry-budget.js";
 import type { ErrorCode, Schemas } from "./types.js";
 
 export interface Options {
@@ -79,6 +80,9 @@ const IN_DOUBT =
 
 const AVOID_MS = 2000;
 const LONGEST_PAUSE_MS = 1000;
+const LONGEST_GAP_MS = 2000;
+const MOST_RUNNING = 4;
+const PROMPT_RETRIES = 2;
 
 /** How long a call that is given up waits for its fence. The next call waits for the rest. */
 const FENCE_AT_ONCE_MS = 1000;
@@ -93,6 +97,7 @@ export class Transport {
   readonly #avoidedUntil = new Map<string, number>();
   /** By a collection's path, the keys of calls that were given up and have yet to be fenced. */
   readonly #givenUp = new Map<string, { key: string }[]>();
+  readonly #retries = new Map<string, RetryBudget>();
   #turn = 0;
 
   constructor({ urls, token, timeoutMs = 60_000 }: Options) {
@@ -110,7 +115,11 @@ export class Transport {
     if (collection === undefined || key === undefined) return this.#attempts(call, deadline);
     await this.#fence(collection, deadline);
     try {
-      return await this.#attempts<T>(call, deadline);
+      const retries = this.#retries.get(collection) ?? new RetryBudget();
+      this.#retries.set(collection, retries);
+      const reply = await this.#attempts<T>(call, deadline, retries);
+      retries.succeeded();
+      return reply;
     } catch (error) {
       const { retryable, code } = error as TidemarkError;
       if (call.token?.inDoubt && (retryable || code === "internal")) {
@@ -134,42 +143,58 @@ export class Transport {
     }
   }
 
-  #attempts<T>(call: Call, until: number): Promise<T> {
+  #attempts<T>(call: Call, until: number, retries?: RetryBudget): Promise<T> {
     const timeoutMs = Math.max(0, Math.round(until - performance.now()));
-    const running = new Set<string>();
-    const over = new AbortController();
+    const patienceMs = call.patienceMs ?? 2000;
+    const longestGapMs = Math.max(patienceMs, LONGEST_GAP_MS);
+    /** Oldest first. */
+    const running = new Map<AbortController, string>();
     let failure = new TidemarkError("timeout", `no node answered within ${timeoutMs} ms`, true);
     let failures = 0;
+    let hedges = 0;
     let nextAttempt: ReturnType<typeof setTimeout> | undefined;
     let deadline: ReturnType<typeof setTimeout> | undefined;
+    let attempt = () => {};
 
     return new Promise<T>((resolve, reject) => {
-      const attemptIn = (ms: number) => {
+      const next = (step: () => void, ms: number) => {
         clearTimeout(nextAttempt);
-        nextAttempt = setTimeout(attempt, ms);
+        nextAttempt = setTimeout(step, ms);
       };
-      const attempt = () => {
+      const allAsked = () => new Set(running.values()).size >= new Set(this.#urls).size;
+      // After a cut TCP may leave a connection silent for as long again, so hedges never stop. The
+      // first attempt is left to run, in case the call is only slow.
+      attempt = () => {
         running.forEach((slow) => this.#avoid(slow));
-        const url = this.#choose(running);
-        if (url !== undefined) attemptAt(url);
+        const second = [...running.keys()][1];
+        if (second && (running.size >= MOST_RUNNING || allAsked())) {
+          running.delete(second);
+          second.abort();
+        }
+        hedges += running.size > 0 ? 1 : 0;
+        attemptAt(this.#choose(new Set(running.values())));
       };
       const attemptAt = (url: string) => {
-        running.add(url);
+        const control = new AbortController();
+        running.set(control, url);
         // Each hedge waits longer, so that hedging adds little to an overload.
-        attemptIn((call.patienceMs ?? 2000) * running.size ** 2);
+        const gapMs = Math.min(patienceMs * (hedges + 1) ** 2, longestGapMs);
+        next(attempt, allAsked() ? 2 * longestGapMs : gapMs);
         const borne = call.token?.forAttempt();
-        this.#once<T>(url, call, borne, over.signal).then(resolve, (error: TidemarkError) => {
-          if (over.signal.aborted) return;
+        this.#once<T>(url, call, borne, control.signal).then(resolve, (error: TidemarkError) => {
+          if (!running.delete(control)) return;
           if (error instanceof TokenRefusal && borne !== undefined) {
             if (call.token?.renew(borne, error)) return attemptAt(url);
             return reject(new TidemarkError("unavailable", IN_DOUBT, true));
           }
-          running.delete(url);
           // Its refusal says nothing of the attempts with a later token.
           if (borne !== call.token?.value) return;
           if (!error.retryable) return reject(error);
           failure = error;
-          attemptIn(Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2));
+          const pauseMs = Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS);
+          const full = error.code === "overloaded" || error.code === "backlog";
+          const paced = retries && (full || failures > PROMPT_RETRIES);
+          next(paced ? () => retries.ask(attempt) : attempt, pauseMs * (0.5 + Math.random() / 2));
         });
       };
       deadline = setTimeout(() => reject(failure), timeoutMs);
@@ -177,7 +202,9 @@ export class Transport {
     }).finally(() => {
       clearTimeout(nextAttempt);
       clearTimeout(deadline);
-      over.abort();
+      retries?.withdraw(attempt);
+      running.forEach((_, control) => control.abort());
+      running.clear();
     });
   }
 
@@ -222,12 +249,12 @@ export class Transport {
   }
 
   /** The nodes take turns, and those that lately failed or hung come last. */
-  #choose(busy: Set<string>): string | undefined {
+  #choose(busy: Set<string>): string {
     const now = performance.now();
     const free = this.#urls.filter((url) => !busy.has(url));
     const healthy = free.filter((url) => (this.#avoidedUntil.get(url) ?? 0) <= now);
-    const choice = healthy.length > 0 ? healthy : free;
-    return choice[this.#turn++ % choice.length];
+    const choice = [healthy, free].find((urls) => urls.length > 0) ?? this.#urls;
+    return choice[this.#turn++ % choice.length] as string;
   }
 }
 

@@ -104,6 +104,25 @@ test("no call is sent until the one that was given up has been fenced", async (t
   );
 });
 
+test("refused writes do not multiply, and all get through afterwards", async (t) => {
+  let full = true;
+  const backlog = reply(429, { error: { code: "backlog", message: "no", retryable: true } });
+  const node = await scripted(t, (response) =>
+    (full ? backlog : reply(200, { change: 2 }))(response),
+  );
+  const client = new Tidemark({ urls: [node.url] });
+  const writes = Array.from({ length: 100 }, () => client.write("a", [{ id: "x" }]));
+  await new Promise((resolve) => setTimeout(resolve, 1200));
+  assert.ok(node.requests.length < 130);
+  full = false;
+  assert.deepEqual(new Set(await Promise.all(writes)), new Set([2]));
+});
+
+test("a silent connection to the only node is gone round", async (t) => {
+  const node = await scripted(t, hang, reply(200, { change: 2 }));
+  assert.equal(await new Tidemark({ urls: [node.url] }).write("a", [{ id: "x" }]), 2);
+});
+
 test("a hung node is hedged and then avoided", async (t) => {
   const [hung, healthy] = [await scripted(t, hang), await scripted(t, page(1))];
   const client = new Tidemark({ urls: [hung.url, healthy.url] });

@@ -9,13 +9,12 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,45 +26,67 @@ import org.jspecify.annotations.Nullable;
  * A node that still answers other calls is merely busy and gets ten times as long, and is hedged
  * only onto one that is far less busy, so that hedging adds little to an overload. Nor does a
  * search leave its entries because they are busy: any other node would only forward it to them.
+ *
+ * <p>A call that changes something takes each retry after a pause from a {@link RetryBudget}.
  */
 final class Attempts {
   private static final int PROMPT_HEDGES = 2;
   private static final int FAILURES_BEFORE_PAUSING = 2;
   private static final int BUSY_PATIENCE = 10;
+  private static final int MOST_RUNNING = 4;
+  private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** One request to one node. */
+  private static final class Attempt {
+    final Node node;
+    final WriteToken borne;
+    final Thread thread;
+
+    Attempt(Node node, WriteToken borne, Consumer<Attempt> exchange) {
+      this.node = node;
+      this.borne = borne;
+      this.thread = Thread.ofVirtual().unstarted(() -> exchange.accept(this));
+    }
+  }
+
   private sealed interface Outcome {}
 
-  private record Answered(Node node, Reply reply) implements Outcome {}
+  private record Answered(Attempt attempt, Reply reply) implements Outcome {}
 
-  private record Failed(Node node, WriteToken borne, TidemarkException failure)
-      implements Outcome {}
+  private record Failed(Attempt attempt, TidemarkException failure) implements Outcome {}
 
   private final Nodes nodes;
   private final HedgeBudget hedges;
+  private final @Nullable RetryBudget retries;
   private final Supplier<List<Node>> preferred;
   private final Request request;
   private final Duration timeout;
   private final long deadline;
   private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
-  private final SequencedMap<Node, Thread> running = new LinkedHashMap<>(4);
+
+  /** Oldest first. */
+  private final List<Attempt> running = new ArrayList<>(2);
 
   /** The nodes that are running an attempt or have failed one in this round. */
   private final List<Node> tried = new ArrayList<>(2);
 
   private long lastStart;
   private int failures;
+  private int hedged;
   private @Nullable TidemarkException lastFailure;
 
   Attempts(
       Nodes nodes,
       HedgeBudget hedges,
+      @Nullable RetryBudget retries,
       Supplier<List<Node>> preferred,
       Request request,
       Duration timeout) {
     this.nodes = nodes;
     this.hedges = hedges;
+    this.retries = retries;
     this.preferred = preferred;
     this.request = request;
     this.timeout = timeout;
@@ -80,7 +101,7 @@ final class Attempts {
       Thread.currentThread().interrupt();
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
     } finally {
-      running.values().forEach(Thread::interrupt);
+      running.forEach(attempt -> attempt.thread.interrupt());
     }
   }
 
@@ -91,23 +112,27 @@ final class Attempts {
     boolean retryDue = false;
     for (long left; (left = deadline - System.nanoTime()) > 0; ) {
       switch (outcomes.poll(Math.min(wait, left), TimeUnit.NANOSECONDS)) {
-        case Answered(Node node, Reply reply) -> {
-          running.remove(node);
+        case Answered(Attempt attempt, Reply reply) -> {
+          running.remove(attempt);
+          if (retries != null) {
+            retries.succeeded();
+          }
           return reply;
         }
-        case Failed(Node node, WriteToken borne, TidemarkException failure)
-            when request.token() != null && request.token().renew(borne, failure) -> {
-          running.remove(node);
-          send(node);
+        case Failed(Attempt attempt, _) when !running.contains(attempt) -> {} // It was replaced.
+        case Failed(Attempt attempt, TidemarkException failure)
+            when request.token() != null && request.token().renew(attempt.borne, failure) -> {
+          running.remove(attempt);
+          send(attempt.node);
           wait = patience;
           retryDue = false;
         }
-        case Failed(Node node, WriteToken borne, _)
-            when request.token() != null && request.token().hasReplaced(borne) ->
+        case Failed(Attempt attempt, _)
+            when request.token() != null && request.token().hasReplaced(attempt.borne) ->
             // Its refusal says nothing of the attempts with the later token.
-            running.remove(node);
-        case Failed(Node node, _, TidemarkException failure) -> {
-          running.remove(node);
+            running.remove(attempt);
+        case Failed(Attempt attempt, TidemarkException failure) -> {
+          running.remove(attempt);
           if (!failure.code().retryable()) {
             throw failure;
           }
@@ -116,9 +141,14 @@ final class Attempts {
           wait = pause(failure);
         }
         case null -> {
-          if (wait < left
-              && (retryDue || running.isEmpty() || (shouldHedge(patience) && canHedge(patience)))) {
+          if (wait < left && (retryDue || running.isEmpty())) {
+            if (!mayRetry()) {
+              wait = 0;
+              continue;
+            }
             start();
+          } else if (wait < left && shouldHedge(patience) && canHedge(patience)) {
+            hedge();
           }
           retryDue = false;
           wait = patience;
@@ -131,19 +161,33 @@ final class Attempts {
             ErrorCode.TIMEOUT, "no node answered within " + timeout.toMillis() + " ms");
   }
 
+  private boolean mayRetry() throws InterruptedException {
+    return retries == null || isPromptRetry() || retries.awaitTurn(deadline - System.nanoTime());
+  }
+
+  /** The first failures are more likely one node's than the cluster's. */
+  private boolean isPromptRetry() {
+    return failures <= FAILURES_BEFORE_PAUSING
+        && (lastFailure == null || lastFailure.code().httpStatus() != 429);
+  }
+
+  private List<Node> asked() {
+    return running.stream().map(attempt -> attempt.node).toList();
+  }
+
   private boolean shouldHedge(long patience) {
     long now = System.nanoTime();
-    Node latest = running.lastEntry().getKey();
+    Node latest = running.getLast().node;
     if (latest.silentSince(now - patience)) {
       latest.avoid();
       // If every node seems silent, the likelier cause is a stall here, and hedges would add to it.
-      Node other = choose(running.keySet());
-      if (other != null && !other.avoided(now)) {
+      Node other = choose(asked());
+      if (other == null || !other.avoided(now)) {
         return true;
       }
     }
     return now - lastStart >= BUSY_PATIENCE * patience
-        && (latest.avoided(now) || isFarLessBusy(choose(running.keySet()), latest));
+        && (latest.avoided(now) || isFarLessBusy(choose(asked()), latest));
   }
 
   private boolean isFarLessBusy(@Nullable Node other, Node latest) {
@@ -161,19 +205,37 @@ final class Attempts {
 
   /**
    * Hedges get rarer but never stop. A call that stopped at three, all to a zone that was cut off,
-   * waited until the zone was back (TidemarkClientTest.aCallGetsPastAnyNumberOfSilentNodes).
+   * waited until the zone was back (TidemarkClientTest.aCallGetsPastAnyNumberOfSilentNodes). After
+   * a cut TCP may leave a connection silent for as long again, so in the end even a node that has
+   * been asked is asked on a fresh one
+   * (TidemarkClientTest.aSilentConnectionToTheOnlyNodeIsGoneRound).
    */
   private boolean canHedge(long patience) {
-    int doublings = Math.max(0, running.size() - PROMPT_HEDGES);
-    return System.nanoTime() - lastStart >= patience << doublings
-        && choose(running.keySet()) != null
-        && hedges.trySpend();
+    long longest = Math.max(patience, LONGEST_GAP_NANOS);
+    long gap =
+        choose(asked()) == null
+            ? 2 * longest
+            : Math.min(patience << Math.min(Math.max(0, hedged + 1 - PROMPT_HEDGES), 8), longest);
+    return System.nanoTime() - lastStart >= gap && hedges.trySpend();
+  }
+
+  /** The first attempt is always left to run, in case the call is only slow. */
+  private void hedge() {
+    hedged++;
+    if (running.size() >= MOST_RUNNING || (running.size() > 1 && choose(asked()) == null)) {
+      running.remove(1).thread.interrupt();
+    }
+    if (choose(asked()) == null) {
+      send(running.getFirst().node);
+    } else {
+      start();
+    }
   }
 
   private long pause(TidemarkException failure) {
     failures++;
     boolean overloaded = failure.code().httpStatus() == 429;
-    if (failures <= FAILURES_BEFORE_PAUSING && !overloaded) {
+    if (isPromptRetry()) {
       return 0;
     }
     // One full node may be chance. More of them mean that retries would only add to the load.
@@ -186,7 +248,7 @@ final class Attempts {
     Node node = choose(tried);
     if (node == null || node.avoided(System.nanoTime()) || (overloaded() && isDetour(node))) {
       // Every healthy node has had its turn. Asking one again beats waiting on a dead one.
-      tried.retainAll(running.keySet());
+      tried.retainAll(asked());
       node = choose(tried);
     }
     if (node != null) {
@@ -203,18 +265,22 @@ final class Attempts {
     CallToken token = request.token();
     WriteToken borne = token == null ? WriteToken.NONE : token.forAttempt();
     lastStart = System.nanoTime();
-    running.put(node, Thread.startVirtualThread(() -> outcomes.add(attempt(node, borne))));
+    var attempt = new Attempt(node, borne, it -> outcomes.add(exchange(it)));
+    running.add(attempt);
+    attempt.thread.start();
   }
 
-  private Outcome attempt(Node node, WriteToken borne) {
+  private Outcome exchange(Attempt attempt) {
+    Node node = attempt.node;
     try {
       Reply reply =
-          node.exchange(request.token() == null ? request : request.bearing(borne), deadline);
-      return reply.ok() ? new Answered(node, reply) : new Failed(node, borne, reply.refusal());
+          node.exchange(
+              request.token() == null ? request : request.bearing(attempt.borne), deadline);
+      return reply.ok() ? new Answered(attempt, reply) : new Failed(attempt, reply.refusal());
     } catch (TidemarkException e) {
-      return new Failed(node, borne, e);
+      return new Failed(attempt, e);
     } catch (InterruptedException e) {
-      return new Failed(node, borne, new TidemarkException(ErrorCode.UNAVAILABLE, "called off", e));
+      return new Failed(attempt, new TidemarkException(ErrorCode.UNAVAILABLE, "called off", e));
     } catch (IOException | RuntimeException e) {
       if (!Thread.currentThread().isInterrupted()) {
         node.avoid();
@@ -225,8 +291,7 @@ final class Attempts {
               ? "the certificate of %s is not trusted, so check that the cluster's ca.pem was given: %s"
               : "cannot reach %s: %s";
       return new Failed(
-          node,
-          borne,
+          attempt,
           new TidemarkException(
               untrusted ? ErrorCode.UNAUTHENTICATED : ErrorCode.UNAVAILABLE,
               problem.formatted(node.url(), e.getMessage()),

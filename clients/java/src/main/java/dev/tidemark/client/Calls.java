@@ -1,6 +1,7 @@
 package dev.tidemark.client;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.FenceRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.CallToken;
@@ -18,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,9 +36,16 @@ final class Calls implements AutoCloseable {
 
   private static final Pattern COLLECTION = Pattern.compile("/v1/collections/[^/]+");
 
-  private final Map<String, GivenUp> givenUp = new ConcurrentHashMap<>();
+  /** What the changing calls about one collection have in common. */
+  private record Changes(GivenUp givenUp, RetryBudget retries) {}
+
+  private final Map<String, Changes> byCollection = new ConcurrentHashMap<>();
   private final Nodes nodes;
   private final HedgeBudget hedges = new HedgeBudget();
+
+  /** Apart, since searches use theirs up just when nodes are cut off. */
+  private final HedgeBudget hedgesOfChanges = new HedgeBudget();
+
   private final Map<String, String> common;
   private final Duration timeout;
   private final Semaphore asyncRoom = new Semaphore(MAX_ASYNC);
@@ -79,36 +88,39 @@ final class Calls implements AutoCloseable {
       return send(request, preferred, timeout);
     }
     long deadline = System.nanoTime() + timeout.toNanos();
-    GivenUp earlier = givenUp.get(collection.group());
-    if (earlier != null) {
-      earlier.fence(deadline);
-    }
+    Changes changes = byCollection.computeIfAbsent(collection.group(), this::changesOf);
+    changes.givenUp().fence(deadline);
     try {
-      return send(request, preferred, Duration.ofNanos(deadline - System.nanoTime()));
+      Duration left = Duration.ofNanos(deadline - System.nanoTime());
+      return sendChange(request, preferred, changes.retries(), left);
     } catch (TidemarkException e) {
       if (token.isInDoubt() && (e.code().retryable() || e.code().leavesDoubt())) {
-        giveUp(collection.group(), request, e);
+        giveUp(changes.givenUp(), request, e);
       }
       throw e;
     }
   }
 
-  private void giveUp(String collectionPath, Request request, TidemarkException failure) {
-    GivenUp calls =
-        givenUp.computeIfAbsent(
-            collectionPath,
-            path ->
-                new GivenUp(
-                    (keys, limit) ->
-                        send(
-                            new Request(
-                                "POST",
-                                path + "/fence",
-                                common,
-                                Json.write(keys),
-                                PATIENCE.dividedBy(4)),
-                            List::of,
-                            limit)));
+  private Changes changesOf(String path) {
+    BiConsumer<FenceRequest, Duration> fence =
+        (keys, limit) -> {
+          var request =
+              new Request("POST", path + "/fence", common, Json.write(keys), PATIENCE.dividedBy(4));
+          sendChange(request, List::of, null, limit);
+        };
+    return new Changes(new GivenUp(fence), new RetryBudget());
+  }
+
+  private Reply sendChange(
+      Request request,
+      Supplier<List<Node>> preferred,
+      @Nullable RetryBudget retries,
+      Duration limit) {
+    hedgesOfChanges.called();
+    return new Attempts(nodes, hedgesOfChanges, retries, preferred, request, limit).run();
+  }
+
+  private void giveUp(GivenUp calls, Request request, TidemarkException failure) {
     calls.add(Objects.requireNonNull(request.headers().get(Headers.IDEMPOTENCY_KEY)));
     try {
       calls.fence(System.nanoTime() + Math.min(timeout.toNanos(), FENCE_AT_ONCE.toNanos()));
@@ -119,7 +131,7 @@ final class Calls implements AutoCloseable {
 
   Reply send(Request request, Supplier<List<Node>> preferred, Duration limit) {
     hedges.called();
-    return new Attempts(nodes, hedges, preferred, request, limit).run();
+    return new Attempts(nodes, hedges, null, preferred, request, limit).run();
   }
 
   <T> T get(String path, Class<T> type) {

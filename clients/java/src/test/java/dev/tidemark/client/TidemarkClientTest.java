@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -129,6 +130,32 @@ class TidemarkClientTest {
     String fence = "{\"keys\":[\"old\"]}";
     assertThat(node.received.stream().skip(2).map(Received::body))
         .containsExactly(fence, fence, "{\"_delete\":true,\"id\":\"y\"}\n");
+  }
+
+  @Test
+  void aSilentConnectionToTheOnlyNodeIsGoneRound() throws IOException {
+    ScriptedNode node = node(ScriptedNode.HANG, reply(200, new WriteResponse(2)));
+
+    assertThat(client(settings(node)).write("a", new Batch().delete("y"))).isEqualTo(2);
+  }
+
+  @Test
+  void refusedWritesDoNotMultiplyAndAllGetThroughAfterwards() throws Exception {
+    var full = new AtomicBoolean(true);
+    ScriptedNode node =
+        node(
+            exchange ->
+                (full.get() ? refuse(ErrorCode.BACKLOG) : reply(200, new WriteResponse(2)))
+                    .take(exchange));
+    TidemarkClient client = client(settings(node));
+    List<CompletableFuture<Long>> writes =
+        Stream.generate(() -> client.writeAsync("a", new Batch().delete("y"))).limit(100).toList();
+
+    Thread.sleep(1_500);
+    assertThat(node.received).hasSizeLessThan(100 + RetryBudget.BURST + 20);
+    full.set(false);
+
+    assertThat(writes).allMatch(write -> write.join() == 2);
   }
 
   @Test

@@ -32,6 +32,12 @@ public final class TidemarkException extends RuntimeException {
     return new TidemarkException(code, message, null, freshToken);
   }
 
+  /** This refusal of one attempt, for a call of which another attempt may yet take effect. */
+  public TidemarkException inDoubt() {
+    return new TidemarkException(
+        ErrorCode.UNAVAILABLE, getMessage() + "; an earlier attempt has had no answer");
+  }
+
   public @Nullable WriteToken freshToken() {
     return freshToken;
   }

@@ -1,7 +1,6 @@
 package dev.tidemark.node;
 
 import dev.tidemark.api.Checks;
-import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
@@ -81,7 +80,7 @@ record NodeService(
   @Override
   public <R> CompletableFuture<R> change(Call<R> call, Arrival arrival) {
     return send(
-        Fences.collectionOf(call),
+        Call.collectionOf(call),
         arrival,
         token -> call(new Call.Guarded<>(call, arrival.key(), arrival.digest(), token)));
   }

@@ -23,6 +23,10 @@ final class CatalogClient {
   }
 
   /** Blocks. */
+  long stalledMs() {
+    return link.stalledMs();
+  }
+
   <R> R call(Call<R> call) {
     return Failures.await(ask(call));
   }

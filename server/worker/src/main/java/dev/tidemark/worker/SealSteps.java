@@ -10,8 +10,8 @@ import dev.tidemark.core.write.Write;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.status.Stage;
-import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Outcomes;
+import dev.tidemark.wire.Requester;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.List;
@@ -27,9 +27,9 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   private static final int LIGHT_BYTES = 16 << 10;
 
   /** A node's request, on its way through the stages. */
-  record Request(WorkerProtocol.Seal seal, Call.Write identity, Connection caller, Laps laps)
+  record Request(WorkerProtocol.Seal seal, Call.Write identity, Requester caller, Laps laps)
       implements Write {
-    Request(WorkerProtocol.Seal seal, Connection caller, Laps laps) {
+    Request(WorkerProtocol.Seal seal, Requester caller, Laps laps) {
       this(
           seal,
           new Call.Write(
@@ -54,7 +54,7 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
 
     @Override
     public boolean isAbandoned() {
-      return caller.isClosed();
+      return caller.hasGone();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
@@ -13,18 +14,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds the writes of one size class, and refuses them past its bounds. */
+/** Holds the writes of one size class, and refuses them past their collection's share. */
 final class WriteLane {
   private static final Logger LOG = LoggerFactory.getLogger(WriteLane.class);
 
   private final ExecutorService threads;
-  private final int maxWrites;
-  private final long maxBytes;
+  private final Shares places;
+  private final Shares bodies;
   private final BuildMemory memory;
   private final CompletableFuture<@Nullable Void> emptied = new CompletableFuture<>();
   private boolean stopping;
   private int writes;
-  private long bytes;
 
   /**
    * Makes an idle lane.
@@ -33,26 +33,28 @@ final class WriteLane {
    */
   WriteLane(String name, int maxWrites, long heapBytes) {
     this.threads = Executors.newCachedThreadPool(Threads.named(name));
-    this.maxWrites = maxWrites;
-    this.maxBytes = heapBytes / 3;
-    this.memory = new BuildMemory(heapBytes - maxBytes);
+    this.places = new Shares(maxWrites);
+    this.bodies = new Shares(heapBytes / 3);
+    this.memory = new BuildMemory(heapBytes - heapBytes / 3);
   }
 
   /** Runs a write on a thread of its own, once there is room in the heap to build it. */
-  <T> CompletableFuture<T> run(long size, BuildMemory.Work<T> write) {
+  <T> CompletableFuture<T> run(String collection, long size, BuildMemory.Work<T> write) {
     return hold(
+        collection,
         size,
         () ->
             CompletableFuture.supplyAsync(() -> perform(() -> memory.with(size, write)), threads));
   }
 
   /** Counts a write that needs no thread against the bounds, until it ends. */
-  <T> CompletableFuture<T> hold(long size, Supplier<CompletableFuture<T>> write) {
-    enter(size);
+  <T> CompletableFuture<T> hold(
+      String collection, long size, Supplier<CompletableFuture<T>> write) {
+    enter(collection, size);
     try {
-      return write.get().whenComplete((_, _) -> finished(size));
+      return write.get().whenComplete((_, _) -> finished(collection, size));
     } catch (RuntimeException e) {
-      finished(size);
+      finished(collection, size);
       throw e;
     }
   }
@@ -68,23 +70,32 @@ final class WriteLane {
     }
   }
 
-  private synchronized void enter(long size) {
+  private synchronized void enter(String collection, long size) {
     if (stopping) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "the worker is stopping");
     }
-    if (writes == maxWrites || (writes > 0 && bytes + size > maxBytes)) {
-      throw new TidemarkException(ErrorCode.OVERLOADED, "the worker has too many writes in hand");
+    if (!places.tryTakeOrFirst(collection, 1)) {
+      throw overloaded(collection);
+    }
+    if (!bodies.tryTakeOrFirst(collection, size)) {
+      places.release(collection, 1);
+      throw overloaded(collection);
     }
     writes++;
-    bytes += size;
+  }
+
+  private static TidemarkException overloaded(String collection) {
+    return new TidemarkException(
+        ErrorCode.OVERLOADED, "the worker has too many writes of " + collection + " in hand");
   }
 
   synchronized int inHand() {
     return writes;
   }
 
-  private synchronized void finished(long size) {
-    bytes -= size;
+  private synchronized void finished(String collection, long size) {
+    places.release(collection, 1);
+    bodies.release(collection, size);
     if (--writes == 0 && stopping) {
       emptied.complete(null);
     }

@@ -4,10 +4,10 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.status.Stage;
-import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Outcomes;
+import dev.tidemark.wire.Requester;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
@@ -24,6 +24,7 @@ final class WriteService implements AutoCloseable {
 
   private final Threads threads = new Threads();
   private final Sealer<SealSteps.Request, SealSteps.Parsed> sealer;
+  private final CatalogClient catalog;
   private final ExternalChanges external;
   private final String id;
   private final WorkerMetrics metrics;
@@ -40,6 +41,7 @@ final class WriteService implements AutoCloseable {
     var steps = new SealSteps(wire, catalog, courier, builder, threads.executor());
     this.sealer = new Sealer<>(steps, steps);
     this.external = new ExternalChanges(catalog, builder, heapBytes / 8);
+    this.catalog = catalog;
     this.id = wire.id();
     this.metrics = metrics;
     this.small = new WriteLane("seal", MAX_SMALL_WRITES, heapBytes / 4);
@@ -51,7 +53,10 @@ final class WriteService implements AutoCloseable {
 
   Handlers handlers() {
     return new Handlers()
-        .serve(WorkerProtocol.SEAL, this::seal)
+        .serve(
+            WorkerProtocol.STALLED_MS,
+            (_, _) -> CompletableFuture.completedFuture(catalog.stalledMs()))
+        .serveWhileWanted(WorkerProtocol.SEAL, this::seal)
         .serve(WorkerProtocol.SUBMIT, (_, request) -> submit(request));
   }
 
@@ -64,7 +69,7 @@ final class WriteService implements AutoCloseable {
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> seal(
-      Connection caller, WorkerProtocol.Seal seal) {
+      Requester caller, WorkerProtocol.Seal seal) {
     int bytes = seal.lines().body().length;
     var laps = new Laps();
     Supplier<CompletableFuture<Call.Saved>> save =
@@ -78,8 +83,8 @@ final class WriteService implements AutoCloseable {
         laps,
         () ->
             bytes <= SMALL_BYTES
-                ? small.hold(bytes, save)
-                : large.run(bytes, () -> Failures.await(save.get())));
+                ? small.hold(seal.collection(), bytes, save)
+                : large.run(seal.collection(), bytes, () -> Failures.await(save.get())));
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> submit(WorkerProtocol.External request) {
@@ -90,7 +95,7 @@ final class WriteService implements AutoCloseable {
         laps,
         () ->
             (bytes <= SMALL_BYTES ? small : large)
-                .run(bytes, () -> external.submit(request, laps)));
+                .run(request.collection(), bytes, () -> external.submit(request, laps)));
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> timed(

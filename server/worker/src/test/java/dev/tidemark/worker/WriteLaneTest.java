@@ -9,19 +9,21 @@ import org.junit.jupiter.api.Test;
 
 class WriteLaneTest {
   @Test
-  void writesPastItsBoundsAreRefusedUntilThereIsRoom() {
+  void writesPastTheirCollectionsShareAreRefusedUntilThereIsRoom() {
     var lane = new WriteLane("test", 2, 3 << 20);
     var gate = new CompletableFuture<String>();
-    var first = lane.run(1 << 19, gate::join);
+    var first = lane.run("a", 1 << 19, gate::join);
     WorkerFixture.assertRefused(
-        () -> lane.run(1 << 20, () -> "").join(), ErrorCode.OVERLOADED, "too many");
-    var second = lane.run(1, gate::join);
+        () -> lane.run("a", 1, () -> "").join(), ErrorCode.OVERLOADED, "too many");
     WorkerFixture.assertRefused(
-        () -> lane.run(1, () -> "").join(), ErrorCode.OVERLOADED, "too many");
+        () -> lane.run("b", 1 << 20, () -> "").join(), ErrorCode.OVERLOADED, "too many");
+    var second = lane.run("b", 1, gate::join);
+    WorkerFixture.assertRefused(
+        () -> lane.run("c", 1, () -> "").join(), ErrorCode.OVERLOADED, "too many");
 
     gate.complete("done");
     CompletableFuture.allOf(first, second).join();
-    assertThat(lane.run(64 << 20, () -> "alone").join()).isEqualTo("alone");
+    assertThat(lane.run("a", 64 << 20, () -> "alone").join()).isEqualTo("alone");
     lane.stop(Duration.ZERO);
   }
 }

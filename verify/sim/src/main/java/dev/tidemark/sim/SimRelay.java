@@ -1,6 +1,5 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
@@ -95,7 +94,7 @@ final class SimRelay extends Peer {
         known,
         (token, ended) ->
             call(new Call.Guarded<>(call, arrival.key(), token), ended.done(), ended.refused()),
-        fence(Fences.collectionOf(call), arrival),
+        fence(Call.collectionOf(call), arrival),
         outcome);
   }
 

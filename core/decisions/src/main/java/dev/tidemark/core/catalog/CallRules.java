@@ -59,7 +59,7 @@ public final class CallRules {
     }
     if (!missing) {
       subjects(catalog, call.call()).guards().forEach(guard -> check(catalog, call.token(), guard));
-      checkFence(catalog, call.token(), Fences.collectionOf(call.call()), call.key());
+      checkFence(catalog, call.token(), Call.collectionOf(call.call()), call.key());
     }
     return false;
   }

@@ -25,16 +25,6 @@ public final class Fences {
         .toList();
   }
 
-  /** The collection under which a call is fenced. Calls about nodes and cells share one name. */
-  public static String collectionOf(Call<?> call) {
-    return switch (call) {
-      case Call.CreateAt at -> collectionOf(at.create());
-      case Call.Create create -> create.spec().name();
-      case Call.About about -> about.collection();
-      default -> "";
-    };
-  }
-
   /** Whether the key has been fenced since the token. */
   static boolean stop(Catalog catalog, String collection, String key, WriteToken token) {
     return catalog.revisions().of(ANY) > token.revision()

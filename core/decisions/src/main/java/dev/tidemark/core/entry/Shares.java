@@ -23,10 +23,20 @@ public final class Shares {
 
   public synchronized boolean tryTake(String collection, long amount) {
     long own = held.getOrDefault(collection, 0L) + amount;
-    if (!allows(own, total + amount, limit)) {
-      return false;
-    }
-    held.put(collection, own);
+    return allows(own, total + amount, limit) && take(collection, amount);
+  }
+
+  /**
+   * For amounts that may be larger than a share. A collection's first need only fit, and one that
+   * is alone always does.
+   */
+  public synchronized boolean tryTakeOrFirst(String collection, long amount) {
+    boolean fitsFirst = !held.containsKey(collection) && (total == 0 || total + amount <= limit);
+    return fitsFirst ? take(collection, amount) : tryTake(collection, amount);
+  }
+
+  private boolean take(String collection, long amount) {
+    held.merge(collection, amount, Long::sum);
     total += amount;
     return true;
   }

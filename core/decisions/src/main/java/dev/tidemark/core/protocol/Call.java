@@ -32,6 +32,22 @@ public sealed interface Call<R> {
   Class<R> replyType();
 
   /**
+   * The collection that a call is about. Those about nodes, cells or all of them share one name.
+   */
+  static String collectionOf(Call<?> call) {
+    return switch (call) {
+      case Guarded<?> guarded -> collectionOf(guarded.call());
+      case CreateAt at -> collectionOf(at.create());
+      case Create create -> create.spec().name();
+      case About about -> about.collection();
+      case Submit submit -> submit.collection();
+      case Admit admit -> admit.collection();
+      case Locate locate -> locate.collection();
+      default -> "";
+    };
+  }
+
+  /**
    * A client's call about a collection that exists, which only that collection's cell can answer.
    */
   sealed interface About {

@@ -2,7 +2,6 @@ package dev.tidemark.node.cells;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
@@ -170,7 +169,7 @@ public final class CellRouter implements HttpService {
         ? local.change(call, arrival).thenApply(reply -> labelled(call, reply, ownName()))
         : others.send(
             home,
-            Fences.collectionOf(call),
+            Call.collectionOf(call),
             arrival,
             token -> ask(home, new Call.Guarded<>(call, arrival.key(), arrival.digest(), token)));
   }

@@ -3,6 +3,7 @@ package dev.tidemark.node.cells;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tidemark.api.Limits;
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
@@ -18,7 +19,6 @@ import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Answers the nodes of other cells as this node answers its own clients. */
@@ -27,7 +27,7 @@ public final class Gateway {
   private final WriteRelay writes;
   private final CoordinatorLink link;
   private final Directory directory;
-  private final Semaphore writeBytes = new Semaphore(2 * Limits.MAX_WRITE_BYTES);
+  private final Shares writeBytes = new Shares(2L * Limits.MAX_WRITE_BYTES);
 
   public Gateway(HttpService local, WriteRelay writes, CoordinatorLink link, Directory directory) {
     this.local = local;
@@ -76,12 +76,12 @@ public final class Gateway {
   private CompletableFuture<CellProtocol.Saved> write(CellProtocol.Write write) {
     Home home = home(write.cell(), write.collection());
     int bytes = write.rows().body().length;
-    if (!writeBytes.tryAcquire(bytes)) {
+    if (!writeBytes.tryTakeOrFirst(write.collection(), bytes)) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "too many writes from other cells wait");
     }
     return writes
         .seal(write.collection(), write.key(), write.rows(), write.token())
-        .whenComplete((_, _) -> writeBytes.release(bytes))
+        .whenComplete((_, _) -> writeBytes.release(write.collection(), bytes))
         .thenApply(change -> new CellProtocol.Saved(change, home));
   }
 

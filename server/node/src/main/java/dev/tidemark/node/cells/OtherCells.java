@@ -135,18 +135,39 @@ final class OtherCells {
 
   CompletableFuture<CellProtocol.Saved> write(
       Home home, String collection, String key, Lines rows, WriteToken token) {
-    return race(
+    return change(
         home,
         CellProtocol.WRITE,
         new CellProtocol.Write(meant(home.cell()), collection, key, token, rows),
-        WRITE_HEDGE_MS + rows.body().length / WRITE_BYTES_PER_MS,
-        WRITE_TIMEOUT_MS);
+        WRITE_HEDGE_MS + rows.body().length / WRITE_BYTES_PER_MS);
   }
 
   CompletableFuture<CellProtocol.Saved> submit(
       Home home, String collection, Submission change, WriteToken token) {
     var submit = new CellProtocol.Submit(meant(home.cell()), collection, token, change);
-    return race(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS, WRITE_TIMEOUT_MS);
+    return change(home, CellProtocol.SUBMIT, submit, 5 * WRITE_HEDGE_MS);
+  }
+
+  /** A node that answers a greeting is awake, and finds its own way round a worker that is not. */
+  private <Q, R> CompletableFuture<R> change(
+      Home home, Method<Q, R> method, Q request, long hedgeMs) {
+    var rules =
+        new Race.Rules<R>(
+            address -> wire.call(address, method, request, WRITE_TIMEOUT_MS),
+            new Patience(hedgeMs, 5 * hedgeMs),
+            OtherCells::isAboutTheNode);
+    Race.Probe awake = address -> greet(address, home.cell()).thenApply(_ -> true);
+    return among(home, candidates -> Race.change(wire, peers, candidates, rules, awake));
+  }
+
+  private <R> CompletableFuture<R> among(
+      Home home, Function<List<String>, CompletableFuture<R>> race) {
+    List<String> candidates = candidates(home);
+    return candidates.isEmpty()
+        ? CompletableFuture.failedFuture(
+            new TidemarkException(
+                ErrorCode.UNAVAILABLE, "no query node of cell " + home.cell() + " is known yet"))
+        : race.apply(candidates);
   }
 
   private <Q, R> CompletableFuture<R> race(
@@ -163,19 +184,14 @@ final class OtherCells {
       BiFunction<String, Long, CompletableFuture<R>> call,
       long hedgeMs,
       long timeoutMs) {
-    List<String> candidates = candidates(home);
-    if (candidates.isEmpty()) {
-      return CompletableFuture.failedFuture(
-          new TidemarkException(
-              ErrorCode.UNAVAILABLE, "no query node of cell " + home.cell() + " is known yet"));
-    }
+
     long deadlineMs = wire.nowMs() + timeoutMs;
     var rules =
         new Race.Rules<R>(
             address -> call.apply(address, Math.max(1, deadlineMs - wire.nowMs())),
             new Patience(hedgeMs, timeoutMs / 2),
             code -> isAboutTheNode(code) && wire.nowMs() < deadlineMs);
-    return Race.run(wire, peers, candidates, rules);
+    return among(home, candidates -> Race.run(wire, peers, candidates, rules));
   }
 
   private Addressee meant(String cell) {

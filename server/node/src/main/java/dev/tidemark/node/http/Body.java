@@ -21,7 +21,7 @@ final class Body {
   private final int limit;
   private byte[] bytes = EMPTY;
   private int length;
-  private Runnable releaseParsed = () -> {};
+  private Runnable releaseShare = () -> {};
 
   /**
    * Takes room for all that is declared at once, so half-read bodies cannot block each other. A
@@ -73,7 +73,7 @@ final class Body {
     long parsed = (long) PARSED_OVER_JSON * length;
     boolean taken = room.tryTake(collection, parsed);
     if (taken) {
-      releaseParsed = () -> room.release(collection, parsed);
+      releaseShare = () -> room.release(collection, parsed);
     }
     return taken;
   }
@@ -82,6 +82,16 @@ final class Body {
   boolean mentions(String text) {
     return length <= OVERHEAD
         && new String(bytes, 0, length, StandardCharsets.ISO_8859_1).contains(text);
+  }
+
+  /** Counts a write against its collection's share, until {@link #release}, if there is any. */
+  boolean takeRelayed(Shares room, String collection) {
+    long bytes = OVERHEAD + length;
+    boolean taken = room.tryTakeOrFirst(collection, bytes);
+    if (taken) {
+      releaseShare = () -> room.release(collection, bytes);
+    }
+    return taken;
   }
 
   /** Hands the bytes over. Their room stays taken until {@link #release}. */
@@ -93,8 +103,8 @@ final class Body {
 
   void release() {
     share.release();
-    releaseParsed.run();
-    releaseParsed = () -> {};
+    releaseShare.run();
+    releaseShare = () -> {};
     bytes = EMPTY;
   }
 }

@@ -33,6 +33,7 @@ final class HttpAdmission {
   private final Room writes;
   private final Room others;
   private final Room replies;
+  private final Shares relayedWrites;
   private final Shares parsedSearches = new Shares(OTHERS_BYTES);
 
   HttpAdmission(
@@ -46,6 +47,7 @@ final class HttpAdmission {
     this.browserGuard = browserGuard;
     this.tokens = tokens;
     this.writes = Room.forRequests(Math.min(WRITES_BYTES, heapBytes / 8));
+    this.relayedWrites = new Shares(Math.min(WRITES_BYTES, heapBytes / 8));
     this.others = Room.forRequests(Math.min(OTHERS_BYTES, heapBytes / 8));
     this.replies = Room.forReplies(Math.min(REPLIES_BYTES, heapBytes / 8));
   }
@@ -119,6 +121,11 @@ final class HttpAdmission {
   private static String[] segments(HttpRequest head) {
     int query = head.uri().indexOf('?');
     return Endpoint.segments(query < 0 ? head.uri() : head.uri().substring(0, query));
+  }
+
+  /** Keeps a collection whose writes wait from filling the room of all writes. */
+  Shares relayedWrites() {
+    return relayedWrites;
   }
 
   Shares parsedSearches() {

@@ -256,6 +256,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void handle(
       ChannelHandlerContext context, Exchange current, HttpAdmission.Admitted admitted) {
     current.handling = true;
+    if (admitted.endpoint().saves()
+        && !admitted
+            .body()
+            .takeRelayed(admission.relayedWrites(), admitted.variables().getFirst())) {
+      String why = "too many writes to this collection are under way on this node";
+      answer(context, current, null, new TidemarkException(ErrorCode.OVERLOADED, why));
+      return;
+    }
     if (admitted.endpoint().access() != Access.SEARCH) {
       run(context, current, admitted, 0);
       return;

@@ -8,12 +8,15 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call that any of several processes can answer. The next is asked when the last refuses or is
@@ -31,7 +34,14 @@ public final class Race<T> {
       Patience patience,
       Predicate<ErrorCode> elsewhere) {}
 
+  /** Asks whether a candidate that has yet to answer is merely busy. */
+  public interface Probe {
+    CompletableFuture<Boolean> isBusy(String candidate);
+  }
+
   private static final int MAX_ATTEMPTS = 4;
+  private static final TidemarkException CALLED_OFF =
+      new TidemarkException(ErrorCode.UNAVAILABLE, "called off");
 
   private final Wire wire;
   private final Peers peers;
@@ -43,7 +53,16 @@ public final class Race<T> {
   /** Attempts under way. The race is lost only when the last one fails. */
   private final AtomicInteger running = new AtomicInteger();
 
-  private Race(Wire wire, Peers peers, List<String> candidates, Rules<T> rules) {
+  private final Queue<CompletableFuture<T>> attempts = new ConcurrentLinkedQueue<>();
+
+  /** Only a call that changes something has one. */
+  private final @Nullable Probe probe;
+
+  private volatile boolean inDoubt;
+
+  private Race(
+      Wire wire, Peers peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
+    this.probe = probe;
     this.wire = wire;
     this.peers = peers;
     this.candidates = candidates;
@@ -53,15 +72,41 @@ public final class Race<T> {
   /** Tries the responsive candidates first, and otherwise keeps their order. There must be one. */
   public static <T> CompletableFuture<T> run(
       Wire wire, Peers peers, List<String> candidates, Rules<T> rules) {
+    return start(wire, peers, candidates, rules, null);
+  }
+
+  /**
+   * Like {@link #run}, for a call that changes something. Such calls come too seldom for a silence
+   * to mean much, and a second attempt doubles the work, so a slow candidate is probed first. The
+   * attempts that lose are called off, and so are all if the race's own future is failed. Its
+   * refusal says so if any attempt may yet take effect.
+   */
+  public static <T> CompletableFuture<T> change(
+      Wire wire, Peers peers, List<String> candidates, Rules<T> rules, Probe probe) {
+    return start(wire, peers, candidates, rules, probe);
+  }
+
+  private static <T> CompletableFuture<T> start(
+      Wire wire, Peers peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
     long nowMs = wire.nowMs();
     var ordered = new ArrayList<String>();
     var avoided = new ArrayList<String>(0);
     candidates.forEach(id -> (peers.get(id).avoided(nowMs) ? avoided : ordered).add(id));
     ordered.addAll(avoided);
     var race =
-        new Race<>(wire, peers, ordered.subList(0, Math.min(ordered.size(), MAX_ATTEMPTS)), rules);
+        new Race<>(
+            wire, peers, ordered.subList(0, Math.min(ordered.size(), MAX_ATTEMPTS)), rules, probe);
     race.tryNext();
+    var _ = race.result.whenComplete((_, _) -> race.callOff());
     return race.result;
+  }
+
+  private void callOff() {
+    for (CompletableFuture<T> attempt : attempts) {
+      if (probe != null && !attempt.isDone()) {
+        attempt.completeExceptionally(CALLED_OFF);
+      }
+    }
   }
 
   private void tryNext() {
@@ -74,40 +119,63 @@ public final class Race<T> {
     long sentAtMs = wire.nowMs();
     peer.asked(sentAtMs);
     CompletableFuture<T> call = rules.call().apply(candidates.get(attempt));
-    hedgeLater(call, peer, sentAtMs);
+    attempts.add(call);
+    hedgeLater(call, candidates.get(attempt), sentAtMs);
     var _ =
         call.whenComplete(
             (answer, failure) -> {
               if (failure == null) {
                 rules.patience().answered(peer, 0, sentAtMs, wire.nowMs());
                 result.complete(answer);
-              } else {
+              } else if (!CALLED_OFF.equals(failure)) {
                 failed(peer, Failures.refusal(failure));
               }
             });
   }
 
-  private void hedgeLater(CompletableFuture<T> call, Peers.Peer peer, long sentAtMs) {
+  private void hedgeLater(CompletableFuture<T> call, String candidate, long sentAtMs) {
+    long promptMs = rules.patience().promptMs();
     Runnable check =
         () -> {
-          if (rules.patience().isOver(peer, sentAtMs, wire.nowMs())) {
+          if (rules.patience().isOver(peers.get(candidate), sentAtMs, wire.nowMs())) {
             tryNext();
           } else {
-            hedgeLater(call, peer, sentAtMs);
+            probe(candidate);
+            hedgeLater(call, candidate, sentAtMs);
           }
         };
     Future<?> hedge =
-        wire.eventLoop().schedule(check, rules.patience().promptMs(), TimeUnit.MILLISECONDS);
+        wire.eventLoop()
+            .schedule(check, probe == null ? promptMs : (promptMs + 1) / 2, TimeUnit.MILLISECONDS);
     var _ = call.whenComplete((_, _) -> hedge.cancel(false));
+  }
+
+  private void probe(String candidate) {
+    if (probe != null) {
+      long askedAtMs = wire.nowMs();
+      var _ =
+          probe
+              .isBusy(candidate)
+              .thenAccept(
+                  busy -> {
+                    if (busy) {
+                      rules.patience().answered(peers.get(candidate), 0, askedAtMs, wire.nowMs());
+                    }
+                  });
+    }
   }
 
   private void failed(Peers.Peer peer, TidemarkException refusal) {
     peer.failed(refusal.code(), wire.nowMs());
+    if (probe != null && refusal.code().leavesDoubt()) {
+      inDoubt = true;
+    }
     if (rules.elsewhere().test(refusal.code())) {
       tryNext();
     }
     if (running.decrementAndGet() == 0 || refusal.code().httpStatus() < 429) {
-      result.completeExceptionally(refusal);
+      boolean saysTooMuch = inDoubt && refusal.code().retryable() && !refusal.code().leavesDoubt();
+      result.completeExceptionally(saysTooMuch ? refusal.inDoubt() : refusal);
     }
   }
 }

@@ -11,18 +11,27 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Hands writes to workers. Every write has a key, so one that reaches two is saved once. */
+/**
+ * Hands writes to workers. One goes to a second worker only if the first has failed or is stuck,
+ * and its key then saves it once. A refusal for load goes to the client, which alone retries those.
+ */
 public final class WriteRelay {
   private static final long TIMEOUT_MS = 120_000;
   private static final long HEDGE_MS = 1_000;
+
+  /** A worker that is getting answers from the catalog is given this many times as long. */
+  private static final int BUSY_PATIENCE = 10;
 
   /** A worker builds at least this much a millisecond, so a large body is given longer. */
   private static final long BYTES_PER_MS = 500;
@@ -30,6 +39,9 @@ public final class WriteRelay {
   /** What a trace says of a write before it is relayed. */
   private record Received(String collection, int bytes, long micros) {}
 
+  private record Probed(long atMs, CompletableFuture<Boolean> busy) {}
+
+  private final Map<String, Probed> probes = new ConcurrentHashMap<>();
   private final Wire wire;
   private final Directory directory;
   private final TraceNotebook traces;
@@ -92,15 +104,36 @@ public final class WriteRelay {
         new Race.Rules<Long>(
             worker -> {
               long sentAt = TraceNotes.nowMicros();
-              return wire.call(worker, method, request, TIMEOUT_MS)
-                  .thenApply(reply -> note(received, firstAt, sentAt, reply));
+              return Outcomes.map(
+                  wire.call(worker, method, request, TIMEOUT_MS),
+                  reply -> note(received, firstAt, sentAt, reply));
             },
-            new Patience(hedgeMs, hedgeMs),
-            code ->
-                code == ErrorCode.UNAVAILABLE
-                    || code == ErrorCode.OVERLOADED
-                    || code == ErrorCode.INTERNAL);
-    return Race.run(wire, workers, order, rules);
+            new Patience(hedgeMs, BUSY_PATIENCE * hedgeMs),
+            ErrorCode::leavesDoubt);
+    // A write that is uploaded may be stuck on the store, of which a probe says nothing.
+    boolean logged = received.bytes() > 0 && received.bytes() <= Sealer.SMALL_BYTES;
+    return Race.change(
+        wire,
+        workers,
+        order,
+        rules,
+        logged ? this::isBusy : _ -> CompletableFuture.completedFuture(false));
+  }
+
+  /** All the writes that wait for one worker share a probe. */
+  private CompletableFuture<Boolean> isBusy(String worker) {
+    long nowMs = wire.nowMs();
+    Probed last = probes.get(worker);
+    if (last == null || nowMs - last.atMs() >= HEDGE_MS / 4) {
+      probes.values().removeIf(each -> nowMs - each.atMs() >= HEDGE_MS);
+      last =
+          new Probed(
+              nowMs,
+              wire.call(worker, WorkerProtocol.STALLED_MS, true, HEDGE_MS)
+                  .thenApply(stalledMs -> stalledMs < HEDGE_MS / 4));
+      probes.put(worker, last);
+    }
+    return last.busy();
   }
 
   private long note(Received write, long firstAt, long sentAt, WorkerProtocol.Sealed reply) {

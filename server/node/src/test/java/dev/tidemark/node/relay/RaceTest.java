@@ -7,6 +7,7 @@ import dev.tidemark.core.entry.Patience;
 import dev.tidemark.core.entry.Peers;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -74,5 +76,36 @@ class RaceTest {
     assertThat(List.of(asked.take(), asked.take())).containsExactlyInAnyOrder("a", "b");
     replies.get("a").complete("from a");
     assertThat(result.join()).isEqualTo("from a");
+  }
+
+  private CompletableFuture<String> change(long hedgeMs, Race.Probe probe) {
+    Function<String, CompletableFuture<String>> call =
+        id -> {
+          asked.add(id);
+          return replies.get(id);
+        };
+    var rules = new Race.Rules<>(call, new Patience(hedgeMs, NEVER_MS), ErrorCode::leavesDoubt);
+    return Race.change(wire, new Peers(), List.of("a", "b"), rules, probe);
+  }
+
+  @Test
+  void aChangeStaysWithACandidateForAsLongAsThatIsOnlyBusy() throws InterruptedException {
+    var probes = new AtomicInteger();
+    var result = change(400, _ -> CompletableFuture.completedFuture(probes.incrementAndGet() < 4));
+
+    assertThat(List.of(asked.take(), asked.take())).containsExactly("a", "b");
+    assertThat(probes).hasValueGreaterThanOrEqualTo(4);
+    replies.get("b").complete("from b");
+    assertThat(result.join()).isEqualTo("from b");
+    assertThatThrownBy(replies.get("a")::join).hasMessageContaining("called off");
+  }
+
+  @Test
+  void aChangeThatMayHaveTakenEffectIsNotRefusedAsOverloaded() {
+    var result = change(NEVER_MS, _ -> new CompletableFuture<>());
+    refuse("a", ErrorCode.TIMEOUT);
+    refuse("b", ErrorCode.OVERLOADED);
+
+    assertThat(Failures.refusal(result.exceptionNow()).code()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 }

@@ -6,7 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +38,7 @@ public final class Connection {
 
   // Confined to the event loop.
   private final PendingCalls pending = new PendingCalls(this);
-  private int serving;
+  private final Map<Integer, Requester> serving = new HashMap<>();
   private final Liveness liveness = new Liveness();
   private long saidCluster;
 
@@ -131,7 +134,7 @@ public final class Connection {
     boolean accepted =
         onLoop(
             () -> {
-              pending.add(number, method.reply(), reply, timeoutMs);
+              pending.add(number, method, reply, timeoutMs);
               write(frame);
               failPendingIfEnded();
             });
@@ -214,10 +217,18 @@ public final class Connection {
       case ACKNOWLEDGEMENT -> postEmpty(Frame.ACKNOWLEDGEMENT);
       case NOTHING -> {}
     }
+    pending.remind();
   }
 
   private void postEmpty(byte kind) {
-    post(kind, 0, 0, Codec.BYTES, new byte[0]);
+    postAbout(kind, 0);
+  }
+
+  /** Sends a frame that has no payload, about the request of that number. */
+  void postAbout(byte kind, int number) {
+    if (!isClosed()) {
+      post(kind, 0, number, Codec.BYTES, new byte[0]);
+    }
   }
 
   void received(byte kind, int id, int number, ByteBuf payload) {
@@ -232,6 +243,14 @@ public final class Connection {
       case Frame.REFUSAL -> {
         Frame.Refusal refusal = Frame.REFUSAL_CODEC.read(payload);
         pending.fail(number, refusal.toException());
+      }
+      case Frame.CALL_OFF -> Optional.ofNullable(serving.get(number)).ifPresent(Requester::callOff);
+      case Frame.REMINDER -> {
+        if (!serving.containsKey(number)) {
+          refuse(
+              number,
+              new TidemarkException(ErrorCode.TIMEOUT, "a call to " + self.id() + " was lost"));
+        }
       }
       default -> {}
     }
@@ -253,24 +272,25 @@ public final class Connection {
               ErrorCode.METHOD_NOT_ALLOWED, "this process does not serve method " + id));
       return;
     }
-    if (serving >= MAX_IN_FLIGHT) {
+    if (serving.size() >= MAX_IN_FLIGHT) {
       refuse(number, overloaded());
       return;
     }
+    var requester = new Requester(this);
     CompletableFuture<R> answer;
     try {
-      answer = served.handler().apply(this, served.method().request().read(payload));
+      answer = served.handler().apply(requester, served.method().request().read(payload));
     } catch (RuntimeException e) {
       refuse(number, e);
       return;
     }
-    serving++;
+    serving.put(number, requester);
     var _ =
         answer.whenComplete(
             (value, failure) ->
                 onLoop(
                     () -> {
-                      serving--;
+                      serving.remove(number);
                       if (failure == null) {
                         reply(number, served.method().reply(), value);
                       } else {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatorProtocol {
   static final Topic<ToPeer> TO_PEER = Topic.cbor(1, ToPeer.class);
   static final Topic<FromPeer> FROM_PEER = Topic.cbor(2, FromPeer.class);
-  static final Method<Call<?>, byte[]> CALL = new Method<>(3, Codec.cbor(Call.class), Codec.BYTES);
+  static final Method<Call<?>, byte[]> CALL =
+      new Method<Call<?>, byte[]>(3, Codec.cbor(Call.class), Codec.BYTES).asWatched();
 
   static final Topic<Members> MEMBERS = Topic.cbor(4, Members.class);
 

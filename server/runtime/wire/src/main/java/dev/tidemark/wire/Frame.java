@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frame {
   /** Rises when a release can no longer talk to the one before. */
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
 
   static final int MAX_BYTES = 128 << 20;
   static final int LENGTH_BYTES = 4;
@@ -26,6 +26,12 @@ final class Frame {
   static final byte REPLY = 4;
   static final byte REFUSAL = 5;
   static final byte ACKNOWLEDGEMENT = 6;
+
+  /** Nobody waits for the reply to this request any more. */
+  static final byte CALL_OFF = 7;
+
+  /** The reply to this request is still awaited. If it is not being served, it is refused. */
+  static final byte REMINDER = 8;
 
   static final Codec<Hello> HELLO_CODEC = Codec.cbor(Hello.class);
   static final Codec<Refusal> REFUSAL_CODEC = Codec.cbor(Refusal.class);

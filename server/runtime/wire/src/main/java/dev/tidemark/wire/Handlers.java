@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 public final class Handlers {
   /** A method and what answers it. */
   record Served<Q, R>(
-      Method<Q, R> method, BiFunction<Connection, Q, CompletableFuture<R>> handler) {}
+      Method<Q, R> method, BiFunction<Requester, Q, CompletableFuture<R>> handler) {}
 
   final Map<Integer, Served<?, ?>> methods = new HashMap<>();
   final Map<Integer, BiConsumer<Connection, ByteBuf>> topics = new HashMap<>();
@@ -34,6 +34,12 @@ public final class Handlers {
    */
   public <Q, R> Handlers serve(
       Method<Q, R> method, BiFunction<Connection, Q, CompletableFuture<R>> handler) {
+    return serveWhileWanted(method, (from, request) -> handler.apply(from.connection(), request));
+  }
+
+  /** Like {@link #serve}, for a handler that drops its work once the caller has gone. */
+  public <Q, R> Handlers serveWhileWanted(
+      Method<Q, R> method, BiFunction<Requester, Q, CompletableFuture<R>> handler) {
     register(methods, method.id(), new Served<>(method, handler));
     return this;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -12,21 +13,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Calls to the leading coordinator, each made again across failovers until it is answered. */
+/**
+ * Calls to the leading coordinator. One is sent again when the leader changes, when it was lost, or
+ * when the leader cannot take it yet. It is not sent again for being slow, and a refusal for load
+ * goes to its caller.
+ */
 final class LeaderCalls {
   private static final int MAX_CALLS = 8192;
-  private static final long RETRY_MS = 50;
-
-  /** How long the first attempt may take. Each one that times out doubles it. */
-  private static final long FIRST_ATTEMPT_MS = 2_000;
+  private static final long FIRST_PAUSE_MS = 50;
+  private static final long LONGEST_PAUSE_MS = 400;
 
   private final EventLoop loop;
   private final Supplier<@Nullable Connection> leader;
-  private final AtomicInteger callCount = new AtomicInteger();
+  private final Shares places = new Shares(MAX_CALLS);
+
+  /** Since when calls have waited with none answered, or null. */
+  private volatile @Nullable Long waitingSinceNanos;
 
   /** Confined to the event loop, as is every method but {@link #call}. */
   private final Set<Retried<?>> calls = new LinkedHashSet<>();
@@ -38,12 +43,11 @@ final class LeaderCalls {
 
   /** See {@link CoordinatorLink#call(Call, long, Runnable)}. */
   <R> CompletableFuture<R> call(Call<R> call, long timeoutMs, Runnable inDoubt) {
-    if (callCount.get() >= MAX_CALLS) {
+    if (!places.tryTake(Call.collectionOf(call), 1)) {
       return CompletableFuture.failedFuture(
           new TidemarkException(ErrorCode.OVERLOADED, "too many calls await the coordinator"));
     }
     var retried = new Retried<>(call, inDoubt);
-    callCount.incrementAndGet();
     if (loop.inEventLoop()) {
       retried.start(timeoutMs);
     } else {
@@ -54,6 +58,12 @@ final class LeaderCalls {
       }
     }
     return retried.result;
+  }
+
+  /** For how long calls have waited with none answered. Any thread may ask. */
+  long stalledMs() {
+    Long since = waitingSinceNanos;
+    return since == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since);
   }
 
   void leaderChanged() {
@@ -68,14 +78,16 @@ final class LeaderCalls {
     return new TidemarkException(ErrorCode.UNAVAILABLE, "the process is stopping");
   }
 
-  /** One call and its attempts. Any attempt's answer counts, but only the latest is retried. */
+  /** One call and its attempts. Only the latest is listened to. */
   private final class Retried<R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final Call<R> call;
     private final Runnable inDoubt;
     private @Nullable Future<?> deadline;
     private int attempts;
-    private long attemptMs = FIRST_ATTEMPT_MS;
+    private long timeoutMs;
+    private long pauseMs = FIRST_PAUSE_MS;
+    private @Nullable CompletableFuture<byte[]> latest;
     private String obstacle = "no coordinator leads";
 
     Retried(Call<R> call, Runnable inDoubt) {
@@ -84,6 +96,10 @@ final class LeaderCalls {
     }
 
     void start(long timeoutMs) {
+      this.timeoutMs = timeoutMs;
+      if (calls.isEmpty()) {
+        waitingSinceNanos = System.nanoTime();
+      }
       calls.add(this);
       deadline =
           loop.schedule(
@@ -94,7 +110,17 @@ final class LeaderCalls {
                           "the catalog did not answer in " + timeoutMs + " ms: " + obstacle)),
               timeoutMs,
               TimeUnit.MILLISECONDS);
+      var _ = result.whenComplete((_, _) -> forgetIfCalledOff());
       attempt();
+    }
+
+    /** Its caller may fail the result, from any thread, and the call is then not sent any more. */
+    private void forgetIfCalledOff() {
+      if (!loop.inEventLoop()) {
+        loop.execute(this::forgetIfCalledOff);
+      } else if (finish() && attempts > 0) {
+        inDoubt.run();
+      }
     }
 
     /** Sends the call, unless it has to wait for a leader to announce itself. */
@@ -108,35 +134,41 @@ final class LeaderCalls {
       }
       int attempt = ++attempts;
       obstacle = known.peer() + " is silent";
+      callOff();
+      latest = known.call(CoordinatorProtocol.CALL, call, timeoutMs);
       var _ =
-          known
-              .call(CoordinatorProtocol.CALL, call, attemptMs)
+          latest
               .thenApply(reply -> Cbor.read(reply, call.replyType()))
               .whenComplete(
                   (reply, failure) -> {
                     if (failure != null) {
                       failed(attempt, Failures.refusal(failure));
-                    } else if (finish()) {
+                    } else if (answered()) {
                       result.complete(reply);
                     }
                   });
     }
 
     private void failed(int attempt, TidemarkException refusal) {
+      if (attempt != attempts || !calls.contains(this)) {
+        return;
+      }
       switch (refusal.code()) {
         case NOT_LEADER, UNAVAILABLE, TIMEOUT -> {
-          if (attempt == attempts) {
-            obstacle = refusal.getMessage();
-            attemptMs *= refusal.code() == ErrorCode.TIMEOUT ? 2 : 1;
-            var _ = loop.schedule(() -> retry(attempt), RETRY_MS, TimeUnit.MILLISECONDS);
-          }
+          obstacle = refusal.getMessage();
+          var _ = loop.schedule(() -> retry(attempt), pauseMs, TimeUnit.MILLISECONDS);
+          pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
         }
         case INTERNAL -> giveUp(refusal);
-        default -> {
-          if (finish()) {
-            result.completeExceptionally(refusal);
-          }
-        }
+        // A full queue has not looked at the catalog, and cannot speak for an earlier attempt.
+        case OVERLOADED -> refuse(attempts == 1 ? refusal : refusal.inDoubt());
+        default -> refuse(refusal);
+      }
+    }
+
+    private void refuse(TidemarkException refusal) {
+      if (answered()) {
+        result.completeExceptionally(refusal);
       }
     }
 
@@ -157,13 +189,28 @@ final class LeaderCalls {
       }
     }
 
+    private boolean answered() {
+      waitingSinceNanos = calls.isEmpty() ? null : System.nanoTime();
+      return finish();
+    }
+
     private boolean finish() {
       if (!calls.remove(this)) {
         return false;
       }
-      callCount.decrementAndGet();
+      if (calls.isEmpty()) {
+        waitingSinceNanos = null;
+      }
+      places.release(Call.collectionOf(call), 1);
       Objects.requireNonNull(deadline).cancel(false);
+      callOff();
       return true;
+    }
+
+    private void callOff() {
+      if (latest != null && !latest.isDone()) {
+        latest.completeExceptionally(new TidemarkException(ErrorCode.UNAVAILABLE, "called off"));
+      }
     }
   }
 }

@@ -4,9 +4,20 @@ package dev.tidemark.wire;
  * A request with a reply.
  *
  * @param id names it in frames. Coordinators use 1 to 19, workers 20 to 39, query nodes 40 to 79.
+ * @param watched whether the caller keeps in touch with a request that it has sent: see {@link
+ *     Requester}
  */
-public record Method<Q, R>(int id, Codec<Q> request, Codec<R> reply) {
+public record Method<Q, R>(int id, Codec<Q> request, Codec<R> reply, boolean watched) {
+  public Method(int id, Codec<Q> request, Codec<R> reply) {
+    this(id, request, reply, false);
+  }
+
   public static <Q, R> Method<Q, R> cbor(int id, Class<Q> request, Class<R> reply) {
     return new Method<>(id, Codec.cbor(request), Codec.cbor(reply));
+  }
+
+  /** For requests that may wait long, and are too dear to send or carry out needlessly. */
+  public Method<Q, R> asWatched() {
+    return new Method<>(id, request, reply, true);
   }
 }

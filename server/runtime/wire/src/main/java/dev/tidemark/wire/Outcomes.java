@@ -3,6 +3,7 @@ package dev.tidemark.wire;
 import dev.tidemark.core.write.Outcome;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Joins the futures of the processes to the callbacks of the core, which has no futures. */
@@ -13,6 +14,19 @@ public final class Outcomes {
   public static <T> CompletableFuture<T> future(Consumer<Outcome<T>> step) {
     var result = new CompletableFuture<T>();
     step.accept(new Outcome<>(result::complete, result::completeExceptionally));
+    return result;
+  }
+
+  /** Like {@code thenApply}, but whoever fails the result has failed {@code call} too. */
+  public static <T, R> CompletableFuture<R> map(CompletableFuture<T> call, Function<T, R> mapping) {
+    CompletableFuture<R> result = call.thenApply(mapping);
+    var _ =
+        result.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                call.completeExceptionally(failure);
+              }
+            });
     return result;
   }
 

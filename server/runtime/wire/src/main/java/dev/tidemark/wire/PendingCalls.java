@@ -21,10 +21,15 @@ final class PendingCalls {
   /** Calls that time out one after another cost a scan at most this often. */
   private static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  record Pending<R>(Codec<R> codec, CompletableFuture<R> reply, long timeoutMs, long dueNanos) {
+  record Pending<R>(
+      Method<?, R> method, CompletableFuture<R> reply, long timeoutMs, long dueNanos) {
+    long waitedMs(long nowNanos) {
+      return timeoutMs - TimeUnit.NANOSECONDS.toMillis(dueNanos - nowNanos);
+    }
+
     void complete(ByteBuf payload) {
       try {
-        reply.complete(codec.read(payload));
+        reply.complete(method.reply().read(payload));
       } catch (RuntimeException e) {
         reply.completeExceptionally(e);
       }
@@ -51,10 +56,32 @@ final class PendingCalls {
     return count.get();
   }
 
-  <R> void add(int number, Codec<R> codec, CompletableFuture<R> reply, long timeoutMs) {
+  <R> void add(int number, Method<?, R> method, CompletableFuture<R> reply, long timeoutMs) {
     long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    calls.put(number, new Pending<>(codec, reply, timeoutMs, dueNanos));
+    calls.put(number, new Pending<>(method, reply, timeoutMs, dueNanos));
     wakeBy(dueNanos);
+    if (method.watched()) {
+      var _ =
+          reply.whenComplete(
+              (_, _) -> connection.onLoop(() -> settle(number, call -> callOff(number, call))));
+    }
+  }
+
+  private void callOff(int number, Pending<?> call) {
+    if (call.method().watched()) {
+      connection.postAbout(Frame.CALL_OFF, number);
+    }
+  }
+
+  /** To be called at each pulse. */
+  void remind() {
+    long now = System.nanoTime();
+    calls.entrySet().stream()
+        .filter(each -> each.getValue().method().watched())
+        .filter(each -> each.getValue().waitedMs(now) >= Liveness.PULSE_MS / 2)
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(number -> connection.postAbout(Frame.REMINDER, number));
   }
 
   void complete(int number, ByteBuf payload) {
@@ -101,6 +128,7 @@ final class PendingCalls {
             (number, call) -> {
               if (call.dueNanos() - now <= 0) {
                 String why = connection.peer() + " did not answer in " + call.timeoutMs() + " ms";
+                callOff(number, call);
                 fail(number, new TidemarkException(ErrorCode.TIMEOUT, why));
               }
             });

@@ -43,6 +43,14 @@ public final class Wire implements AutoCloseable {
   public static final long NO_CLUSTER = 0;
 
   private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+  /**
+   * How long the peer's kernel may leave bytes unacknowledged. TCP doubles its pause at each loss,
+   * so a connection that outlived a cut would stay silent for as long again after it had healed. A
+   * fresh one gets through within a second. A process that is only paused still acknowledges.
+   */
+  private static final int UNACKNOWLEDGED_MS = 2_500;
+
   private static final Handlers NO_HANDLERS = new Handlers();
 
   private final Identity self;
@@ -279,6 +287,9 @@ public final class Wire implements AutoCloseable {
 
   private Connection attach(Channel channel, String address, Handlers handlers) {
     var connection = new Connection(channel, address, self, handlers, faults);
+    if (channel instanceof EpollSocketChannel socket) {
+      socket.config().setTcpUserTimeout(UNACKNOWLEDGED_MS);
+    }
     Pipeline.install(channel, connection, faults);
     return connection;
   }

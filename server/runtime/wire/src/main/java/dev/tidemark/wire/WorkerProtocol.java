@@ -10,11 +10,17 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerProtocol {
   /** Parses, builds, uploads and submits a batch of rows. */
   public static final Method<Seal, Sealed> SEAL =
-      new Method<>(20, WriteCodecs.SEAL, WriteCodecs.SEALED);
+      new Method<>(20, WriteCodecs.SEAL, WriteCodecs.SEALED).asWatched();
 
   /** Verifies the objects that a user's pipeline built, and submits its change. */
   public static final Method<External, Sealed> SUBMIT =
-      Method.cbor(21, External.class, Sealed.class);
+      Method.cbor(21, External.class, Sealed.class).asWatched();
+
+  /**
+   * Takes any value, and answers with {@link CoordinatorLink#stalledMs}. That tells a worker that
+   * is busy from one that is stuck.
+   */
+  public static final Method<Boolean, Long> STALLED_MS = Method.cbor(28, Boolean.class, Long.class);
 
   /**
    * A batch of rows.

@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -83,6 +84,28 @@ class CoordinatorLinkTest {
         ErrorCode.UNAVAILABLE,
         "no coordinator leads");
     assertThat(doubted).isFalse();
+  }
+
+  @Test
+  void aCallWhoseCallerHasGoneIsNotSentToTheNextLeader() throws Exception {
+    link.call(CONFIRM, PATIENCE_MS).cancel(false);
+    var later = link.call(new Call.Confirm(List.of()), PATIENCE_MS);
+    a.lead(1);
+
+    next(a.calls).complete(CONFIRMED);
+    assertThat(later.join()).isEqualTo(CONFIRMED);
+    assertThat(a.calls).isEmpty();
+  }
+
+  @Test
+  void aCollectionWhoseCallsWaitLeavesRoomForTheOthers() {
+    List<CompletableFuture<?>> flood =
+        Stream.<CompletableFuture<?>>generate(() -> link.call(new Call.Status("hot"), PATIENCE_MS))
+            .limit(10_000)
+            .toList();
+
+    assertRefused(flood.getLast(), ErrorCode.OVERLOADED, "too many calls");
+    assertThat(link.call(new Call.Status("other"), PATIENCE_MS)).isNotDone();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static dev.tidemark.wire.Processes.next;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -206,5 +208,49 @@ class WireTest {
     assertThat(List.of(next(plans), next(plans))).endsWith(FaultPlan.NONE);
     assertThat(faulty.call(address, GREET, "healed", PATIENCE_MS).join()).isEqualTo("healed");
     assertThat(faulty.nowMs()).isGreaterThan(3_600_000);
+  }
+
+  @Test
+  void aWatchedCallThatIsSlowIsServedOnceAndCanBeCalledOff() throws Exception {
+    var requesters = new LinkedBlockingQueue<Requester>();
+    Handlers slow =
+        new Handlers()
+            .serveWhileWanted(
+                GREET,
+                (from, _) -> {
+                  requesters.add(from);
+                  return new CompletableFuture<>();
+                });
+    String address = server.listen(ANY_PORT, slow);
+    var awaited = client.call(address, GREET.asWatched(), "", PATIENCE_MS);
+    Requester first = next(requesters);
+
+    assertRefused(
+        client.call(address, GREET.asWatched(), "", 1_600), ErrorCode.TIMEOUT, "did not answer");
+    await().until(next(requesters)::hasGone);
+    assertThat(awaited).isNotDone();
+    assertThat(first.hasGone()).isFalse();
+
+    awaited.cancel(false);
+    await().until(first::hasGone);
+  }
+
+  @Test
+  void aWatchedCallWhoseReplyWasLostDoesNotWaitForItsTimeout() {
+    Handlers forgetful =
+        new Handlers()
+            .serve(
+                GREET,
+                (from, _) -> {
+                  server
+                      .faults()
+                      .set(new FaultPlan(Set.of("*"), Set.of(), Map.of(), 0, "", Map.of()));
+                  from.eventLoop().execute(() -> server.faults().set(FaultPlan.NONE));
+                  return completedFuture("unheard");
+                });
+    String address = server.listen(ANY_PORT, forgetful);
+
+    assertRefused(
+        client.call(address, GREET.asWatched(), "", PATIENCE_MS), ErrorCode.TIMEOUT, "was lost");
   }
 }
