@@ -1,6 +1,6 @@
 package dev.tidemark.cli.imports;
 
-import dev.tidemark.api.Checks;
+import java.util.regex.Pattern;
 import dev.tidemark.api.Json;
 import java.math.BigDecimal;
 import java.util.List;
@@ -11,36 +11,35 @@ import tools.jackson.core.JacksonException;
 /**
  * A value of a table or a feed, whose type only its field can tell.
  *
- * @param mark the file's decimal mark, if the user has named it
  * @param semicolons whether the file has semicolons, as spreadsheets write where the mark is a
  *     comma
  */
-record Cell(String text, @Nullable DecimalMark mark, boolean semicolons) {
+record Cell(String text, boolean semicolons) {
+  private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
+
   /** Another value of the same file. */
   Cell with(String other) {
-    return new Cell(other, mark, semicolons);
+    return new Cell(other, semicolons);
   }
 
-  boolean isNumber() {
-    return DecimalMark.POINT.read(text) != null || DecimalMark.COMMA.read(text) != null;
-  }
-
-  /** Its number, or null if it is none. A number that could be two is refused, never guessed. */
+  /** Its number, or null if it is none. If it {@link #isAmbiguous}, this is one of the two. */
   @Nullable BigDecimal number() {
-    if (mark != null) {
-      return mark.read(text);
-    }
     BigDecimal point = DecimalMark.POINT.read(text);
-    if (point != null && !semicolons && text.indexOf(',') < 0) {
-      return point;
-    }
-    BigDecimal comma = DecimalMark.COMMA.read(text);
-    if (point != null && comma != null && point.compareTo(comma) != 0) {
-      throw Checks.bad(
-          "%s is %s with --decimal point and %s with --decimal comma: say which"
-              .formatted(Checks.quote(text), point.toPlainString(), comma.toPlainString()));
-    }
-    return point != null ? point : comma;
+    return point != null ? point : DecimalMark.COMMA.read(text);
+  }
+
+  /** Whether each decimal mark makes another number of it, as of 1,234. */
+  boolean isAmbiguous() {
+    int mark = text.length() - ".234".length();
+    return mark > 0
+        && (text.charAt(mark) == '.' || text.charAt(mark) == ',')
+        && DecimalMark.COMMA.read(text) != null
+        && DecimalMark.POINT.read(text) != null;
+  }
+
+  /** Whether it is a long number as a spreadsheet saves one, which makes different codes the same. */
+  boolean isRounded() {
+    return text.startsWith("E+", text.length() - "E+12".length()) && ROUNDED.matcher(text).matches();
   }
 
   @Nullable Boolean truth() {

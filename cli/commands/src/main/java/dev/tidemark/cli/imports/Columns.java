@@ -1,5 +1,9 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Limits;
+import dev.tidemark.model.FieldType;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32;
 import dev.tidemark.api.Checks;
 import dev.tidemark.model.Field;
 import java.text.Normalizer;
@@ -21,28 +25,44 @@ final class Columns {
 
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final Pattern EDGES = Pattern.compile("^_|_$");
+  private static final Pattern BAR = Pattern.compile("\\|");
+
+  /** WooCommerce puts a backslash before a comma that is part of a value. */
+  private static final Pattern COMMA = Pattern.compile("(?<!\\\\),");
+
+  private static final Pattern BEFORE_ADDRESS = Pattern.compile(",(?=\\s|https?:)");
   private static final Pattern PLAIN = Pattern.compile("\\p{L}[\\p{L}\\p{M}\\p{N}_.-]*");
 
   /**
    * What one column is for.
    *
    * @param field the name of the field that it fills, or null if it is left out
-   * @param separator what stands between its values, if it has several
+   * @param separator what the user says stands between its values, if anything
+   * @param list whether its name says that a cell has several values
    */
-  record Use(boolean isId, @Nullable String field, @Nullable String separator) {
+  record Use(boolean isId, @Nullable String field, @Nullable String separator, boolean list) {
+    /** The values between the separators of a cell or a string. Any other value stays as it is. */
     @Nullable Object split(@Nullable Object value) {
-      return separator == null ? value : Columns.split(value, separator);
+      if (separator == null) {
+        return list && value instanceof Cell cell ? listIn(cell) : value;
+      }
+      Cell cell = value instanceof String text ? new Cell(text, false) : value instanceof Cell c ? c : null;
+      return cell == null || separator.isEmpty()
+          ? value
+          : cells(cell, Stream.of(cell.text().split(Pattern.quote(separator))));
     }
   }
 
   private final ReadOptions options;
   private final List<String> declared;
+  private final List<String> texts;
   private final Map<String, Use> uses = new HashMap<>();
 
   /** For a collection that has, or will have, at least the {@code declared} fields. */
   Columns(ReadOptions options, List<Field> declared) {
     this.options = options;
     this.declared = declared.stream().map(Field::name).toList();
+    this.texts = declared.stream().filter(field -> field.type() == FieldType.TEXT).map(Field::name).toList();
   }
 
   static String key(String name) {
@@ -50,19 +70,39 @@ final class Columns {
     return EDGES.matcher(words).replaceAll("");
   }
 
-  /** The values between the separators of a cell or a string. Any other value stays as it is. */
-  static @Nullable Object split(@Nullable Object value, String separator) {
-    Cell cell =
-        value instanceof String text
-            ? new Cell(text, null, false)
-            : value instanceof Cell c ? c : null;
-    return cell == null
-        ? value
-        : Stream.of(cell.text().split(Pattern.quote(separator)))
-            .map(String::strip)
-            .filter(part -> !part.isEmpty())
-            .map(cell::with)
-            .toList();
+  private static Object listIn(Cell cell) {
+    String text = cell.text();
+    if (text.startsWith("[")) {
+      return cell;
+    }
+    Pattern separator = text.contains("|") ? BAR : text.contains("://") ? BEFORE_ADDRESS : COMMA;
+    return cells(cell, separator.splitAsStream(text).map(part -> part.replace("\\,", ",")));
+  }
+
+  private static List<Cell> cells(Cell whole, Stream<String> parts) {
+    return parts.map(String::strip).filter(part -> !part.isEmpty()).map(whole::with).toList();
+  }
+
+  /** The name that a column's field gets. It depends on that column alone, so it is the same tomorrow. */
+  static String nameOf(String column) {
+    String name = PLAIN.matcher(column).matches() ? composed(column) : key(column);
+    if (name.isEmpty()) {
+      return "column_" + checksum(column);
+    } else if (name.equals("id") || !Character.isLetter(name.codePointAt(0))) {
+      name = "column_" + name;
+    }
+    if (name.length() <= Limits.MAX_NAME_CHARS) {
+      return name;
+    }
+    String end = "_" + checksum(name);
+    int cut = Limits.MAX_NAME_CHARS - end.length();
+    return name.substring(0, Character.isLowSurrogate(name.charAt(cut)) ? cut - 1 : cut) + end;
+  }
+
+  private static String checksum(String name) {
+    var crc = new CRC32();
+    crc.update(name.getBytes(StandardCharsets.UTF_8));
+    return "%08x".formatted(crc.getValue());
   }
 
   /** Whether {@code name} is a nested object, of which some of {@code names} are keys. */
@@ -83,7 +123,9 @@ final class Columns {
 
   private Use decide(String column) {
     boolean isId = key(column).equals(key(options.id));
-    return new Use(isId, fieldOf(column, isId), settingOf(column, options.split));
+    String field = fieldOf(column, isId);
+    boolean list = field != null && !texts.contains(field) && Meaning.LIST.fits(column);
+    return new Use(isId, field, settingOf(column, options.split), list);
   }
 
   private @Nullable String fieldOf(String column, boolean isId) {
@@ -104,7 +146,7 @@ final class Columns {
         return field;
       }
     }
-    return isId ? null : PLAIN.matcher(column).matches() ? composed(column) : key;
+    return isId ? null : nameOf(column);
   }
 
   private static @Nullable String settingOf(String column, Map<String, String> settings) {

@@ -1,5 +1,7 @@
 package dev.tidemark.cli.imports;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.tidemark.api.Checks;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -28,6 +30,7 @@ final class CsvRows implements RowReader {
   private final ReadOptions options;
   private final Consumer<String> doubts;
   private final Header header;
+  private final List<String> names;
   private final Records records;
   private boolean doubtedQuote;
 
@@ -35,12 +38,7 @@ final class CsvRows implements RowReader {
     this.options = options;
     this.doubts = doubts;
     this.header = readHeader(text, options);
-    var seen = new HashSet<String>();
-    for (String name : header.names()) {
-      if (!name.isEmpty() && !seen.add(name)) {
-        throw new ImportException(header.line(), "two columns are called " + Checks.quote(name));
-      }
-    }
+    this.names = distinct(header.names(), doubts);
     char separator = header.separator();
     this.records =
         separator == '\t' || separator == '|'
@@ -49,7 +47,28 @@ final class CsvRows implements RowReader {
   }
 
   List<String> columns() {
-    return header.names();
+    return names;
+  }
+
+  /** Numbers the columns that would fill one field, as in Image and Image 2. */
+  private static List<String> distinct(List<String> written, Consumer<String> doubts) {
+    Set<String> keys = written.stream().map(Columns::key).collect(Collectors.toSet());
+    var fields = new HashSet<String>();
+    var names = new ArrayList<String>();
+    for (String column : written) {
+      String name = column;
+      if (!column.isEmpty() && !fields.add(Columns.nameOf(column))) {
+        int number = 2;
+        do {
+          name = column + " " + number++;
+        } while (keys.contains(Columns.key(name)) || !fields.add(Columns.nameOf(name)));
+        doubts.accept(
+            "Column %d, %s, has the name of an earlier one, and is read as %s."
+                .formatted(names.size() + 1, Checks.quote(column), Checks.quote(name)));
+      }
+      names.add(name);
+    }
+    return names;
   }
 
   @Override
@@ -80,7 +99,6 @@ final class CsvRows implements RowReader {
   }
 
   private RawRow row(long line, List<String> cells) {
-    List<String> names = header.names();
     var values = new LinkedHashMap<String, @Nullable Object>();
     for (int i = 0; i < Math.max(names.size(), cells.size()); i++) {
       boolean named = i < names.size() && !names.get(i).isEmpty();
@@ -89,12 +107,16 @@ final class CsvRows implements RowReader {
             line,
             "the header has %d columns, and this row has %d".formatted(names.size(), cells.size()));
       } else if (named) {
-        values.put(names.get(i), options.cell(cells.get(i), header.separator() == ';'));
+        values.put(names.get(i), cell(cells.get(i)));
       } else if (i < cells.size() && !cells.get(i).isEmpty()) {
-        values.put("column " + (i + 1), options.cell(cells.get(i), header.separator() == ';'));
+        values.put("column " + (i + 1), cell(cells.get(i)));
       }
     }
     return new RawRow(line, values);
+  }
+
+  private @Nullable Cell cell(String text) {
+    return options.cell(Guards.removed(text), header.separator() == ';');
   }
 
   /** Reads no line past the header, since a stream's next one may be long in coming. */

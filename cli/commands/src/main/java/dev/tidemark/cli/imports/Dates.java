@@ -1,106 +1,207 @@
 package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.DateValue;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.Month;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.TextStyle;
+import java.time.temporal.ChronoField;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dates as spreadsheets and shops write them. Whether the day or the month comes first is never
- * guessed.
+ * Dates as spreadsheets, shops and feeds write them. A pattern cuts one into its parts, and {@code
+ * java.time} reads those. Whether the day or the month comes first is never guessed.
  */
 final class Dates {
-  /** The order of a date with slashes or dashes that ends in its year. */
+  /** The order of a date in numbers that ends in its year. */
   enum Order {
     DMY,
     MDY
   }
 
-  private static final int MAX_CHARS = 48;
-  private static final String TIME =
-      "(?:[T ](?<hour>\\d\\d?)(?<rest>:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?) ?(?<zone>Z|UTC|[-+]\\d\\d:?\\d\\d)?)?";
-  private static final Pattern YEAR_FIRST =
-      Pattern.compile("(?<year>\\d{4})(?<by>[-/])(?<one>\\d\\d?)\\k<by>(?<two>\\d\\d?)" + TIME);
-  private static final Pattern YEAR_LAST =
-      Pattern.compile("(?<one>\\d\\d?)(?<by>[-/.])(?<two>\\d\\d?)\\k<by>(?<year>\\d{4})" + TIME);
+  /** A date in ISO 8601 by each order, or null where that order makes none of it. */
+  record Reading(@Nullable String dayFirst, @Nullable String monthFirst) {
+    @Nullable String in(Order order) {
+      return order == Order.DMY ? dayFirst : monthFirst;
+    }
 
-  private static final Pattern DAY_AND_NAME =
-      Pattern.compile("(\\d\\d?)[ -](\\p{Alpha}{3,9})[ -](\\d{4}.*)");
-  private static final Pattern NAME_AND_DAY =
-      Pattern.compile("(\\p{Alpha}{3,9}) (\\d\\d?), (\\d{4}.*)");
+    boolean isAmbiguous() {
+      return dayFirst != null && monthFirst != null && !dayFirst.equals(monthFirst);
+    }
+
+    /** The order that it proves, as 23/11/2025 does. */
+    @Nullable Order proof() {
+      return dayFirst == null ? Order.MDY : monthFirst == null ? Order.DMY : null;
+    }
+  }
+
+  private static final int MIN_CHARS = 6;
+  private static final int MAX_CHARS = 64;
+
+  private static final Pattern ISO = Pattern.compile("\\d{4}-\\d\\d-\\d\\d([T ]\\d\\d:\\S+)?");
+  private static final Pattern FORM =
+      Pattern.compile(
+          """
+          (?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\.?,?\\h)?
+          (?: (?<one>\\d{4}|\\d\\d?) (?<by>[-/.]) (?<two>\\d\\d?) \\k<by> (?<three>\\d{4}|\\d\\d?)
+            | (?: (?<day>\\d\\d?)(?:st|nd|rd|th|\\.)? [-/\\h] (?:de\\h)? (?<month>\\p{L}{3,10})\\.?
+                | (?<monthAhead>\\p{L}{3,9})\\.? [-\\h] (?<dayBehind>\\d\\d?)(?:st|nd|rd|th)? )
+              ,?[-/\\h] (?:de\\h)? (?<year>\\d{4}|\\d\\d) )
+          (?: (?:T|,?\\h(?:at\\h)?) (?<time>\\d\\d?(?=:|\\h?[ap])(?::\\d\\d){0,2}(?:\\.\\d{1,9})?)
+              (?:\\h?(?<half>[ap])\\.?m\\.?)?
+              \\h? (?<zone>Z|[A-Z]{2,4})? (?<offset>[-+]\\d\\d?(?::?\\d\\d)?)? )?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+  private static final DateTimeFormatter ALL_DAY = timeFormat("H", "");
+  private static final DateTimeFormatter HALF_DAY = timeFormat("h", "a");
+
+  /** Those of RFC 822, which feeds follow, and of central Europe. */
+  private static final Map<String, Integer> ZONE_HOURS =
+      Map.ofEntries(
+          Map.entry("Z", 0), Map.entry("UT", 0), Map.entry("UTC", 0), Map.entry("GMT", 0),
+          Map.entry("EST", -5), Map.entry("EDT", -4), Map.entry("CST", -6), Map.entry("CDT", -5),
+          Map.entry("MST", -7), Map.entry("MDT", -6), Map.entry("PST", -8), Map.entry("PDT", -7),
+          Map.entry("CET", 1), Map.entry("CEST", 2));
+
+  /** A year of two digits is in the hundred years from this one. */
+  private static final int FIRST_YEAR = 1970;
 
   private Dates() {}
 
-  /** Puts the year first in 2 Jan 2025 and January 2, 2025. Other text stays as it is. */
-  private static String numbered(String text) {
-    Matcher date = DAY_AND_NAME.matcher(NAME_AND_DAY.matcher(text).replaceFirst("$2 $1 $3"));
-    for (Month month : date.matches() ? Month.values() : new Month[0]) {
-      if (month.name().startsWith(date.group(2).toUpperCase(Locale.ROOT))) {
-        return date.group(3).replaceFirst("\\d{4}", "$0-" + month.getValue() + "-" + date.group(1));
-      }
-    }
-    return text;
-  }
-
   /**
-   * The text if the cluster takes it, or else the same moment in a form that it does. It is null if
-   * it is no date or needs an order.
+   * Null if the text is no date. A date that the cluster takes stays as it is.
+   *
+   * @param given the order that the user has named, if any
    */
-  static @Nullable String read(String text, @Nullable Order order) {
-    if (text.length() > MAX_CHARS || !hasYear(text)) {
+  static @Nullable Reading read(String text, @Nullable Order given) {
+    if (text.length() < MIN_CHARS || text.length() > MAX_CHARS || !hasDigits(text)) {
+      return null;
+    } else if (ISO.matcher(text).matches() && DateValue.parse(text).isPresent()) {
+      return new Reading(text, text);
+    }
+    Matcher form = FORM.matcher(text);
+    String time = form.matches() ? timeOf(form) : null;
+    if (time == null) {
       return null;
     }
-    Matcher date = YEAR_FIRST.matcher(text);
-    if (!date.matches()) {
-      date = YEAR_FIRST.matcher(numbered(text));
-    } else if (date.group("by").equals("-") && DateValue.parse(text).isPresent()) {
-      return text;
+    Reading reading = form.group("by") == null ? named(form, time) : numbered(form, time, given);
+    return reading.dayFirst == null && reading.monthFirst == null ? null : reading;
+  }
+
+  private static Reading named(Matcher form, String time) {
+    String name = Objects.requireNonNullElse(form.group("month"), form.group("monthAhead"));
+    String day = Objects.requireNonNullElse(form.group("day"), form.group("dayBehind"));
+    Month month = monthOf(name, form.group("year").length() == 4);
+    String iso = month == null ? null : iso(form.group("year"), "" + month.getValue(), day, time);
+    return new Reading(iso, iso);
+  }
+
+  private static Reading numbered(Matcher form, String time, @Nullable Order given) {
+    String one = form.group("one");
+    String two = form.group("two");
+    String three = form.group("three");
+    String by = form.group("by");
+    if (one.length() == 4) {
+      String iso = three.length() == 4 ? null : iso(one, two, three, time);
+      return new Reading(iso, iso);
     }
-    boolean monthFirst = true;
-    if (!date.matches()) {
-      date = YEAR_LAST.matcher(text);
-      // With points, the day comes first everywhere.
-      if (!date.matches() || (order == null && !date.group("by").equals("."))) {
-        return null;
+    // 10-10-10 is a fertiliser, and 1.2.10 a version.
+    boolean code = by.equals("-") || (by.equals(".") && one.length() + two.length() < 4);
+    if (three.length() == 1 || (three.length() == 2 && code && time.isEmpty() && given == null)) {
+      return new Reading(null, null);
+    }
+    String dayFirst = iso(three, two, one, time);
+    // With points, the day comes first everywhere.
+    return new Reading(dayFirst, by.equals(".") && given == null ? dayFirst : iso(three, one, two, time));
+  }
+
+  private static @Nullable String iso(String year, String month, String day, String time) {
+    int number = Integer.parseInt(year);
+    int whole = year.length() == 4 ? number : FIRST_YEAR + Math.floorMod(number - FIRST_YEAR, 100);
+    try {
+      return LocalDate.of(whole, Integer.parseInt(month), Integer.parseInt(day)) + time;
+    } catch (DateTimeException noSuchDay) {
+      return null;
+    }
+  }
+
+  /** What follows the day in ISO 8601, which may be nothing. Null for no real time or zone. */
+  private static @Nullable String timeOf(Matcher form) {
+    String clock = form.group("time");
+    if (clock == null) {
+      return "";
+    }
+    String half = form.group("half");
+    String zone = form.group("zone");
+    String offset = form.group("offset");
+    Integer hours = zone == null ? null : ZONE_HOURS.get(zone.toUpperCase(Locale.ROOT));
+    if (zone != null && hours == null) {
+      return null;
+    }
+    try {
+      LocalTime time =
+          half == null ? LocalTime.parse(clock, ALL_DAY) : LocalTime.parse(clock + half + "m", HALF_DAY);
+      boolean seconds = clock.indexOf(':') != clock.lastIndexOf(':');
+      return "T"
+          + (seconds ? DateTimeFormatter.ISO_LOCAL_TIME.format(time) : time)
+          + (offset != null ? ZoneOffset.of(offset) : hours != null ? ZoneOffset.ofHours(hours) : "");
+    } catch (DateTimeException noSuchTime) {
+      return null;
+    }
+  }
+
+  private static DateTimeFormatter timeFormat(String hour, String half) {
+    return new DateTimeFormatterBuilder()
+        .parseCaseInsensitive()
+        .appendPattern(hour + "[:mm[:ss")
+        .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+        .appendPattern("]]" + half)
+        .toFormatter(Locale.US);
+  }
+
+  private static @Nullable Month monthOf(String name, boolean inAnyLanguage) {
+    for (Month month : Month.values()) {
+      if (month.name().regionMatches(true, 0, name, 0, name.length())) {
+        return month;
       }
-      monthFirst = order == Order.MDY;
     }
-    String iso =
-        date.group("year")
-            + "-"
-            + padded(date, monthFirst ? "one" : "two")
-            + "-"
-            + padded(date, monthFirst ? "two" : "one");
-    if (date.group("hour") != null) {
-      String zone = Objects.requireNonNullElse(date.group("zone"), "").replace("UTC", "Z");
-      iso +=
-          "T"
-              + padded(date, "hour")
-              + date.group("rest")
-              + zone.replaceFirst("(\\d\\d)(\\d\\d)$", "$1:$2");
-    }
-    return DateValue.parse(text).isPresent() ? text : DateValue.parse(iso).isPresent() ? iso : null;
+    return inAnyLanguage ? OtherLanguages.MONTHS.get(name.toLowerCase(Locale.ROOT)) : null;
   }
 
-  /** Whether it would be a date, given an order. */
-  static boolean needsOrder(String text) {
-    return read(text, null) == null
-        && (read(text, Order.DMY) != null || read(text, Order.MDY) != null);
-  }
-
-  private static String padded(Matcher date, String group) {
-    return date.group(group).length() == 1 ? "0" + date.group(group) : date.group(group);
-  }
-
-  /** Nearly all text has no four digits in a row, and is spared the patterns. */
-  private static boolean hasYear(String text) {
+  /** Every date has three digits or more. Most text has not, and is spared the patterns. */
+  private static boolean hasDigits(String text) {
     int digits = 0;
-    for (int at = 0; at < text.length() && digits < 4; at++) {
-      digits = text.charAt(at) >= '0' && text.charAt(at) <= '9' ? digits + 1 : 0;
+    for (int at = 0; at < text.length(); at++) {
+      digits += text.charAt(at) >= '0' && text.charAt(at) <= '9' ? 1 : 0;
     }
-    return digits == 4;
+    return digits >= 3;
+  }
+
+  /** A class of its own, so that few imports load the JDK's tables of languages. */
+  private static final class OtherLanguages {
+    static final Map<String, Month> MONTHS = new HashMap<>();
+
+    static {
+      for (String language : List.of("de", "es", "fr", "it", "nl", "pt")) {
+        for (Month month : Month.values()) {
+          for (TextStyle style : List.of(TextStyle.FULL, TextStyle.SHORT)) {
+            String name = month.getDisplayName(style, Locale.of(language));
+            MONTHS.put(name.replace(".", "").toLowerCase(Locale.ROOT), month);
+          }
+        }
+      }
+    }
   }
 }

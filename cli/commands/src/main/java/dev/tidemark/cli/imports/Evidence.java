@@ -1,5 +1,6 @@
 package dev.tidemark.cli.imports;
 
+import java.util.EnumSet;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.model.Field;
@@ -21,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  * it takes the one that loses nothing, and says so.
  */
 final class Evidence {
-  private static final Set<String> PROSE = Set.of("title", "name", "description", "text", "body");
-  private static final Pattern AMOUNT_NAME =
-      words("price|prices|cost|amount|weight|rating|stock|quantity|qty|count|preis|prix|precio");
-  private static final Pattern VECTOR_NAME = words("vec|vector|emb|embedding|embeddings");
   private static final Pattern TWO_WORDS = Pattern.compile("\\p{L}{2}\\P{L}*\\s\\P{L}*\\p{L}{2}");
 
   /** Postal codes, bar codes and telephone numbers, which would lose digits as numbers. */
@@ -34,6 +31,12 @@ final class Evidence {
   private static final Pattern BARE_EXPONENT = Pattern.compile("\\d+[eE]\\d+");
 
   private static final Pattern WITH_UNIT = Pattern.compile("-?\\d[\\d.,]*\\h?[\\p{L}%°]{1,4}");
+  private static final Pattern NO_VALUE =
+      Pattern.compile("(?i)#?n/?a|null|none|nan|[-–—?]+|#[a-z/0]+[!?]|0000-00-00.*");
+
+  /** A longer whole number is an id or a time, which a double would print with an exponent. */
+  private static final int DIGITS_IN_FULL = 7;
+
   private static final int MANY_VALUES = 1_000;
 
   /** Arrays of whole numbers, or of a few prices, are lists. From these lengths they are not. */
@@ -42,7 +45,13 @@ final class Evidence {
   private static final int LONG_ARRAY_OF_FRACTIONS = 8;
 
   private final String name;
-  private final Dates.@Nullable Order order;
+  private final ReadOptions options;
+  private final Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
+  private final Set<Dates.Order> orders = EnumSet.noneOf(Dates.Order.class);
+
+  /** The marks that would make a fraction of a number such as 1,300. */
+  private final Set<DecimalMark> fractionIf = EnumSet.noneOf(DecimalMark.class);
+
   private final Set<String> distinct = new HashSet<>();
   private final Map<BigDecimal, String> spellings = new HashMap<>();
   private long values;
@@ -55,7 +64,8 @@ final class Evidence {
   private long phrases;
   private long withUnits;
   private long dates;
-  private long datesInDoubt;
+  private boolean markup;
+  private boolean large;
   private boolean tooLongForKeyword;
   private boolean beyondUnit;
   private boolean negative;
@@ -66,8 +76,11 @@ final class Evidence {
   /** A value that would not come back as it was written if the column held numbers. */
   private @Nullable String lossy;
 
-  Evidence(String name, Dates.@Nullable Order order) {
-    this.order = order;
+  /** The first value that is no number or date, nor a mark for having none. */
+  private @Nullable String stray;
+
+  Evidence(String name, ReadOptions options) {
+    this.options = options;
     this.name = name;
   }
 
@@ -100,6 +113,7 @@ final class Evidence {
             number instanceof Integer || number instanceof Long || number instanceof BigInteger
                 ? 0
                 : 1;
+        large |= Math.abs(number.doubleValue()) >= Math.pow(10, DIGITS_IN_FULL);
         beyondUnit |= Math.abs(number.doubleValue()) > 1;
         negative |= number.doubleValue() < 0;
       }
@@ -113,7 +127,7 @@ final class Evidence {
         }
       }
       default -> {
-        if (addNumber(new Cell(value.toString(), null, false))) {
+        if (addNumber(new Cell(value.toString(), false))) {
           quotedNumbers++;
         } else {
           addText(value.toString());
@@ -128,22 +142,34 @@ final class Evidence {
     if (!mayHaveDigits(text)) {
       return false;
     }
-    if (CODE.matcher(text).matches()) {
+    if (CODE.matcher(text).matches() || (cell.isRounded() && !Meaning.AMOUNT.fits(name))) {
       codes++;
       return true;
     }
-    if (!cell.isNumber()) {
-      Money money = Money.read(text);
-      boolean isMoney = money != null && cell.with(money.amount()).isNumber();
-      numbers += isMoney ? 1 : 0;
-      fractions += isMoney ? 1 : 0;
-      return isMoney;
+    Cell amount = cell;
+    BigDecimal number = cell.number();
+    if (number == null && Money.read(text) instanceof Money money) {
+      amount = cell.with(money.amount());
+      number = amount.number();
+      fractions += number == null ? 0 : 1;
+    }
+    if (number == null) {
+      return false;
     }
     numbers++;
-    BigDecimal number = Objects.requireNonNullElse(cell.mark(), DecimalMark.POINT).read(text);
-    fractions += number == null || number.scale() != 0 ? 1 : 0;
-    if (number != null && number.scale() != 0 && lossy == null) {
-      noteSpelling(text, number.stripTrailingZeros());
+    large |= number.precision() - number.scale() > DIGITS_IN_FULL;
+    boolean comma = amount.text().indexOf(',') >= 0;
+    if (amount.isAmbiguous()) {
+      fractionIf.add(comma ? DecimalMark.COMMA : DecimalMark.POINT);
+      return true;
+    } else if (comma || amount.text().indexOf('.') >= 0) {
+      marks.add(DecimalMark.POINT.read(amount.text()) != null ? DecimalMark.POINT : DecimalMark.COMMA);
+    }
+    if (number.scale() != 0) {
+      fractions++;
+      if (lossy == null) {
+        noteSpelling(text, number.stripTrailingZeros());
+      }
     }
     return true;
   }
@@ -172,11 +198,15 @@ final class Evidence {
   }
 
   private void addText(String text) {
-    if (Dates.read(text, order) != null) {
+    if (Dates.read(text, options.dates) instanceof Dates.Reading reading) {
       dates++;
-    } else if (Dates.needsOrder(text)) {
-      datesInDoubt++;
+      if (reading.proof() instanceof Dates.Order proved) {
+        orders.add(proved);
+      }
+    } else if (stray == null && !NO_VALUE.matcher(text).matches()) {
+      stray = text;
     }
+    markup |= Markup.isDocument(text);
     if (distinct.size() <= MANY_VALUES && text.length() <= Limits.MAX_KEYWORD_BYTES) {
       distinct.add(text);
     }
@@ -191,43 +221,78 @@ final class Evidence {
         .anyMatch(text -> text.codePoints().allMatch(c -> !Character.isDigit(c)));
   }
 
-  /** Numbers with a few strays stay numbers, so that the strays are reported and not hidden. */
-  Field field(Consumer<String> doubts) {
+  /** The decimal marks that its numbers prove. Sizes such as 38,40 prove none. */
+  Set<DecimalMark> marks() {
+    return isNumeric() && !Meaning.CODE.fits(name) && whyNotNumbers() == null ? marks : Set.of();
+  }
+
+  /** The orders that its dates prove. */
+  Set<Dates.Order> orders() {
+    return dates * 2 > values ? orders : Set.of();
+  }
+
+  boolean hasFractions(Conventions conventions) {
+    DecimalMark mark = options.decimal != null ? options.decimal : conventions.markOf(name);
+    return fractions > 0 || fractionIf.contains(Objects.requireNonNullElse(mark, DecimalMark.POINT));
+  }
+
+  /** Its field, or null if it has no value yet and its name does not tell. */
+  @Nullable Field field(Conventions conventions, Consumer<String> doubts) {
     if (isVector()) {
       return new Field(name, FieldType.VECTOR, longestArray);
     }
-    if ((numbers + codes) * 2 > values) {
-      FieldType numeric = fractions == 0 ? FieldType.LONG : FieldType.DOUBLE;
-      String reason = whyNotNumbers();
-      if (reason == null) {
-        return Field.of(name, numeric);
-      }
-      doubts.accept(asKeyword(reason + ". For numbers, pass --field " + name + ":double"));
-      return Field.of(name, FieldType.KEYWORD);
-    }
-    if (booleans > 0 && booleans == values && arrays == 0) {
-      return Field.of(name, FieldType.BOOLEAN);
-    }
-    if (dates > 0 && dates == values && arrays == 0) {
-      return Field.of(name, FieldType.DATE);
-    }
-    if ((dates + datesInDoubt) * 2 > values) {
-      String why =
-          datesInDoubt > 0
-              ? "its days and months could be swapped. For dates, pass --dates dmy or --dates mdy"
-              : "only some of its values are single dates";
-      doubts.accept(asKeyword(why));
-      return Field.of(name, FieldType.KEYWORD);
+    FieldType type = type(conventions, doubts);
+    return type == null ? null : Field.of(name, type);
+  }
+
+  private @Nullable FieldType type(Conventions conventions, Consumer<String> doubts) {
+    boolean typed = values > 0 && jsonNumbers == values;
+    boolean prose = Meaning.PROSE.fits(name) || Meaning.PAGE.fits(name);
+    if ((Meaning.CODE.fits(name) || Meaning.LIST.fits(name)) && !typed && !tooLongForKeyword) {
+      return FieldType.KEYWORD;
+    } else if (values == 0) {
+      return prose ? FieldType.TEXT : Meaning.PRICE.fits(name) ? FieldType.DOUBLE : null;
+    } else if (isNumeric() && !prose) {
+      return numeric(conventions, doubts);
+    } else if (booleans == values && arrays == 0) {
+      return FieldType.BOOLEAN;
+    } else if (dates == values) {
+      return FieldType.DATE;
+    } else if (dates * 2 > values) {
+      return dateOrKeyword(doubts);
     }
     boolean varied = distinct.size() > Math.min(MANY_VALUES, values * 3 / 4);
-    boolean prose = PROSE.contains(Columns.key(name)) || (varied && phrases * 2 > values);
-    if (prose || tooLongForKeyword) {
-      return Field.of(name, FieldType.TEXT);
+    if (prose || markup || tooLongForKeyword || (varied && phrases * 2 > values)) {
+      return FieldType.TEXT;
     }
     if (withUnits * 2 > values) {
       doubts.accept(asKeyword("its numbers have units"));
     }
-    return Field.of(name, FieldType.KEYWORD);
+    return FieldType.KEYWORD;
+  }
+
+  private boolean isNumeric() {
+    return (numbers + codes) * 2 > values;
+  }
+
+  /** Whole numbers today may have fractions tomorrow, and a double holds both. */
+  private FieldType numeric(Conventions conventions, Consumer<String> doubts) {
+    String reason = whyNotNumbers();
+    if (reason != null) {
+      doubts.accept(asKeyword(reason + ". For numbers, pass --field " + name + ":double"));
+      return FieldType.KEYWORD;
+    }
+    boolean whole = Meaning.COUNT.fits(name) || (large && !Meaning.AMOUNT.fits(name));
+    return whole && !hasFractions(conventions) ? FieldType.LONG : FieldType.DOUBLE;
+  }
+
+  /** Marks such as n/a leave it a date, so that they are reported and not hidden. */
+  private FieldType dateOrKeyword(Consumer<String> doubts) {
+    if (stray == null && numbers == 0) {
+      return FieldType.DATE;
+    }
+    doubts.accept(asKeyword("only some of its values are dates"));
+    return FieldType.KEYWORD;
   }
 
   private boolean isVector() {
@@ -236,7 +301,7 @@ final class Evidence {
     }
     boolean direction = fractions > 0 && (negative || !beyondUnit);
     int longEnough = fractions > 0 ? LONG_ARRAY_OF_FRACTIONS : LONG_ARRAY;
-    return VECTOR_NAME.matcher(Columns.key(name)).find()
+    return Meaning.VECTOR.fits(name)
         || (values == arrays * longestArray
             && shortestArray == longestArray
             && (direction || longestArray >= longEnough));
@@ -244,9 +309,11 @@ final class Evidence {
 
   private @Nullable String whyNotNumbers() {
     if (codes > 0) {
-      return "some of its values have a leading zero or plus, or over 18 digits";
-    } else if (AMOUNT_NAME.matcher(Columns.key(name)).find()) {
+      return "some of its values are codes, with a leading zero or plus or too many digits";
+    } else if (Meaning.AMOUNT.fits(name)) {
       return null;
+    } else if (stray != null) {
+      return Checks.quote(stray) + " is no number";
     } else if (quotedNumbers == numbers && fractions == 0) {
       return "its values are whole numbers in quotes";
     }
@@ -257,7 +324,4 @@ final class Evidence {
     return "%s is a keyword, which sorts and compares as text, since %s.".formatted(name, reason);
   }
 
-  private static Pattern words(String alternatives) {
-    return Pattern.compile("(^|_)(" + alternatives + ")($|_)");
-  }
 }

@@ -2,7 +2,8 @@ package dev.tidemark.cli.imports;
 
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
-import java.io.IOException;
+import dev.tidemark.model.Field;
+import java.util.function.Function;
 import java.util.UUID;
 
 /** Saves a source's rows into a collection, and keeps count of what is saved. */
@@ -18,12 +19,16 @@ public final class Import {
   }
 
   /** At a bad row, saves all the rows before it and then throws. */
-  public void run(RowSource source, CollectionSpec spec) throws IOException {
+  public void run(RowSource source, CollectionSpec spec, Function<Field, CollectionSpec> addField) {
     try {
-      source.forEach(spec, (row, line) -> batches.add(line, row), batches::flush);
+      source.forEach(spec, (row, line) -> batches.add(line, row), batches::flush, addField);
     } finally {
       batches.flush();
     }
+  }
+
+  public void run(RowSource source, CollectionSpec spec) {
+    run(source, spec, _ -> spec);
   }
 
   /** Sends nothing more, and says what is saved. Any thread may call it. */

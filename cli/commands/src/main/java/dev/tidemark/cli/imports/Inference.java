@@ -6,23 +6,25 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Works out a new collection's fields from its rows. */
+/** Works out, from some rows, the fields that they need and how they write numbers and dates. */
 final class Inference {
+  private final ReadOptions options;
   private final Columns columns;
   private final List<Field> given;
-  private final Dates.@Nullable Order dates;
+  private final Map<String, FieldType> types = new HashMap<>();
   private final Map<String, Evidence> evidence = new LinkedHashMap<>();
 
   Inference(ReadOptions options, List<Field> given) {
+    this.options = options;
     this.columns = new Columns(options, given);
     this.given = given;
-    this.dates = options.dates;
+    given.forEach(field -> types.put(field.name(), field.type()));
   }
 
   void observe(RawRow row) {
@@ -31,8 +33,13 @@ final class Inference {
             (column, value) -> {
               Columns.Use use = columns.use(column);
               String field = use.field();
-              if (field != null && given.stream().noneMatch(f -> f.name().equals(field))) {
-                evidence.computeIfAbsent(field, _ -> begin(column, field)).add(use.split(value));
+              if (field != null) {
+                Evidence seen = evidence.computeIfAbsent(field, _ -> begin(column, field));
+                switch (types.get(field)) {
+                  case null -> seen.add(use.split(value));
+                  case LONG, DOUBLE, DATE -> seen.add(use.split(value));
+                  default -> {}
+                }
               }
             });
     if (evidence.size() > Limits.MAX_FIELDS) {
@@ -41,19 +48,51 @@ final class Inference {
     }
   }
 
-  /** The given fields, then one for each other column. Tells of each choice that may surprise. */
-  List<Field> fields(Consumer<String> doubts) {
-    var fields = new ArrayList<>(given);
+  Conventions conventions() {
+    return new Conventions(evidence);
+  }
+
+  /** If not, a column that matches no field may be one of them under a new name. */
+  boolean hasEveryGivenField() {
+    return evidence.keySet().containsAll(types.keySet());
+  }
+
+  /** The given fields, with {@code double} for each {@code long} that has met a fraction. */
+  List<Field> widened() {
+    Conventions conventions = conventions();
+    var fields = new ArrayList<Field>();
+    for (Field field : given) {
+      Evidence seen = evidence.get(field.name());
+      boolean widens = field.type() == FieldType.LONG && seen != null && seen.hasFractions(conventions);
+      fields.add(widens ? Field.of(field.name(), FieldType.DOUBLE) : field);
+    }
+    return fields;
+  }
+
+  /** A field for each column that has none. Tells of each choice that may surprise. */
+  List<Field> newFields(Consumer<String> doubts) {
+    Conventions conventions = conventions();
+    var fields = new ArrayList<Field>();
     var unseen = new ArrayList<String>();
+    var empty = new ArrayList<String>();
     evidence.forEach(
         (name, seen) -> {
-          if (!seen.isEmpty() || !Columns.isParent(name, evidence.keySet())) {
-            fields.add(seen.field(doubts));
-            if (fields.getLast().type() == FieldType.KEYWORD && seen.hasWords()) {
-              unseen.add(name);
-            }
+          if (types.containsKey(name) || (seen.isEmpty() && Columns.isParent(name, evidence.keySet()))) {
+            return;
+          }
+          Field field = seen.field(conventions, doubts);
+          if (field == null) {
+            empty.add(name);
+            return;
+          }
+          fields.add(field);
+          if (field.type() == FieldType.KEYWORD && seen.hasWords()) {
+            unseen.add(name);
           }
         });
+    if (!empty.isEmpty()) {
+      doubts.accept("These columns are empty, and become fields once they have a value: " + String.join(", ", empty) + ".");
+    }
     if (!unseen.isEmpty()) {
       doubts.accept(
           "A search by text will not see the keywords %s. For it to see one, pass --field %s:text."
@@ -64,7 +103,7 @@ final class Inference {
 
   private Evidence begin(String column, String field) {
     try {
-      return new Evidence(Checks.fieldName(field), dates);
+      return new Evidence(Checks.fieldName(field), options);
     } catch (TidemarkException e) {
       throw new ImportException(
           "column %s needs --rename COLUMN=FIELD or --ignore COLUMN: %s"

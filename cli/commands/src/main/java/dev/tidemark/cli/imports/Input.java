@@ -26,7 +26,7 @@ final class Input implements RowReader, Closeable {
   /** How much blank text may come before the first row. */
   private static final int HEAD_CHARS = 64 << 10;
 
-  private static final Pattern XML = Pattern.compile("<(\\?xml|rss|feed)");
+  private static final Pattern XML = Pattern.compile("<[?!\\p{L}]");
 
   private static final byte[] GZIP = {0x1f, (byte) 0x8b};
   private static final byte[] ZIP = {'P', 'K', 3, 4};
@@ -55,7 +55,7 @@ final class Input implements RowReader, Closeable {
     }
     rows =
         switch (Objects.requireNonNullElse(options.format, formatOf(head.strip()))) {
-          case JSON -> new JsonRows(text, options);
+          case JSON -> new JsonRows(text, options, doubts);
           case XML -> new XmlRows(text, options);
           case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options);
         };

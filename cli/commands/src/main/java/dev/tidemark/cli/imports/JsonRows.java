@@ -1,5 +1,11 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Checks;
+import java.io.BufferedReader;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.core.TokenStreamContext;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.JsonErrors;
 import java.io.IOException;
@@ -10,24 +16,94 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
 
-/** JSON objects: one a line, spread over many lines, or in one array. */
+/** JSON objects: one a line, spread over many lines, or in one array, which an object may wrap. */
 final class JsonRows implements RowReader {
   private final ReadOptions options;
+  private final Consumer<String> doubts;
   private final JsonParser in;
 
-  JsonRows(Reader text, ReadOptions options) {
+  /** The key of the array that holds the rows, if they are wrapped. */
+  private final @Nullable String wrapped;
+
+  JsonRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
     this.options = options;
+    this.doubts = doubts;
+    Wrapper wrapper = Wrapper.of(text, options, JsonRows::lookAtFirstObject);
+    wrapped = wrapper.hasId(List.of()) && options.rows == null ? null : wrapper.rows();
     in = Json.MAPPER.createParser(text);
+  }
+
+  /** The first object is a row itself if it has the id. An array at the top holds rows anyway. */
+  private static void lookAtFirstObject(Reader start, Wrapper wrapper) throws IOException {
+    try (JsonParser in = Json.MAPPER.createParser(start)) {
+      if (in.nextToken() == JsonToken.START_OBJECT) {
+        lookInto(in, List.of(), false, wrapper);
+      }
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    } catch (JacksonException _) {
+      // The look has ended. If the text is at fault, reading it will say where.
+    }
+  }
+
+  private static void lookInto(JsonParser in, List<String> path, boolean inArray, Wrapper wrapper) {
+    for (String name = in.nextName(); name != null; name = in.nextName()) {
+      List<String> inner = Stream.concat(path.stream(), Stream.of(name)).toList();
+      if (wrapper.isId(inArray ? name : String.join(".", inner))) {
+        wrapper.sawIdIn(inArray ? path : List.of());
+      }
+      JsonToken value = in.nextToken();
+      if (inArray) {
+        in.skipChildren();
+      } else if (value == JsonToken.START_OBJECT) {
+        lookInto(in, inner, false, wrapper);
+      } else if (value == JsonToken.START_ARRAY) {
+        while (in.nextToken() != JsonToken.END_ARRAY) {
+          if (in.currentToken() == JsonToken.START_OBJECT) {
+            wrapper.sawOne(inner);
+            lookInto(in, inner, true, wrapper);
+          } else {
+            in.skipChildren();
+          }
+        }
+      }
+    }
+  }
+
+  /** The start of the next row, or what stands in its place. */
+  private @Nullable JsonToken nextStart() {
+    JsonToken token = in.nextToken();
+    while (token == JsonToken.END_ARRAY || isOutermostArray(token)) {
+      token = in.nextToken();
+    }
+    return token;
+  }
+
+  private @Nullable JsonToken nextStartIn(String array) {
+    for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
+      TokenStreamContext outer = token == JsonToken.START_OBJECT ? in.streamReadContext().getParent() : null;
+      if (outer != null && outer.inRoot() && outer.getCurrentIndex() > 0 && options.rows == null) {
+        // Many objects without an id are rows that lack --id, and their arrays are their variants.
+        throw new ImportException(
+            "the objects have no key %s. Name the one that identifies a row with --id, or pass --rows %s"
+                .formatted(Checks.quote(options.id), array));
+      } else if (outer != null && outer.inArray()) {
+        String name = outer.getParent().currentName();
+        if (array.equals(name)) {
+          return token;
+        } else if (name != null && options.rows == null) {
+          doubts.accept("The rows are those of \"%s\", so \"%s\" is left out.".formatted(array, name));
+        }
+      }
+    }
+    return null;
   }
 
   @Override
   public @Nullable RawRow next() throws IOException {
     long line = 0;
     try {
-      JsonToken token = in.nextToken();
-      while (token == JsonToken.END_ARRAY || isOutermostArray(token)) {
-        token = in.nextToken();
-      }
+      JsonToken token = wrapped == null ? nextStart() : nextStartIn(wrapped);
       if (token == null) {
         return null;
       }

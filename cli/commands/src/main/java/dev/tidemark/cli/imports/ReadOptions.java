@@ -39,14 +39,23 @@ public final class ReadOptions {
       names = "--split",
       paramLabel = "COLUMN[=SEPARATOR]",
       mapFallbackValue = ",",
-      description = "Read a column as several values, as in red,green. Default: at commas.")
+      description = "Read a column as several values, as in red,green. Default: at commas. With an empty separator it is one.")
   Map<String, String> split = new LinkedHashMap<>();
+
+  @Option(
+      names = "--rows",
+      paramLabel = "NAME",
+      description = "The XML element or JSON array that holds the rows, if several could.")
+  @Nullable String rows;
+
+  @Option(names = "--keep-markup", description = "Save HTML as it is, and not as the text it shows.")
+  boolean keepMarkup;
 
   @Option(
       names = "--format",
       paramLabel = "csv|json|xml",
       description =
-          "Default: json if the text starts with { or [, xml if with <?xml, <rss or <feed, else csv.")
+          "Default: json if the text starts with { or [, xml if with a tag, else csv.")
   @Nullable Format format;
 
   @Option(
@@ -80,6 +89,6 @@ public final class ReadOptions {
 
   /** The cell that holds {@code text}, unless that means no value. */
   @Nullable Cell cell(String text, boolean semicolons) {
-    return text.isEmpty() || nulls.contains(text) ? null : new Cell(text, decimal, semicolons);
+    return text.isEmpty() || nulls.contains(text) ? null : new Cell(text, semicolons);
   }
 }

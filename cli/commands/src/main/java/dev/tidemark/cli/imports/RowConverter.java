@@ -1,5 +1,7 @@
 package dev.tidemark.cli.imports;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Limits;
@@ -8,12 +10,9 @@ import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
-import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,24 +26,44 @@ import java.util.regex.Pattern;
 final class RowConverter {
   private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
 
-  /** How a spreadsheet saves a long number, which makes different ids the same. */
-  private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
-
   private final ReadOptions options;
-  private final Columns columns;
-  private final RowParser parser;
-  private final Map<String, Field> fields = new LinkedHashMap<>();
+  private final Supplier<Conventions> conventions;
+  private final Consumer<String> doubts;
+  private final Map<String, FieldValues> fields = new LinkedHashMap<>();
   private final Set<String> unfilled = new LinkedHashSet<>();
-  private final Map<String, String> currencies = new HashMap<>();
   private final RepeatedIds ids = new RepeatedIds();
+  private Columns columns;
+  private RowParser parser;
   private long totalLine;
 
-  RowConverter(CollectionSpec spec, ReadOptions options) {
+  RowConverter(
+      CollectionSpec spec, ReadOptions options, Supplier<Conventions> conventions, Consumer<String> doubts) {
     this.options = options;
-    this.columns = new Columns(options, spec.fields());
-    this.parser = new RowParser(spec);
-    spec.fields().forEach(field -> fields.put(field.name(), field));
-    unfilled.addAll(fields.keySet());
+    this.conventions = conventions;
+    this.doubts = doubts;
+    use(spec);
+  }
+
+  /** Goes on with a definition that has more fields. */
+  void use(CollectionSpec spec) {
+    columns = new Columns(options, spec.fields());
+    parser = new RowParser(spec);
+    for (Field field : spec.fields()) {
+      if (fields.putIfAbsent(field.name(), new FieldValues(field, options, conventions, doubts)) == null) {
+        unfilled.add(field.name());
+      }
+    }
+  }
+
+  /** Whether a row has a value for which there is no field. */
+  boolean lacksField(RawRow raw) {
+    for (var value : raw.values().entrySet()) {
+      String field = value.getValue() == null ? null : columns.use(value.getKey()).field();
+      if (field != null && !fields.containsKey(field)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Row convert(RawRow raw) {
@@ -76,7 +95,7 @@ final class RowConverter {
         throw Checks.bad("a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
       }
       return row;
-    } catch (TidemarkException e) {
+    } catch (TidemarkException | Misfit e) {
       throw new ImportException(raw.line(), e.getMessage(), e);
     }
   }
@@ -94,17 +113,15 @@ final class RowConverter {
     return 6 * chars > Limits.MAX_ROW_BYTES / 2;
   }
 
-  /** What is valid about the rows so far, but may not be meant. */
-  List<String> doubts() {
-    var doubts = new ArrayList<String>();
+  /** Tells what is valid about the rows so far, but may not be meant. */
+  void finish() {
     if (!unfilled.isEmpty()) {
-      doubts.add("No column fills " + unfilled + ". A row replaces the whole earlier row.");
+      doubts.accept("No column fills " + unfilled + ". A row replaces the whole earlier row.");
     }
     if (totalLine > 0) {
-      doubts.add("Line " + totalLine + " looks like a sum of the others, and counts as a row.");
+      doubts.accept("Line " + totalLine + " looks like a sum of the others, and counts as a row.");
     }
-    ids.doubt().ifPresent(doubts::add);
-    return doubts;
+    ids.doubt().ifPresent(doubts);
   }
 
   private String idOf(RawRow raw) {
@@ -116,7 +133,7 @@ final class RowConverter {
     Object id = raw.values().get(column);
     return switch (id) {
       case null -> throw Checks.bad("it has no id: " + Checks.quote(column) + " is empty");
-      case Cell cell when ROUNDED.matcher(cell.text()).matches() ->
+      case Cell cell when cell.isRounded() ->
           throw Checks.bad(
               "a spreadsheet has rounded the id " + cell.text() + ": save that column as text");
       case Cell cell -> cell.text();
@@ -151,14 +168,13 @@ final class RowConverter {
             (column, value) -> {
               Columns.Use use = columns.use(column);
               String name = use.field();
-              Field field = fields.get(name);
-              if (name == null
-                  || (field == null && value == null && Columns.isParent(name, fields.keySet()))) {
+              FieldValues field = fields.get(name);
+              if (name == null || (field == null && value == null)) {
                 return;
               } else if (field == null) {
-                throw Checks.bad(
-                    "column %s is none of the fields %s: use --ignore or --rename"
-                        .formatted(Checks.quote(column), fields.keySet()));
+                throw new Misfit(
+                    "column %s is none of the fields %s: use --ignore or --rename, or add it with --field %s:TYPE"
+                        .formatted(Checks.quote(column), fields.keySet(), name));
               } else if (!filled.add(name)) {
                 throw Checks.bad(
                     "two columns fill field \"" + name + "\": use --ignore or --rename");
@@ -166,7 +182,7 @@ final class RowConverter {
               unfilled.remove(name);
               Object some = use.split(value);
               if (some != null) {
-                values.put(name, typed(field, some));
+                values.put(name, field.typed(some));
               } else {
                 emptied.add(name);
               }
@@ -174,57 +190,4 @@ final class RowConverter {
     return values;
   }
 
-  /** A value that does not suit its field is left as it is, for the parser to refuse. */
-  private Object typed(Field field, Object value) {
-    boolean holdsText = field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD;
-    return switch (value) {
-      case List<?> several when field.type() != FieldType.VECTOR ->
-          several.stream().filter(Objects::nonNull).map(one -> typed(field, one)).toList();
-      case Cell cell when field.type() != FieldType.TEXT && cell.array() != null ->
-          typed(field, Objects.requireNonNull(cell.array()));
-      case Cell cell -> typed(field, cell);
-      case String text -> typed(field, new Cell(text, options.decimal, false));
-      case Boolean _, Integer _, Long _, BigInteger _ when holdsText -> value.toString();
-      default -> value;
-    };
-  }
-
-  private Object typed(Field field, Cell cell) {
-    return switch (field.type()) {
-      case TEXT, KEYWORD, VECTOR -> cell.text();
-      case DATE -> {
-        if (options.dates == null && Dates.needsOrder(cell.text())) {
-          throw Checks.bad(Checks.quote(cell.text()) + " needs --dates dmy or --dates mdy");
-        }
-        yield Objects.requireNonNullElse(Dates.read(cell.text(), options.dates), cell.text());
-      }
-      case BOOLEAN -> Objects.requireNonNullElse(cell.truth(), cell.text());
-      case DOUBLE -> number(field, cell).doubleValue();
-      case LONG -> {
-        BigDecimal number = number(field, cell);
-        yield number.stripTrailingZeros().scale() <= 0 ? number.toBigInteger() : cell.text();
-      }
-    };
-  }
-
-  private BigDecimal number(Field field, Cell cell) {
-    BigDecimal number = cell.number();
-    Money money = number == null ? Money.read(cell.text()) : null;
-    if (money != null) {
-      String currency = currencies.computeIfAbsent(field.name(), _ -> money.currency());
-      if (!currency.equals(money.currency())) {
-        throw Checks.bad(
-            "field \"%1$s\" has amounts in both %2$s and %3$s. Convert them, or create the collection with --field %1$s:keyword"
-                .formatted(field.name(), currency, money.currency()));
-      }
-      number = cell.with(money.amount()).number();
-    }
-    if (number == null) {
-      throw Checks.bad(
-          ("field \"%1$s\" must be a number, not %2$s. Correct it, pass --null %2$s, or create"
-                  + " the collection with --field %1$s:keyword")
-              .formatted(field.name(), Checks.quote(cell.text())));
-    }
-    return number;
-  }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.cli.imports;
 
+import java.io.UncheckedIOException;
+import java.util.function.Function;
 import dev.tidemark.api.Row;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -40,6 +42,9 @@ public final class RowSource implements Closeable {
   private final Consumer<String> doubts;
   private final List<RawRow> preview = new ArrayList<>();
   private final @Nullable Stream stream;
+  private @Nullable Inference survey;
+  private @Nullable Conventions conventions;
+  private boolean isNew;
 
   /**
    * Opens {@code file}, where {@code -} stands for standard input.
@@ -78,7 +83,7 @@ public final class RowSource implements Closeable {
         .rows()
         .readRun(
             preview::add,
-            () -> preview.size() < STREAM_PREVIEW_ROWS && input.position() < STREAM_PREVIEW_BYTES);
+            () -> hasRoom(preview, input.position()));
   }
 
   private static @Nullable InputStream streamOf(Path file) throws IOException {
@@ -90,52 +95,142 @@ public final class RowSource implements Closeable {
     return Files.isRegularFile(file) ? null : new FileInputStream(file.toFile());
   }
 
-  /** The {@code given} fields, and a fitting one for every other column. */
-  public List<Field> inferFields(List<Field> given) throws IOException {
-    var inference = new Inference(options, given);
-    look("Reading", inference::observe);
-    return inference.fields(doubts);
+  /** The {@code given} fields of a new collection, and a fitting one for every other column. */
+  public List<Field> inferFields(List<Field> given) {
+    isNew = true;
+    var fields = new ArrayList<>(given);
+    fields.addAll(survey(given).newFields(doubts));
+    return fields;
   }
 
   /**
    * What a check found.
    *
+   * @param fields those that the rows suit
    * @param bytes of those rows as JSON, which is close to what they will take on a node
    */
-  public record Checked(long rows, long bytes) {}
+  public record Checked(List<Field> fields, long rows, long bytes) {}
 
-  /** Throws for the first row that does not suit {@code spec}. */
-  public Checked check(CollectionSpec spec) throws IOException {
-    var converter = new RowConverter(spec, options);
+  /**
+   * Checks the rows against {@code fields}, or else against those and the fields that the rows add.
+   * Throws for the first row that suits neither.
+   *
+   * @param mayWiden whether a {@code long} may become a {@code double}
+   */
+  public Checked fit(List<Field> fields, boolean mayWiden, Function<List<Field>, CollectionSpec> define) {
+    try {
+      return check(define.apply(fields));
+    } catch (ImportException e) {
+      if (isNew || !(e.getCause() instanceof Misfit)) {
+        throw e;
+      }
+    }
+    Inference seen = survey(fields);
+    var fitting = new ArrayList<>(mayWiden ? seen.widened() : fields);
+    fitting.addAll(mayAdd(fields) ? seen.newFields(doubts) : List.of());
+    return check(define.apply(fitting));
+  }
+
+  /** A file that lacks a field and has a new column may have renamed one, which the user must say. */
+  private boolean mayAdd(List<Field> fields) {
+    return isNew || survey(fields).hasEveryGivenField();
+  }
+
+  public Checked check(CollectionSpec spec) {
+    RowConverter converter = converter(spec);
     var bytes = new AtomicLong();
     long rows =
         look("Checking", raw -> bytes.addAndGet(converter.convert(raw).json().bytes().length));
     if (rows == 0) {
       throw new ImportException("the input has no rows");
     }
-    converter.doubts().forEach(doubts);
-    return new Checked(rows, bytes.get());
+    converter.finish();
+    return new Checked(spec.fields(), rows, bytes.get());
+  }
+
+  /** Hands over every row, under a definition that is not to change. */
+  public void forEach(CollectionSpec spec, ObjLongConsumer<Row> action, Runnable onPause) {
+    forEach(spec, action, onPause, _ -> spec);
   }
 
   /**
    * Hands over every row with its line. A stream allows this once.
    *
    * @param onPause run before each wait for more of a stream
+   * @param addField adds a field that a stream's later rows need, and gives the new definition
    */
-  public void forEach(CollectionSpec spec, ObjLongConsumer<Row> action, Runnable onPause)
-      throws IOException {
-    var converter = new RowConverter(spec, options);
+  public void forEach(
+      CollectionSpec spec,
+      ObjLongConsumer<Row> action,
+      Runnable onPause,
+      Function<Field, CollectionSpec> addField) {
+    RowConverter converter = converter(spec);
     Consumer<RawRow> convert = raw -> action.accept(converter.convert(raw), raw.line());
     var rows = new AtomicLong(look("Saving", convert));
+    Consumer<RawRow> save =
+        convert.andThen(_ -> progress.update("Saving", rows.incrementAndGet(), Double.NaN));
+    CollectionSpec now = spec;
     while (stream != null && !stream.rows().hasEnded()) {
       onPause.run();
-      stream
-          .rows()
-          .readRun(
-              convert.andThen(_ -> progress.update("Saving", rows.incrementAndGet(), Double.NaN)),
-              () -> true);
+      // A column's first value is thin evidence, so the rows from there on are looked at together.
+      var held = new ArrayList<RawRow>();
+      long start = stream.input().position();
+      try {
+        stream.rows().readRun(
+            raw -> {
+              if (held.isEmpty() && !converter.lacksField(raw)) {
+                save.accept(raw);
+              } else {
+                held.add(raw);
+              }
+            },
+            () -> held.isEmpty() || hasRoom(held, stream.input().position() - start));
+      } finally {
+        if (!held.isEmpty() && mayAdd(spec.fields())) {
+          now = grow(now, held, addField);
+          converter.use(now);
+        }
+        held.forEach(save);
+      }
     }
-    converter.doubts().forEach(doubts);
+    converter.finish();
+  }
+
+  private CollectionSpec grow(CollectionSpec spec, List<RawRow> rows, Function<Field, CollectionSpec> addField) {
+    var inference = new Inference(options, spec.fields());
+    preview.forEach(inference::observe);
+    rows.forEach(inference::observe);
+    conventions = inference.conventions();
+    CollectionSpec grown = spec;
+    for (Field field : inference.newFields(doubts)) {
+      grown = addField.apply(field);
+    }
+    return grown;
+  }
+
+  private static boolean hasRoom(List<RawRow> rows, long bytes) {
+    return rows.size() < STREAM_PREVIEW_ROWS && bytes < STREAM_PREVIEW_BYTES;
+  }
+
+  private RowConverter converter(CollectionSpec spec) {
+    return new RowConverter(spec, options, () -> conventions(spec.fields()), doubts);
+  }
+
+  private Conventions conventions(List<Field> fields) {
+    if (conventions == null) {
+      conventions = survey(fields).conventions();
+    }
+    return conventions;
+  }
+
+  /** Reads the rows for it at most once, and only when asked. */
+  private Inference survey(List<Field> given) {
+    if (survey == null) {
+      var inference = new Inference(options, given);
+      look("Reading", inference::observe);
+      survey = inference;
+    }
+    return survey;
   }
 
   @Override
@@ -145,7 +240,7 @@ public final class RowSource implements Closeable {
     }
   }
 
-  private long look(String pass, Consumer<RawRow> action) throws IOException {
+  private long look(String pass, Consumer<RawRow> action) {
     if (stream != null) {
       preview.forEach(action);
       return preview.size();
@@ -161,6 +256,8 @@ public final class RowSource implements Closeable {
         }
       }
       return rows;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

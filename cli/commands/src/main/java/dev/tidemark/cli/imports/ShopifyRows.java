@@ -20,7 +20,6 @@ final class ShopifyRows implements RowReader {
   private static final Pattern OF_VARIANT =
       Pattern.compile(
           "variant_.*|option\\d_value|sku|barcode|price|compare_at_price|cost_per_item|inventory_.*|weight_.*");
-  private static final Pattern LISTED = Pattern.compile("tags");
   private static final int MAX_LINES = 10_000;
 
   private final RowReader lines;
@@ -99,12 +98,11 @@ final class ShopifyRows implements RowReader {
       row.add(id, product.getFirst().values().get(handle));
     }
     for (String column : product.getFirst().values().keySet()) {
-      boolean listed = is(LISTED).test(column);
       (ofVariant.contains(column) ? variants : product)
           .stream()
               .map(line -> line.values().get(column))
               .distinct()
-              .forEach(value -> row.add(column, listed ? Columns.split(value, ",") : value));
+              .forEach(value -> row.add(column, value));
     }
     return row.build(variants.getFirst().line());
   }

@@ -1,5 +1,10 @@
 package dev.tidemark.cli.imports;
 
+import java.util.Set;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import static javax.xml.stream.XMLStreamConstants.CDATA;
 import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
@@ -7,38 +12,81 @@ import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import dev.tidemark.api.Limits;
 import java.io.Reader;
-import java.util.Set;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 
-/** A shopping feed in RSS or Atom. Each item is a row, and {@code <g:price>} is its price. */
+/** A feed or an export in XML. The repeated element is a row, and {@code <g:price>} its price. */
 final class XmlRows implements RowReader {
-  private static final Set<String> ITEMS = Set.of("item", "entry");
+  /** The elements below the root that hold nothing else that could be a row. */
+  private static final Set<List<String>> FEEDS = Set.of(List.of("channel"), List.of("products"));
 
   private final ReadOptions options;
+  private final @Nullable String element;
   private final XMLStreamReader in;
 
-  XmlRows(Reader text, ReadOptions options) {
+  XmlRows(BufferedReader text, ReadOptions options) throws IOException {
     this.options = options;
+    element = Wrapper.of(text, options, XmlRows::lookAtElements).rows();
+    try {
+      in = open(text);
+    } catch (XMLStreamException e) {
+      throw bad(e);
+    }
+  }
+
+  /** Paths start below the root. It stops at a usual row, since a stream's next may be long in coming. */
+  private static void lookAtElements(Reader start, Wrapper wrapper) {
+    var path = new ArrayList<String>();
+    try {
+      XMLStreamReader in = open(start);
+      while (in.next() != START_ELEMENT) {
+        // The prolog.
+      }
+      for (int event = in.next(); (event != END_ELEMENT || !path.isEmpty()) && path.size() <= Limits.MAX_NESTING; event = in.next()) {
+        if (event == START_ELEMENT) {
+          noteElement(in, path, wrapper);
+        } else if (event == END_ELEMENT) {
+          boolean isRow = wrapper.hasId(path) && Wrapper.isUsual(path.getLast());
+          path.removeLast();
+          if (isRow && (path.isEmpty() || FEEDS.contains(path))) {
+            return;
+          }
+        }
+      }
+    } catch (XMLStreamException _) {
+      // The look has ended. If the text is at fault, reading it will say where.
+    }
+  }
+
+  private static void noteElement(XMLStreamReader in, List<String> path, Wrapper wrapper) {
+    if (wrapper.isId(in.getLocalName())) {
+      wrapper.sawIdIn(path);
+    }
+    path.add(in.getLocalName());
+    wrapper.sawOne(path);
+    for (int i = 0; i < in.getAttributeCount(); i++) {
+      if (wrapper.isId(in.getAttributeLocalName(i))) {
+        wrapper.sawIdIn(path);
+      }
+    }
+  }
+
+  private static XMLStreamReader open(Reader text) throws XMLStreamException {
     XMLInputFactory factory = XMLInputFactory.newDefaultFactory();
     factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
     // The JDK counts each &amp; against limits that are meant for the entities of a DTD.
     factory.setProperty("jdk.xml.totalEntitySizeLimit", 0);
     factory.setProperty("jdk.xml.maxGeneralEntitySizeLimit", 0);
-    try {
-      in = factory.createXMLStreamReader(text);
-    } catch (XMLStreamException e) {
-      throw bad(e);
-    }
+    return factory.createXMLStreamReader(text);
   }
 
   @Override
   public @Nullable RawRow next() {
     try {
       while (in.hasNext()) {
-        if (in.next() == START_ELEMENT && ITEMS.contains(in.getLocalName())) {
+        if (in.next() == START_ELEMENT && in.getLocalName().equals(element)) {
           long line = in.getLocation().getLineNumber();
           var row = new RowBuilder();
           read("", 0, row);

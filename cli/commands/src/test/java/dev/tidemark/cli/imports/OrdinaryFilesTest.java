@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Edit;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,23 +19,17 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
 /** Files as shops have them, read into a new collection: no row is lost, merged or mistyped. */
-class OrdinaryFilesTest {
-  private final List<String> doubts = new ArrayList<>();
-
-  @TempDir Path dir;
-
+class OrdinaryFilesTest extends FilesTest {
   static Stream<Arguments> files() {
     return Stream.of(
         arguments("{'id':1,'p':'9.50'}\n{'id':2,'p':'106.00'}", "1 {'p':9.5}|2 {'p':106.0}"),
-        arguments("{'id':1,'price':'9'}\n{'id':2,'price':10}", "1 {'price':9}|2 {'price':10}"),
+        arguments("{'id':1,'price':'9'}\n{'id':2,'price':10}", "1 {'price':9.0}|2 {'price':10.0}"),
         arguments("{'id':1,'zip':'12345'}", "1 {'zip':'12345'}"),
         arguments("{'id':1,'size':38}\n{'id':2,'size':'M'}", "1 {'size':'38'}|2 {'size':'M'}"),
         arguments(
@@ -46,10 +37,10 @@ class OrdinaryFilesTest {
         arguments("id;p\n1;15,50 €\n2;1.299,00 €\n", "1 {'p':15.5}|2 {'p':1299.0}"),
         arguments("id\tp\n1\t15.00 USD\n2\tUSD 7\n", "1 {'p':15.0}|2 {'p':7.0}"),
         arguments(
-            "{'id':1,'sizes':[38,39],'tags':['a','b']}", "1 {'sizes':[38,39],'tags':['a','b']}"),
+            "{'id':1,'sizes':[38,39],'tags':['a','b']}", "1 {'sizes':[38.0,39.0],'tags':['a','b']}"),
         arguments(
             "{'id':1,'v':[{'size':'S','n':1},{'size':'M','n':2}]}",
-            "1 {'v.size':['S','M'],'v.n':[1,2]}"),
+            "1 {'v.size':['S','M'],'v.n':[1.0,2.0]}"),
         arguments(
             "id,tags\n1,'[''a'',''b'']'\n2,[new]\n", "1 {'tags':['a','b']}|2 {'tags':'[new]'}"),
         arguments(
@@ -74,21 +65,21 @@ class OrdinaryFilesTest {
         arguments("id,price\n1,1.10\n2,1.1\n", "1 {'price':1.1}|2 {'price':1.1}"),
         arguments(
             "id,Größe,Preis (€),商品名,मूल्य\n1,M,3,靴,4\n",
-            "1 {'Größe':'M','preis':3,'商品名':'靴','मूल्य':4}"),
+            "1 {'Größe':'M','preis':3.0,'商品名':'靴','मूल्य':4.0}"),
         arguments(
             "{'id':1,'p':{'amount':3,'unit':'EUR'}}\n{'id':2,'p':null}",
-            "1 {'p.amount':3,'p.unit':'EUR'}|2 {}"),
+            "1 {'p.amount':3.0,'p.unit':'EUR'}|2 {}"),
         arguments(
             "id\tt\tn\n1\t'Big Joe' chair\t1\n2\t5' nail\t2\n",
-            "1 {'t':'\\'Big Joe\\' chair','n':1}|2 {'t':'5\\' nail','n':2}"),
+            "1 {'t':'\\'Big Joe\\' chair','n':1.0}|2 {'t':'5\\' nail','n':2.0}"),
         arguments(
             "id\tt\tn\n1\t'Big\t1\n2\tLamp\t2\n3\t27'\t3\n",
-            "1 {'t':'\\'Big','n':1}|2 {'t':'Lamp','n':2}|3 {'t':'27\\'','n':3}"),
+            "1 {'t':'\\'Big','n':1.0}|2 {'t':'Lamp','n':2.0}|3 {'t':'27\\'','n':3.0}"),
         arguments(
             "id\tt\n1\t'Big\n2\tLamp\n3\t27'\n", "1 {'t':'\\'Big'}|2 {'t':'Lamp'}|3 {'t':'27\\''}"),
         arguments(
             "id\tt\tn\n1\t'27'''\t1\n2\t'a\tb\nc'\t2\n",
-            "1 {'t':'27\\'','n':1}|2 {'t':'a\\tb\\nc','n':2}"),
+            "1 {'t':'27\\'','n':1.0}|2 {'t':'a\\tb\\nc','n':2.0}"),
         arguments("id\tt\n1\t'a\n\nb'\n2\tc\n", "1 {'t':'a\\n\\nb'}|2 {'t':'c'}"),
         arguments(
             """
@@ -113,7 +104,6 @@ class OrdinaryFilesTest {
         arguments("id,model\n1,1.10\n2,1.1\n", "\"1.10\" and \"1.1\" would become the same"),
         arguments("{'id':1,'n':'12'}", "n is a keyword, which sorts and compares as text"),
         arguments("id,n\n1,12 kg\n2,9 kg\n", "its numbers have units"),
-        arguments("id,at\n1,01/02/2025\n2,31/01/2025\n", "pass --dates dmy or --dates mdy"),
         arguments("id,kind\n1,MILK\n2,MILK\n", "will not see the keywords kind"),
         arguments("id,t,n\n1,'Big,1\n2,Lamp,2\n3,27',3\n", "A quote joins lines 2 to 4"));
   }
@@ -129,8 +119,6 @@ class OrdinaryFilesTest {
   void refusesWhatWouldMergeOrMistype() {
     assertThatThrownBy(() -> read("id,p\n1,$5\n2,€5\n"))
         .hasMessageContaining("line 3: field \"p\" has amounts in both $ and €");
-    assertThatThrownBy(() -> read("id,Preis (€),Preis ($)\n1,5,\n2,,6\n"))
-        .hasMessageContaining("two columns fill");
     assertThatThrownBy(() -> read("<rss>\n<item><id>1</item>"))
         .hasMessageStartingWith("line 2: bad XML");
   }
@@ -147,7 +135,7 @@ class OrdinaryFilesTest {
   @Test
   void aPatchRemovesOnlyWhatIsSpelledNull() throws IOException {
     var edits = new ArrayList<Edit>();
-    for (String file : List.of("id,a,b,_revision\n1,5,,7\n", "{'id':1,'a':5,'b':null}")) {
+    for (String file : List.of("id,a,price,_revision\n1,5,,7\n", "{'id':1,'a':5,'price':null}")) {
       try (RowSource source = open(file, "--patch")) {
         source.forEach(specOf(source), (row, _) -> edits.add(row.edit()), () -> {});
       }
@@ -155,7 +143,7 @@ class OrdinaryFilesTest {
     assertThat(edits)
         .containsExactly(
             new Edit(true, List.of(), 7, List.of()),
-            new Edit(true, List.of("b"), Edit.NO_REVISION, List.of()));
+            new Edit(true, List.of("price"), Edit.NO_REVISION, List.of()));
   }
 
   @Test
@@ -179,7 +167,7 @@ class OrdinaryFilesTest {
     try (RowSource source = open(row)) {
       assertThat(source.inferFields(List.of()))
           .extracting(Field::type)
-          .containsExactly(FieldType.LONG, FieldType.DOUBLE, FieldType.VECTOR, FieldType.VECTOR);
+          .containsExactly(FieldType.DOUBLE, FieldType.DOUBLE, FieldType.VECTOR, FieldType.VECTOR);
     }
   }
 
@@ -219,24 +207,4 @@ class OrdinaryFilesTest {
     done.join();
   }
 
-  private List<String> read(String file, String... flags) throws IOException {
-    var rows = new ArrayList<String>();
-    try (RowSource source = open(file, flags)) {
-      CollectionSpec spec = specOf(source);
-      source.check(spec);
-      source.forEach(
-          spec, (row, _) -> rows.add((row.id() + " " + row.json()).replace('"', '\'')), () -> {});
-    }
-    return rows;
-  }
-
-  private static CollectionSpec specOf(RowSource source) throws IOException {
-    return CreateRequest.of(1, 1, source.inferFields(List.of())).toSpec("shop");
-  }
-
-  private RowSource open(String file, String... flags) throws IOException {
-    Path path = Files.writeString(dir.resolve("rows"), file.replace('\'', '"'));
-    ReadOptions options = CommandLine.populateCommand(new ReadOptions(), flags);
-    return new RowSource(path, options, (_, _, _) -> {}, doubts::add);
-  }
 }

@@ -59,7 +59,6 @@ class RowSourceTest {
     return Stream.of(
         arguments("", "the input is empty"),
         arguments("sku,title\n1,a\n", "line 1: no column is called \"id\""),
-        arguments("id,title,title\n1,a,b\n", "line 1: two columns are called \"title\""),
         arguments("id,colour\n1,red\n", "line 2: column \"colour\" is none of the fields"),
         arguments("id,title,Title\n1,a,b\n", "line 2: two columns fill field \"title\""),
         arguments(

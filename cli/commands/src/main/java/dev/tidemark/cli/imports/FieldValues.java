@@ -1,0 +1,159 @@
+package dev.tidemark.cli.imports;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the values of one column the type of its field. */
+final class FieldValues {
+  private final Field field;
+  private final ReadOptions options;
+  private final Supplier<Conventions> conventions;
+  private final Consumer<String> doubts;
+  private final boolean page;
+  private final boolean amount;
+  private @Nullable String currency;
+  private boolean toldOfMarkup;
+  private boolean toldOfDigits;
+
+  /** {@code conventions} may read the whole file, so it is asked only about an unclear value. */
+  FieldValues(
+      Field field, ReadOptions options, Supplier<Conventions> conventions, Consumer<String> doubts) {
+    this.field = field;
+    this.options = options;
+    this.conventions = conventions;
+    this.doubts = doubts;
+    page = Meaning.PAGE.fits(field.name());
+    amount = Meaning.AMOUNT.fits(field.name());
+  }
+
+  /** A value that does not suit the field is left as it is, for the row's parser to refuse. */
+  Object typed(Object value) {
+    boolean holdsText = field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD;
+    return switch (value) {
+      case List<?> several when field.type() != FieldType.VECTOR ->
+          several.stream().filter(Objects::nonNull).map(this::typed).toList();
+      case Cell cell when field.type() != FieldType.TEXT && cell.array() != null ->
+          typed(Objects.requireNonNull(cell.array()));
+      case Cell cell -> typed(cell, true);
+      case String text -> typed(new Cell(text, false), false);
+      case Boolean _, Integer _, Long _, BigInteger _ when holdsText -> value.toString();
+      case Double number when field.type() == FieldType.LONG && number != Math.rint(number) ->
+          throw notWhole(number.toString());
+      default -> value;
+    };
+  }
+
+  private Object typed(Cell cell, boolean exported) {
+    return switch (field.type()) {
+      case VECTOR -> cell.text();
+      case TEXT -> shown(cell.text(), exported);
+      case KEYWORD -> {
+        doubtDigits(cell);
+        yield cell.text();
+      }
+      case DATE -> date(cell.text());
+      case BOOLEAN -> Objects.requireNonNullElse(cell.truth(), cell.text());
+      case DOUBLE -> number(cell).doubleValue();
+      case LONG -> {
+        BigDecimal number = number(cell);
+        if (number.stripTrailingZeros().scale() > 0) {
+          throw notWhole(cell.text());
+        }
+        yield number.toBigInteger();
+      }
+    };
+  }
+
+  private String shown(String text, boolean exported) {
+    String shown = options.keepMarkup ? text : Markup.shown(text, page, exported);
+    if (!toldOfMarkup && !shown.equals(text)) {
+      toldOfMarkup = true;
+      doubts.accept(
+          field.name() + " has HTML, and is saved as the text that it shows. For the HTML itself, pass --keep-markup.");
+    }
+    return shown;
+  }
+
+  private void doubtDigits(Cell cell) {
+    if (!amount && !toldOfDigits && cell.isRounded()) {
+      toldOfDigits = true;
+      doubts.accept(
+          "%s has %s, which is how a spreadsheet rounds a long code. Its digits are gone: export that column as text."
+              .formatted(field.name(), cell.text()));
+    }
+  }
+
+  private String date(String text) {
+    Dates.Reading reading = Dates.read(text, options.dates);
+    if (reading == null) {
+      return text;
+    }
+    Dates.Order order = options.dates;
+    if (order == null && reading.isAmbiguous()) {
+      order = conventions.get().orderOf(field.name());
+      if (order == null) {
+        throw Checks.bad(
+            "%s has its day or its month first, and the other dates do not tell which: pass --dates dmy or --dates mdy, or --field %s:keyword if it is no date"
+                .formatted(Checks.quote(text), field.name()));
+      }
+    } else if (order == null) {
+      order = Objects.requireNonNullElse(reading.proof(), Dates.Order.DMY);
+    }
+    return Objects.requireNonNullElse(reading.in(order), text);
+  }
+
+  private BigDecimal number(Cell cell) {
+    doubtDigits(cell);
+    BigDecimal number = read(cell);
+    Money money = number == null ? Money.read(cell.text()) : null;
+    if (money != null) {
+      currency = Objects.requireNonNullElse(currency, money.currency());
+      if (!currency.equals(money.currency())) {
+        throw Checks.bad(
+            "field \"%1$s\" has amounts in both %2$s and %3$s. Convert them, or create the collection with --field %1$s:keyword"
+                .formatted(field.name(), currency, money.currency()));
+      }
+      number = read(cell.with(money.amount()));
+    }
+    if (number == null) {
+      throw Checks.bad(
+          ("field \"%1$s\" must be a number, not %2$s. Correct it, pass --null %2$s, or create"
+                  + " the collection with --field %1$s:keyword")
+              .formatted(field.name(), Checks.quote(cell.text())));
+    }
+    return number;
+  }
+
+  /** A number that could be two is refused, unless the file's other numbers settle it. */
+  private @Nullable BigDecimal read(Cell cell) {
+    if (options.decimal != null) {
+      return options.decimal.read(cell.text());
+    } else if (!cell.isAmbiguous()) {
+      return cell.number();
+    }
+    DecimalMark mark = conventions.get().markOf(field.name());
+    if (mark == null && (cell.semicolons() || cell.text().indexOf(',') >= 0)) {
+      throw Checks.bad(
+          "%s is %s with --decimal point and %s with --decimal comma: say which"
+              .formatted(
+                  Checks.quote(cell.text()),
+                  DecimalMark.POINT.read(cell.text()),
+                  DecimalMark.COMMA.read(cell.text())));
+    }
+    return Objects.requireNonNullElse(mark, DecimalMark.POINT).read(cell.text());
+  }
+
+  private Misfit notWhole(String text) {
+    return new Misfit(
+        "field \"%s\" is a long, and %s is no whole number. An import with --replace makes it a double"
+            .formatted(field.name(), Checks.quote(text)));
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tidemark.cli.imports;
+
+import java.util.regex.Pattern;
+
+/**
+ * What a column's name says about it. Today's values are thin evidence for tomorrow's: prices may
+ * all be whole, sizes all numbers, and no bar code may start with a zero yet.
+ */
+enum Meaning {
+  /** Several values in a cell. */
+  LIST(
+      "^(tags|categories|images|product_websites|additional_images|up_?sells|cross_?sells"
+          + "|grouped_products|(related|crosssell|upsell|associated)_skus|attribute_\\d+_value_s)$"),
+  /** A name for something, even if it is written in digits. */
+  CODE(
+      "(^|_)(sku|ean|ean13|gtin|upc|isbn|mpn|barcode|zip|postcode|phone|code)$"
+          + "|^((shoe|clothing|dress|ring)_)?(size|sizes|größe|taille|talla)$|^option\\d_value$"),
+  /** Text that a page shows, and that may be HTML. */
+  PAGE("(^|_)(description|body|html)$"),
+  PROSE("^(title|name|text)$"),
+  PRICE("(^|_)(price|prices|cost|msrp|preis|prix|precio)$"),
+  /** Always a whole number. */
+  COUNT("(^|_)(id|stock|quantity|qty|count|year|position|rank|published|status)$|^(is|has)_"),
+  /** A number in which a word is a mistake. */
+  AMOUNT(
+      "(^|_)(price|prices|cost|amount|weight|rating|stock|quantity|qty|count|preis|prix|precio)(_|$)"),
+  VECTOR("(^|_)(vec|vector|emb|embedding|embeddings)(_|$)");
+
+  private final Pattern names;
+
+  Meaning(String names) {
+    this.names = Pattern.compile(names);
+  }
+
+  boolean fits(String name) {
+    return names.matcher(Columns.key(name)).find();
+  }
+}

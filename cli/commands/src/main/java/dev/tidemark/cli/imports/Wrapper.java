@@ -1,0 +1,130 @@
+package dev.tidemark.cli.imports;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Limits;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds which of a document's elements or arrays are its rows, from a look at its start. */
+final class Wrapper {
+  /** No row is longer, so a JSON object that has shown no id by then is none. */
+  private static final int LOOK_CHARS = Limits.MAX_ROW_BYTES;
+
+  private static final Set<String> USUAL =
+      Set.of("item", "items", "entry", "product", "products", "offer", "offers", "row", "rows");
+
+  /** Reads the start of a document, and tells of each thing that could be a row. */
+  interface Look {
+    void at(Reader start, Wrapper wrapper) throws IOException;
+  }
+
+  private static final class Place {
+    int count;
+    boolean hasId;
+  }
+
+  private final ReadOptions options;
+
+  /** By the names from the top of the document down. */
+  private final Map<List<String>, Place> places = new LinkedHashMap<>();
+
+  private Wrapper(ReadOptions options) {
+    this.options = options;
+  }
+
+  /** Consumes nothing of the text. */
+  static Wrapper of(BufferedReader text, ReadOptions options, Look look) throws IOException {
+    var wrapper = new Wrapper(options);
+    text.mark(LOOK_CHARS + 1);
+    look.at(new Start(text), wrapper);
+    text.reset();
+    return wrapper;
+  }
+
+  static boolean isUsual(String name) {
+    return USUAL.contains(Columns.key(name));
+  }
+
+  boolean isId(String name) {
+    return Columns.key(name).equals(Columns.key(options.id));
+  }
+
+  void sawOne(List<String> path) {
+    place(path).count++;
+  }
+
+  void sawIdIn(List<String> path) {
+    place(path).hasId = true;
+  }
+
+  boolean hasId(List<String> path) {
+    return place(path).hasId;
+  }
+
+  private Place place(List<String> path) {
+    return places.computeIfAbsent(List.copyOf(path), _ -> new Place());
+  }
+
+  /**
+   * The name of the rows, or null if nothing could be one. Those with an id come first, then the
+   * outermost that repeat or have a usual name, and of those the usual ones.
+   */
+  @Nullable String rows() {
+    if (options.rows != null) {
+      return options.rows;
+    }
+    List<List<String>> paths = places.keySet().stream().filter(path -> !path.isEmpty()).toList();
+    paths = preferring(paths, this::hasId);
+    paths = preferring(paths, path -> place(path).count > 1 || isUsual(path.getLast()));
+    List<List<String>> left = paths;
+    paths = preferring(paths, path -> left.stream().noneMatch(outer -> holds(outer, path)));
+    paths = preferring(paths, path -> isUsual(path.getLast()));
+    List<String> names = paths.stream().map(List::getLast).distinct().toList();
+    if (names.size() > 1 && hasId(paths.getFirst())) {
+      throw new ImportException(
+          "the rows could be any of %s: name them with --rows"
+              .formatted(names.stream().map(Checks::quote).collect(Collectors.joining(", "))));
+    }
+    return names.isEmpty() ? null : names.getFirst();
+  }
+
+  /** Products inside categories are the rows, and items inside a product are not. */
+  private static boolean holds(List<String> outer, List<String> inner) {
+    return outer.size() < inner.size()
+        && inner.subList(0, outer.size()).equals(outer)
+        && (isUsual(outer.getLast()) || !Columns.key(inner.getLast()).startsWith("product"));
+  }
+
+  private static List<List<String>> preferring(List<List<String>> paths, Predicate<List<String>> wanted) {
+    List<List<String>> some = paths.stream().filter(wanted).toList();
+    return some.isEmpty() ? paths : some;
+  }
+
+  /** It ends early, and leaves the text open. */
+  private static final class Start extends Reader {
+    private final Reader text;
+    private int left = LOOK_CHARS;
+
+    Start(Reader text) {
+      this.text = text;
+    }
+
+    @Override
+    public int read(char[] buffer, int offset, int length) throws IOException {
+      int read = left == 0 ? -1 : text.read(buffer, offset, Math.min(length, left));
+      left -= Math.max(read, 0);
+      return read;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

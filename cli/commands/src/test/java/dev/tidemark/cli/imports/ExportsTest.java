@@ -1,0 +1,131 @@
+package dev.tidemark.cli.imports;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.tidemark.model.Field;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The conventions and shapes of shops' exports. */
+class ExportsTest extends FilesTest {
+  static Stream<Arguments> conventions() {
+    return Stream.of(
+        arguments("id,gtin,delta\n`007,`0042,`-3.5\n8,='0043',`+2\n", "007 {'gtin':'0042','delta':'-3.5'}|8 {'gtin':'0043','delta':'+2'}"),
+        arguments("id,qty\n1,`-3\n2,4\n", "1 {'qty':-3}|2 {'qty':4}"),
+        arguments("id,era\n1,`90s\n2,`Tis\n3,`=SUM(A1)\n", "1 {'era':'`90s'}|2 {'era':'`Tis'}|3 {'era':'=SUM(A1)'}"),
+        arguments("id;price;qty\n1;4,50;2.500\n", "1 {'price':4.5,'qty':2500}"),
+        arguments("id,weight\n1,'0,75'\n2,1.250\n", "1 {'weight':0.75}|2 {'weight':1250.0}"),
+        arguments("id,size,weight\n1,'38,40',1.250\n", "1 {'size':'38,40','weight':1.25}"),
+        arguments("id,from,to\n1,02/03/2024,12/31/2024\n", "1 {'from':'2024-02-03','to':'2024-12-31'}"),
+        arguments("id,width\n1,40\n2,50\n3,Custom\n", "1 {'width':'40'}|2 {'width':'50'}|3 {'width':'Custom'}"),
+        arguments("id,npk,version\n1,10-10-10,1.2.10\n", "1 {'npk':'10-10-10','version':'1.2.10'}"),
+        arguments(
+            "id,Categories,Images\n1,'Home > Rugs\\, mats, Sale','http://c/w_1,h_2/a.jpg, http://c/b.jpg'\n",
+            "1 {'Categories':['Home > Rugs, mats','Sale'],'Images':['http://c/w_1,h_2/a.jpg','http://c/b.jpg']}"),
+        arguments("id,tags\n1,new|oak\n", "1 {'tags':['new','oak']}"),
+        arguments(
+            "id,title,description\n1,Salt &amp; <b>pepper</b>,Cr&egrave;me<br>jug<style>p{top:0}</style>\n2,R&D,a < b\n",
+            "1 {'title':'Salt & <b>pepper</b>','description':'Crème jug'}|2 {'title':'R&D','description':'a < b'}"),
+        arguments("{'id':1,'care':'<ul><li>Wash</li><li>Dry</li></ul>'}", "1 {'care':'Wash Dry'}"),
+        arguments("id,Photo,Photo,Photo 2\n1,a,b,c\n", "1 {'Photo':'a','photo_3':'b','photo_2':'c'}"),
+        arguments("id,Preis (€),Preis ($),3D view\n1,5,6,x\n", "1 {'preis':5.0,'preis_2':6.0,'column_3d_view':'x'}"));
+  }
+
+  static Stream<Arguments> wrappers() {
+    return Stream.of(
+            "{'meta':{'n':2},'data':{'articles':[{'id':'a','t':'x'},{'id':'b','t':'y'}]},'next':null}",
+            "{'links':[{'rel':'self'}],'tags':[{'id':1}],'items':[{'id':'a','t':'x'},{'id':'b','t':'y'}]}",
+            "<export><made>today</made><artikel id='a'><t>x</t></artikel><artikel id='b' t='y'/></export>",
+            "<shop><id>7</id><categories><category id='1'/><category id='2'/></categories>"
+                + "<offers><offer id='a'><t>x</t></offer><offer id='b'><t>y</t></offer></offers></shop>",
+            "<all><group id='1'><product id='a' t='x'/></group><group id='2'><product id='b' t='y'/></group></all>")
+        .map(file -> arguments(file, "a {'t':'x'}|b {'t':'y'}"));
+  }
+
+  @ParameterizedTest
+  @MethodSource({"conventions", "wrappers"})
+  void readsWhatWasMeant(String file, String rows) throws IOException {
+    assertThat(String.join("|", read(file))).isEqualTo(rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          7/14/24, 12:05 AM               | 2024-07-14T00:05
+          14/7/99                         | 1999-07-14
+          Jul 14, 2024, 4:05:09\u202fPM   | 2024-07-14T16:05:09
+          Sun, 14 Jul 2024 16:05:09 GMT   | 2024-07-14T16:05:09Z
+          Sunday, July 14th, 2024 at 4pm  | 2024-07-14T16:00
+          14-Jul-24                       | 2024-07-14
+          2024-07-14 16:05:09 EST         | 2024-07-14T16:05:09-05:00
+          2024.07.14                      | 2024-07-14
+          04.07.24                        | 2024-07-04
+          14. März 2024                   | 2024-03-14
+          14 de julio de 2024             | 2024-07-14
+          """)
+  void readsADate(String written, String meant) throws IOException {
+    assertThat(read("id\tat\n1\t" + written)).containsExactly("1 {'at':'" + meant + "'}");
+  }
+
+  @Test
+  void asksOnlyWhereAFileIsUnclear() throws IOException {
+    assertThatThrownBy(() -> read("id,at\n1,3/4/24 9:00\n")).hasMessageContaining("--dates dmy");
+    assertThatThrownBy(() -> read("id,at\n1,13/4/24\n2,4/13/24\n3,3/4/24\n"))
+        .hasMessageStartingWith("line 4: \"3/4/24\" has its day or its month first");
+    assertThatThrownBy(() -> read("id,a,b,c\n1,1.5,'2,5','1,300'\n")).hasMessageContaining("--decimal");
+    String twoLists = "{'shirts':[{'id':'a','t':'x'}],'hats':[{'id':'b','t':'y'}]}";
+    assertThatThrownBy(() -> read(twoLists)).hasMessageContaining("\"shirts\", \"hats\": name them with --rows");
+    assertThat(read(twoLists, "--rows=hats")).containsExactly("b {'t':'y'}");
+  }
+
+  @Test
+  void aRowsOwnArraysAreNoWrapper() throws IOException {
+    assertThat(read("{'items':[{'id':'v'}],'id':'a'}")).containsExactly("a {'items.id':'v'}");
+    assertThatThrownBy(() -> read("{'sku':'a','items':[{'id':'v'}]}\n{'sku':'b'}"))
+        .hasMessageContaining("--id");
+    assertThat(read("<all><thing><id>a</id><item id='1'/><item id='2'/></thing><thing><id>b</id></thing></all>"))
+        .hasSize(2)
+        .first()
+        .asString()
+        .startsWith("a ");
+  }
+
+  @Test
+  void aWrapperMayBeLongerThanTheLookAtIt() throws IOException {
+    String row = "{'id':'a','title':'%s'},".formatted("oak ".repeat(250));
+    assertThat(read("{'products':[" + row.repeat(3_000) + "{'id':'z'}]}")).hasSize(3_001);
+  }
+
+  @Test
+  void longHeadersThatStartAlikeGetAFieldEach() throws IOException {
+    String start = "Material of the outer layer, as printed on the label of the garment ";
+    try (RowSource source = open("id\t" + start + "(en)\t" + start + "(de)\n1\twool\tWolle\n")) {
+      assertThat(source.inferFields(List.of()))
+          .extracting(Field::name)
+          .hasSize(2)
+          .allMatch(name -> name.startsWith("material_of_the_outer_layer") && name.length() == 64);
+    }
+  }
+
+  @Test
+  void saysThatASpreadsheetHasRoundedACode() throws IOException {
+    assertThat(read("id;part\n1;4,00638E+12\n")).containsExactly("1 {'part':'4,00638E+12'}");
+    assertThat(doubts).anyMatch(said -> said.startsWith("part has 4,00638E+12"));
+  }
+
+  @Test
+  void flagsKeepACellAsItIs() throws IOException {
+    assertThat(read("id,body,tags\n1,<p>Oak</p>,'a, b'\n", "--keep-markup", "--split=tags="))
+        .containsExactly("1 {'body':'<p>Oak</p>','tags':'a, b'}");
+  }
+}
