@@ -1,6 +1,6 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.api.CreateRequest;
+import java.util.function.Function;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.cli.imports.Import;
@@ -136,18 +136,19 @@ final class ImportCommand implements Callable<Integer> {
       Import job,
       @Nullable Replacement replacement,
       ProgressBar bar,
-      Consumer<String> note)
-      throws IOException {
-    Optional<List<Field>> existing = existingFields(client.admin());
-    List<Field> fields =
-        existing.isPresent() ? existing.get() : source.inferFields(definition.fields);
-    CreateRequest request = definition.with(fields);
-    CollectionSpec spec = request.toSpec(DraftName.owner(collection));
+      Consumer<String> note) {
+    Admin admin = client.admin();
+    Optional<List<Field>> existing = existingFields(admin);
+    List<Field> known =
+        existing.isPresent()
+            ? Definition.overlay(existing.get(), definition.fields)
+            : source.inferFields(definition.fields);
     if (replacement != null && existing.isPresent() && !dryRun) {
       // A publish keeps the writes since its draft began, and checking a file may take minutes.
-      replacement.begin(spec.fields(), definition.shards);
+      replacement.begin(known, definition.shards);
     }
-    RowSource.Checked checked = source.check(spec);
+    RowSource.Checked checked = source.fit(known, replace, this::specOf);
+    List<Field> fields = checked.fields();
     bar.clear();
     String flags = Definition.format(fields);
     if (dryRun) {
@@ -156,23 +157,38 @@ final class ImportCommand implements Callable<Integer> {
           () -> "%d rows suit --field %s. Nothing was saved.".formatted(checked.rows(), flags));
       return;
     }
+    String target = replacement == null ? collection : replacement.draft();
+    Function<Field, CollectionSpec> addField =
+        field -> {
+          List<Field> all = admin.addField(target, field).fields();
+          note.accept("Added --field " + Definition.format(List.of(field)));
+          return specOf(all);
+        };
     if (existing.isEmpty()) {
-      client.admin().create(collection, request.withExpectedBytes(checked.bytes()));
+      admin.create(collection, definition.with(fields).withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
       if (replacement != null) {
-        replacement.begin(spec.fields(), definition.shards);
+        replacement.begin(fields, definition.shards);
       }
+    } else if (replacement != null && !fields.containsAll(known)) {
+      replacement.beginAgain(fields, definition.shards);
+      output.note("The file has fractions, so the fields are now --field " + flags);
+    } else {
+      List<Field> has = replacement == null ? existing.get() : known;
+      fields.stream().filter(field -> !has.contains(field)).forEach(addField::apply);
     }
     Saved saved;
-    try (var _ =
-        new BlockageWatch(
-            client.admin(), replacement == null ? collection : replacement.draft(), note)) {
-      job.run(source, spec);
+    try (var _ = new BlockageWatch(admin, target, note)) {
+      job.run(source, specOf(fields), addField);
       saved = replacement == null ? job.halt() : replacement.publish(job.halt());
     }
     bar.clear();
     output.result(saved, replacement == null ? saved::describe : () -> replacement.describe(saved));
     awaitService(client, collection, saved.change(), output);
+  }
+
+  private CollectionSpec specOf(List<Field> fields) {
+    return definition.with(fields).toSpec(DraftName.owner(collection));
   }
 
   private Optional<List<Field>> existingFields(Admin admin) {
@@ -185,11 +201,9 @@ final class ImportCommand implements Callable<Integer> {
       }
       throw e;
     }
-    if (replace) {
-      return Optional.of(Definition.overlay(status.fields(), definition.fields));
-    }
-    if (!status.fields().containsAll(definition.fields)
-        || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards()) {
+    boolean retypes = !Definition.overlay(status.fields(), definition.fields).containsAll(status.fields());
+    if (!replace
+        && (retypes || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards())) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "%s exists with --shards %d --field %s. Use --replace, or another name"

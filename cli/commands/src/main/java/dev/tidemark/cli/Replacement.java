@@ -35,6 +35,7 @@ final class Replacement implements AutoCloseable {
   private final String name = "import-" + UUID.randomUUID().toString().substring(0, 8);
 
   private volatile Stage stage = Stage.NONE;
+  private long savedAtStart;
   private @Nullable PublishResponse published;
 
   Replacement(Admin admin, String collection, PublishOptions options) {
@@ -51,6 +52,7 @@ final class Replacement implements AutoCloseable {
   void begin(List<Field> fields, @Nullable Integer shards) {
     discardEarlier();
     CollectionStatus now = admin.status(collection);
+    savedAtStart = now.saved();
     DraftRequest request =
         fields.equals(now.fields()) ? DraftRequest.EMPTY : DraftRequest.EMPTY.withFields(fields);
     stage = Stage.FILLING;
@@ -58,6 +60,24 @@ final class Replacement implements AutoCloseable {
         collection,
         name,
         shards == null || shards == now.shards() ? request : request.withShards(shards));
+  }
+
+  /**
+   * Starts over with wider fields. A new draft would not carry over what was written since the
+   * first began, so that is refused.
+   */
+  void beginAgain(List<Field> fields, @Nullable Integer shards) {
+    long before = savedAtStart;
+    boolean overtaken = !discard(draft());
+    if (!overtaken) {
+      begin(fields, shards);
+    }
+    if (overtaken || admin.status(collection).saved() != before) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "%s changed while the file was checked. Import it again with --field %s"
+              .formatted(collection, Definition.format(fields)));
+    }
   }
 
   /**

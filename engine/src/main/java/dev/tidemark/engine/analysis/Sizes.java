@@ -18,7 +18,7 @@ final class Sizes {
 
   private static final Pattern SIDE =
       Pattern.compile(
-          NUMBER + "(?:[\"']{1,2}| ?" + UNIT + "\\.?)?(?: ?" + AXIS + ")? {0,2}[x*] {0,2}(?=\\d)");
+          NUMBER + "(?:[\"']{1,2}| ?" + UNIT + "\\.?)?(?: ?" + AXIS + ")?(?<before> {0,2})[x*](?<after> {0,2})(?=\\d)");
   private static final Pattern LAST_SIDE = Pattern.compile(NUMBER + "(?: ?" + UNIT + "(?![a-z]))?");
   private static final int MOST_SIDES = 4;
 
@@ -53,7 +53,7 @@ final class Sizes {
     Matcher side = SIDE.matcher(text);
     int at = start;
     for (;
-        sides.size() < MOST_SIDES - 1 && side.region(at, text.length()).lookingAt();
+        sides.size() < MOST_SIDES - 1 && side.region(at, text.length()).lookingAt() && isTimes(side);
         at = side.end()) {
       sides.add(Side.of(side, side.group("axis")));
     }
@@ -63,6 +63,15 @@ final class Sizes {
     }
     sides.add(Side.of(last, null));
     return sizeOf(sides, lettersAt(text, sides.getLast().end));
+  }
+
+  /**
+   * An x that touches only one bare number belongs to a model's name. Otherwise Ryzen 2700X 3.4GHz
+   * would be a size, and 2700X would not find it ({@code SpellingTest}).
+   */
+  private static boolean isTimes(Matcher side) {
+    return side.group("before").isEmpty() == side.group("after").isEmpty()
+        || side.start("before") > side.end("number");
   }
 
   private static Size sizeOf(List<Side> sides, String suffix) {

@@ -69,9 +69,9 @@ final class WordSplitter {
     }
   }
 
-  /** Whether digits start a word here. Those inside a code such as T12X4 are no size. */
+  /** Whether digits start a chain here. Those inside a code such as TX-49DX600 are no size. */
   private boolean startsNumber(int at) {
-    return kindAt(at) == Letters.DIGIT && (atoms.isEmpty() || atoms.getLast().end() < at);
+    return kindAt(at) == Letters.DIGIT && (atoms.isEmpty() || gapTo(at, true).startsChain());
   }
 
   private int endOfRun(int start, Letters kind) {

@@ -27,10 +27,6 @@ public final class Import {
     }
   }
 
-  public void run(RowSource source, CollectionSpec spec) {
-    run(source, spec, _ -> spec);
-  }
-
   /** Sends nothing more, and says what is saved. Any thread may call it. */
   public Saved halt() {
     return batches.halt();

@@ -136,7 +136,7 @@ public final class RowSource implements Closeable {
     return isNew || survey(fields).hasEveryGivenField();
   }
 
-  public Checked check(CollectionSpec spec) {
+  Checked check(CollectionSpec spec) {
     RowConverter converter = converter(spec);
     var bytes = new AtomicLong();
     long rows =
