@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import java.util.function.Function;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.cli.imports.Import;
@@ -24,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -201,9 +201,11 @@ final class ImportCommand implements Callable<Integer> {
       }
       throw e;
     }
-    boolean retypes = !Definition.overlay(status.fields(), definition.fields).containsAll(status.fields());
+    boolean retypes =
+        !Definition.overlay(status.fields(), definition.fields).containsAll(status.fields());
     if (!replace
-        && (retypes || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards())) {
+        && (retypes
+            || Objects.requireNonNullElse(definition.shards, status.shards()) != status.shards())) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "%s exists with --shards %d --field %s. Use --replace, or another name"

@@ -13,12 +13,17 @@ final class Sizes {
   private static final String NUMBER = "(?<number>\\d{1,9}+(?:[.,]\\d{1,9}+){0,2}+)";
   private static final String UNIT = "(?<unit>mm|cm|m|inches|inch|in|feet|foot|ft)";
 
-  /** Such as the W of 20W x 30H. */
-  private static final String AXIS = "(?<axis>[whdl])";
+  /** Such as the W of 20W x 30H, but not the D of 49DX600. */
+  private static final String AXIS = "(?<axis>(?<=[\"'])[whdl]|[whdl](?= ))";
 
   private static final Pattern SIDE =
       Pattern.compile(
-          NUMBER + "(?:[\"']{1,2}| ?" + UNIT + "\\.?)?(?: ?" + AXIS + ")?(?<before> {0,2})[x*](?<after> {0,2})(?=\\d)");
+          NUMBER
+              + "(?:[\"']{1,2}| ?"
+              + UNIT
+              + "\\.?)?(?: ?"
+              + AXIS
+              + ")?(?<before> {0,2})[x*](?<after> {0,2})(?=\\d)");
   private static final Pattern LAST_SIDE = Pattern.compile(NUMBER + "(?: ?" + UNIT + "(?![a-z]))?");
   private static final int MOST_SIDES = 4;
 
@@ -53,7 +58,9 @@ final class Sizes {
     Matcher side = SIDE.matcher(text);
     int at = start;
     for (;
-        sides.size() < MOST_SIDES - 1 && side.region(at, text.length()).lookingAt() && isTimes(side);
+        sides.size() < MOST_SIDES - 1
+            && side.region(at, text.length()).lookingAt()
+            && isTimes(side);
         at = side.end()) {
       sides.add(Side.of(side, side.group("axis")));
     }
@@ -66,12 +73,12 @@ final class Sizes {
   }
 
   /**
-   * An x that touches only one bare number belongs to a model's name. Otherwise Ryzen 2700X 3.4GHz
-   * would be a size, and 2700X would not find it ({@code SpellingTest}).
+   * An x that touches only one side belongs to a model's name. Otherwise Ryzen 2700X 3.4GHz would
+   * be a size, and 2700X would not find it ({@code SpellingTest}).
    */
   private static boolean isTimes(Matcher side) {
     return side.group("before").isEmpty() == side.group("after").isEmpty()
-        || side.start("before") > side.end("number");
+        || (side.group("after").isEmpty() && side.start("before") > side.end("number"));
   }
 
   private static Size sizeOf(List<Side> sides, String suffix) {

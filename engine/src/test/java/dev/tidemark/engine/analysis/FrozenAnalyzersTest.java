@@ -37,19 +37,19 @@ class FrozenAnalyzersTest {
           entry("standard", 1805993720L),
           entry("swedish", 4162606601L),
           entry("whitespace", 2902553051L),
-          entry("danish@2", 3038762443L),
-          entry("dutch@2", 1996330652L),
-          entry("english_folded@2", 3969220875L),
-          entry("finnish@2", 2549857258L),
-          entry("folded@2", 4228795799L),
-          entry("french@2", 1927150305L),
-          entry("german@2", 2277609097L),
-          entry("italian@2", 1283859563L),
-          entry("norwegian@2", 2947518322L),
-          entry("portuguese@2", 3752438213L),
-          entry("russian@2", 2999130375L),
-          entry("spanish@2", 1925234015L),
-          entry("swedish@2", 166297573L));
+          entry("danish@2", 459876935L),
+          entry("dutch@2", 3783789067L),
+          entry("english_folded@2", 2910543154L),
+          entry("finnish@2", 3828226285L),
+          entry("folded@2", 330463271L),
+          entry("french@2", 2657944097L),
+          entry("german@2", 855432108L),
+          entry("italian@2", 2469206866L),
+          entry("norwegian@2", 2220307094L),
+          entry("portuguese@2", 1102771173L),
+          entry("russian@2", 3863403197L),
+          entry("spanish@2", 4030734310L),
+          entry("swedish@2", 274024642L));
 
   private static final List<String> PIECES =
       List.of(

@@ -1,10 +1,10 @@
 package dev.tidemark.cli.imports;
 
-import java.util.regex.Pattern;
 import dev.tidemark.api.Json;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -37,9 +37,12 @@ record Cell(String text, boolean semicolons) {
         && DecimalMark.POINT.read(text) != null;
   }
 
-  /** Whether it is a long number as a spreadsheet saves one, which makes different codes the same. */
+  /**
+   * Whether it is a long number as a spreadsheet saves one, which makes different codes the same.
+   */
   boolean isRounded() {
-    return text.startsWith("E+", text.length() - "E+12".length()) && ROUNDED.matcher(text).matches();
+    return text.startsWith("E+", text.length() - "E+12".length())
+        && ROUNDED.matcher(text).matches();
   }
 
   @Nullable Boolean truth() {

@@ -1,11 +1,10 @@
 package dev.tidemark.cli.imports;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
+import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32;
-import dev.tidemark.api.Checks;
-import dev.tidemark.model.Field;
 import java.text.Normalizer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Says which column goes where. Names match whatever their case, spaces and punctuation. */
@@ -46,7 +46,8 @@ final class Columns {
       if (separator == null) {
         return list && value instanceof Cell cell ? listIn(cell) : value;
       }
-      Cell cell = value instanceof String text ? new Cell(text, false) : value instanceof Cell c ? c : null;
+      Cell cell =
+          value instanceof String text ? new Cell(text, false) : value instanceof Cell c ? c : null;
       return cell == null || separator.isEmpty()
           ? value
           : cells(cell, Stream.of(cell.text().split(Pattern.quote(separator))));
@@ -62,7 +63,8 @@ final class Columns {
   Columns(ReadOptions options, List<Field> declared) {
     this.options = options;
     this.declared = declared.stream().map(Field::name).toList();
-    this.texts = declared.stream().filter(field -> field.type() == FieldType.TEXT).map(Field::name).toList();
+    this.texts =
+        declared.stream().filter(field -> field.type() == FieldType.TEXT).map(Field::name).toList();
   }
 
   static String key(String name) {
@@ -83,7 +85,10 @@ final class Columns {
     return parts.map(String::strip).filter(part -> !part.isEmpty()).map(whole::with).toList();
   }
 
-  /** The name that a column's field gets. It depends on that column alone, so it is the same tomorrow. */
+  /**
+   * The name that a column's field gets. It depends on that column alone, so it is the same
+   * tomorrow.
+   */
   static String nameOf(String column) {
     String name = PLAIN.matcher(column).matches() ? composed(column) : key(column);
     if (name.isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.tidemark.cli.imports;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.tidemark.api.Checks;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -14,7 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,7 +2,9 @@ package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.DateValue;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneOffset;
@@ -70,15 +72,42 @@ final class Dates {
   /** Those of RFC 822, which feeds follow, and of central Europe. */
   private static final Map<String, Integer> ZONE_HOURS =
       Map.ofEntries(
-          Map.entry("Z", 0), Map.entry("UT", 0), Map.entry("UTC", 0), Map.entry("GMT", 0),
-          Map.entry("EST", -5), Map.entry("EDT", -4), Map.entry("CST", -6), Map.entry("CDT", -5),
-          Map.entry("MST", -7), Map.entry("MDT", -6), Map.entry("PST", -8), Map.entry("PDT", -7),
-          Map.entry("CET", 1), Map.entry("CEST", 2));
+          Map.entry("Z", 0),
+          Map.entry("UT", 0),
+          Map.entry("UTC", 0),
+          Map.entry("GMT", 0),
+          Map.entry("EST", -5),
+          Map.entry("EDT", -4),
+          Map.entry("CST", -6),
+          Map.entry("CDT", -5),
+          Map.entry("MST", -7),
+          Map.entry("MDT", -6),
+          Map.entry("PST", -8),
+          Map.entry("PDT", -7),
+          Map.entry("CET", 1),
+          Map.entry("CEST", 2));
 
   /** A year of two digits is in the hundred years from this one. */
   private static final int FIRST_YEAR = 1970;
 
+  /** A spreadsheet counts days from here. */
+  private static final LocalDateTime SERIAL_ZERO = LocalDate.of(1899, 12, 30).atStartOfDay();
+
+  /** Such a count, from 1982 to 2064, with the time of day as a fraction. */
+  private static final Pattern SERIAL = Pattern.compile("[345]\\d{4}([.,]\\d+)?");
+
   private Dates() {}
+
+  /** The date that a spreadsheet saved as its number, or null if the text is no such number. */
+  static @Nullable String ofSerial(String text) {
+    if (!SERIAL.matcher(text).matches()) {
+      return null;
+    }
+    long seconds =
+        Math.round(Double.parseDouble(text.replace(',', '.')) * Duration.ofDays(1).toSeconds());
+    LocalDateTime time = SERIAL_ZERO.plusSeconds(seconds);
+    return (time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time).toString();
+  }
 
   /**
    * Null if the text is no date. A date that the cluster takes stays as it is.
@@ -124,7 +153,8 @@ final class Dates {
     }
     String dayFirst = iso(three, two, one, time);
     // With points, the day comes first everywhere.
-    return new Reading(dayFirst, by.equals(".") && given == null ? dayFirst : iso(three, one, two, time));
+    return new Reading(
+        dayFirst, by.equals(".") && given == null ? dayFirst : iso(three, one, two, time));
   }
 
   private static @Nullable String iso(String year, String month, String day, String time) {
@@ -152,11 +182,15 @@ final class Dates {
     }
     try {
       LocalTime time =
-          half == null ? LocalTime.parse(clock, ALL_DAY) : LocalTime.parse(clock + half + "m", HALF_DAY);
+          half == null
+              ? LocalTime.parse(clock, ALL_DAY)
+              : LocalTime.parse(clock + half + "m", HALF_DAY);
       boolean seconds = clock.indexOf(':') != clock.lastIndexOf(':');
       return "T"
           + (seconds ? DateTimeFormatter.ISO_LOCAL_TIME.format(time) : time)
-          + (offset != null ? ZoneOffset.of(offset) : hours != null ? ZoneOffset.ofHours(hours) : "");
+          + (offset != null
+              ? ZoneOffset.of(offset)
+              : hours != null ? ZoneOffset.ofHours(hours) : "");
     } catch (DateTimeException noSuchTime) {
       return null;
     }

@@ -1,12 +1,11 @@
 package dev.tidemark.cli.imports;
 
-import java.util.EnumSet;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.math.BigDecimal;
-import java.math.BigInteger;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +45,7 @@ final class Evidence {
 
   private final String name;
   private final ReadOptions options;
+  private final boolean namesDate;
   private final Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
   private final Set<Dates.Order> orders = EnumSet.noneOf(Dates.Order.class);
 
@@ -64,6 +64,7 @@ final class Evidence {
   private long phrases;
   private long withUnits;
   private long dates;
+  private long serials;
   private boolean markup;
   private boolean large;
   private boolean tooLongForKeyword;
@@ -81,6 +82,7 @@ final class Evidence {
 
   Evidence(String name, ReadOptions options) {
     this.options = options;
+    this.namesDate = Meaning.DATE.fits(name);
     this.name = name;
   }
 
@@ -109,10 +111,7 @@ final class Evidence {
       case Number number -> {
         numbers++;
         jsonNumbers++;
-        fractions +=
-            number instanceof Integer || number instanceof Long || number instanceof BigInteger
-                ? 0
-                : 1;
+        fractions += number.doubleValue() == Math.rint(number.doubleValue()) ? 0 : 1;
         large |= Math.abs(number.doubleValue()) >= Math.pow(10, DIGITS_IN_FULL);
         beyondUnit |= Math.abs(number.doubleValue()) > 1;
         negative |= number.doubleValue() < 0;
@@ -157,18 +156,21 @@ final class Evidence {
       return false;
     }
     numbers++;
+    serials += namesDate && Dates.ofSerial(text) != null ? 1 : 0;
     large |= number.precision() - number.scale() > DIGITS_IN_FULL;
     boolean comma = amount.text().indexOf(',') >= 0;
     if (amount.isAmbiguous()) {
       fractionIf.add(comma ? DecimalMark.COMMA : DecimalMark.POINT);
       return true;
     } else if (comma || amount.text().indexOf('.') >= 0) {
-      marks.add(DecimalMark.POINT.read(amount.text()) != null ? DecimalMark.POINT : DecimalMark.COMMA);
+      marks.add(
+          DecimalMark.POINT.read(amount.text()) != null ? DecimalMark.POINT : DecimalMark.COMMA);
     }
     if (number.scale() != 0) {
-      fractions++;
+      BigDecimal shortest = number.stripTrailingZeros();
+      fractions += shortest.scale() > 0 ? 1 : 0;
       if (lossy == null) {
-        noteSpelling(text, number.stripTrailingZeros());
+        noteSpelling(text, shortest);
       }
     }
     return true;
@@ -206,7 +208,7 @@ final class Evidence {
     } else if (stray == null && !NO_VALUE.matcher(text).matches()) {
       stray = text;
     }
-    markup |= Markup.isDocument(text);
+    markup |= Markup.isFormatted(text);
     if (distinct.size() <= MANY_VALUES && text.length() <= Limits.MAX_KEYWORD_BYTES) {
       distinct.add(text);
     }
@@ -233,7 +235,8 @@ final class Evidence {
 
   boolean hasFractions(Conventions conventions) {
     DecimalMark mark = options.decimal != null ? options.decimal : conventions.markOf(name);
-    return fractions > 0 || fractionIf.contains(Objects.requireNonNullElse(mark, DecimalMark.POINT));
+    return fractions > 0
+        || fractionIf.contains(Objects.requireNonNullElse(mark, DecimalMark.POINT));
   }
 
   /** Its field, or null if it has no value yet and its name does not tell. */
@@ -252,6 +255,11 @@ final class Evidence {
       return FieldType.KEYWORD;
     } else if (values == 0) {
       return prose ? FieldType.TEXT : Meaning.PRICE.fits(name) ? FieldType.DOUBLE : null;
+    } else if (serials > 0 && serials + dates == values) {
+      doubts.accept(
+          "%1$s is read as a spreadsheet's dates. For numbers, pass --field %1$s:double."
+              .formatted(name));
+      return FieldType.DATE;
     } else if (isNumeric() && !prose) {
       return numeric(conventions, doubts);
     } else if (booleans == values && arrays == 0) {
@@ -314,7 +322,10 @@ final class Evidence {
       return null;
     } else if (stray != null) {
       return Checks.quote(stray) + " is no number";
-    } else if (quotedNumbers == numbers && fractions == 0) {
+    } else if (quotedNumbers == numbers
+        && fractions == 0
+        && marks.isEmpty()
+        && fractionIf.isEmpty()) {
       return "its values are whole numbers in quotes";
     }
     return lossy;
@@ -323,5 +334,4 @@ final class Evidence {
   private String asKeyword(String reason) {
     return "%s is a keyword, which sorts and compares as text, since %s.".formatted(name, reason);
   }
-
 }

@@ -25,7 +25,10 @@ final class FieldValues {
 
   /** {@code conventions} may read the whole file, so it is asked only about an unclear value. */
   FieldValues(
-      Field field, ReadOptions options, Supplier<Conventions> conventions, Consumer<String> doubts) {
+      Field field,
+      ReadOptions options,
+      Supplier<Conventions> conventions,
+      Consumer<String> doubts) {
     this.field = field;
     this.options = options;
     this.conventions = conventions;
@@ -77,7 +80,8 @@ final class FieldValues {
     if (!toldOfMarkup && !shown.equals(text)) {
       toldOfMarkup = true;
       doubts.accept(
-          field.name() + " has HTML, and is saved as the text that it shows. For the HTML itself, pass --keep-markup.");
+          field.name()
+              + " has HTML, and is saved as the text that it shows. For the HTML itself, pass --keep-markup.");
     }
     return shown;
   }
@@ -94,7 +98,7 @@ final class FieldValues {
   private String date(String text) {
     Dates.Reading reading = Dates.read(text, options.dates);
     if (reading == null) {
-      return text;
+      return Objects.requireNonNullElse(Dates.ofSerial(text), text);
     }
     Dates.Order order = options.dates;
     if (order == null && reading.isAmbiguous()) {

@@ -3,7 +3,9 @@ package dev.tidemark.cli.imports;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The marks with which an export keeps a spreadsheet from taking a cell for a number or a formula. */
+/**
+ * The marks with which an export keeps a spreadsheet from taking a cell for a number or a formula.
+ */
 final class Guards {
   /** Before what starts a formula, or before a code. The one of '90s is no guard. */
   private static final Pattern APOSTROPHE =

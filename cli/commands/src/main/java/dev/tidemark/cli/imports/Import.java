@@ -3,8 +3,8 @@ package dev.tidemark.cli.imports;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
-import java.util.function.Function;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** Saves a source's rows into a collection, and keeps count of what is saved. */
 public final class Import {

@@ -63,7 +63,8 @@ final class Inference {
     var fields = new ArrayList<Field>();
     for (Field field : given) {
       Evidence seen = evidence.get(field.name());
-      boolean widens = field.type() == FieldType.LONG && seen != null && seen.hasFractions(conventions);
+      boolean widens =
+          field.type() == FieldType.LONG && seen != null && seen.hasFractions(conventions);
       fields.add(widens ? Field.of(field.name(), FieldType.DOUBLE) : field);
     }
     return fields;
@@ -77,7 +78,8 @@ final class Inference {
     var empty = new ArrayList<String>();
     evidence.forEach(
         (name, seen) -> {
-          if (types.containsKey(name) || (seen.isEmpty() && Columns.isParent(name, evidence.keySet()))) {
+          if (types.containsKey(name)
+              || (seen.isEmpty() && Columns.isParent(name, evidence.keySet()))) {
             return;
           }
           Field field = seen.field(conventions, doubts);
@@ -91,7 +93,10 @@ final class Inference {
           }
         });
     if (!empty.isEmpty()) {
-      doubts.accept("These columns are empty, and become fields once they have a value: " + String.join(", ", empty) + ".");
+      doubts.accept(
+          "These columns are empty, and become fields once they have a value: "
+              + String.join(", ", empty)
+              + ".");
     }
     if (!unseen.isEmpty()) {
       doubts.accept(

@@ -53,11 +53,14 @@ final class Input implements RowReader, Closeable {
     if (head.indexOf('\0') >= 0) {
       throw wrongEncoding(1);
     }
+    if (head.strip().startsWith("```") || head.strip().startsWith("//")) {
+      throw new ImportException("the input starts with a Markdown fence or a comment: remove it");
+    }
     rows =
         switch (Objects.requireNonNullElse(options.format, formatOf(head.strip()))) {
           case JSON -> new JsonRows(text, options, doubts);
           case XML -> new XmlRows(text, options);
-          case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options);
+          case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options, doubts);
         };
   }
 

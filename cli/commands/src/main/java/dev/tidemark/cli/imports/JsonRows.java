@@ -1,19 +1,19 @@
 package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Json;
+import dev.tidemark.api.JsonErrors;
 import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tools.jackson.core.TokenStreamContext;
-import dev.tidemark.api.Json;
-import dev.tidemark.api.JsonErrors;
-import java.io.IOException;
-import java.io.Reader;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.JacksonIOException;
 
 /** JSON objects: one a line, spread over many lines, or in one array, which an object may wrap. */
@@ -81,7 +81,8 @@ final class JsonRows implements RowReader {
 
   private @Nullable JsonToken nextStartIn(String array) {
     for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
-      TokenStreamContext outer = token == JsonToken.START_OBJECT ? in.streamReadContext().getParent() : null;
+      TokenStreamContext outer =
+          token == JsonToken.START_OBJECT ? in.streamReadContext().getParent() : null;
       if (outer != null && outer.inRoot() && outer.getCurrentIndex() > 0 && options.rows == null) {
         // Many objects without an id are rows that lack --id, and their arrays are their variants.
         throw new ImportException(
@@ -92,7 +93,8 @@ final class JsonRows implements RowReader {
         if (array.equals(name)) {
           return token;
         } else if (name != null && options.rows == null) {
-          doubts.accept("The rows are those of \"%s\", so \"%s\" is left out.".formatted(array, name));
+          doubts.accept(
+              "The rows are those of \"%s\", so \"%s\" is left out.".formatted(array, name));
         }
       }
     }

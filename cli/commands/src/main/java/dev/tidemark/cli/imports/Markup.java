@@ -8,29 +8,42 @@ import org.jsoup.parser.Parser;
 /** Turns the HTML of a shop's export into the words that its page would show. */
 final class Markup {
   /** A tag that is closed, or that needs no closing. So {@code Oak <ash>} has none. */
-  private static final Pattern TAG = Pattern.compile("(?i)</[a-z][a-z0-9]*>|<(br|hr|img|p|li)[\\s/>]");
+  private static final Pattern TAG =
+      Pattern.compile("(?i)</[a-z][a-z0-9]*>|<(br|hr|img|p|li)[\\s/>]");
+
+  /** The tags of a shop's editor. */
+  private static final Pattern FORMATTING =
+      Pattern.compile(
+          "(?i)</(p|div|span|ul|ol|li|h[1-6]|table|a|b|i|u|em|strong|su[bp]|font)>|<br ?/?>");
 
   private static final Pattern BLOCK_FIRST =
-      Pattern.compile("(?i)<(p|div|span|ul|ol|h[1-6]|table|section|meta|html)[\\s>]");
+      Pattern.compile("(?i)<(p|div|ul|ol|h[1-6]|table)[\\s>]");
   private static final Pattern ENTITY = Pattern.compile("&(#\\d+|#[xX]\\p{XDigit}+|[a-zA-Z]\\w+);");
 
   private Markup() {}
 
-  /** Whether it is HTML whatever its column is called. A title may well speak of a tag. */
-  static boolean isDocument(String text) {
-    return text.startsWith("<") && BLOCK_FIRST.matcher(text).lookingAt() && TAG.matcher(text).find();
+  static boolean isFormatted(String text) {
+    return text.indexOf('<') >= 0 && FORMATTING.matcher(text).find();
   }
 
   /**
+   * A JSON string is what a program chose to write, so it is changed only if it is plainly a page.
+   *
    * @param page whether its column is one that shops write HTML in
-   * @param exported whether it is from a table or a feed, where even titles have entities
+   * @param exported whether it is from a table or a feed, where even titles have markup
    */
   static String shown(String text, boolean page, boolean exported) {
-    if (page ? text.indexOf('<') >= 0 && TAG.matcher(text).find() : isDocument(text)) {
+    boolean html =
+        page
+            ? text.indexOf('<') >= 0 && TAG.matcher(text).find()
+            : isFormatted(text) && (exported || BLOCK_FIRST.matcher(text).lookingAt());
+    if (html) {
       // WooCommerce writes a line break as a backslash and an n.
       return Jsoup.parseBodyFragment(text.replace("\\n", " ")).body().text();
     } else if ((page || exported) && text.indexOf('&') >= 0) {
-      return ENTITY.matcher(text).replaceAll(one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
+      return ENTITY
+          .matcher(text)
+          .replaceAll(one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
     }
     return text;
   }

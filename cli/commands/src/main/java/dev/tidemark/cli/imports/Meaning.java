@@ -17,6 +17,7 @@ enum Meaning {
           + "|^((shoe|clothing|dress|ring)_)?(size|sizes|größe|taille|talla)$|^option\\d_value$"),
   /** Text that a page shows, and that may be HTML. */
   PAGE("(^|_)(description|body|html)$"),
+  DATE("(^|_)(date|datum|added|created|updated|modified|released|at|on)(_|$)"),
   PROSE("^(title|name|text)$"),
   PRICE("(^|_)(price|prices|cost|msrp|preis|prix|precio)$"),
   /** Always a whole number. */

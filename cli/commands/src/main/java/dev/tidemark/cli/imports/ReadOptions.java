@@ -39,7 +39,8 @@ public final class ReadOptions {
       names = "--split",
       paramLabel = "COLUMN[=SEPARATOR]",
       mapFallbackValue = ",",
-      description = "Read a column as several values, as in red,green. Default: at commas. With an empty separator it is one.")
+      description =
+          "Read a column as several values, as in red,green. Default: at commas. With an empty separator it is one.")
   Map<String, String> split = new LinkedHashMap<>();
 
   @Option(
@@ -48,14 +49,15 @@ public final class ReadOptions {
       description = "The XML element or JSON array that holds the rows, if several could.")
   @Nullable String rows;
 
-  @Option(names = "--keep-markup", description = "Save HTML as it is, and not as the text it shows.")
+  @Option(
+      names = "--keep-markup",
+      description = "Save HTML as it is, and not as the text it shows.")
   boolean keepMarkup;
 
   @Option(
       names = "--format",
       paramLabel = "csv|json|xml",
-      description =
-          "Default: json if the text starts with { or [, xml if with a tag, else csv.")
+      description = "Default: json if the text starts with { or [, xml if with a tag, else csv.")
   @Nullable Format format;
 
   @Option(

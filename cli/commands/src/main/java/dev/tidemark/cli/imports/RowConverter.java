@@ -1,7 +1,5 @@
 package dev.tidemark.cli.imports;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Limits;
@@ -20,11 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** Gives a file's rows their fields' types, and checks them as the cluster will. */
 final class RowConverter {
   private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
+
+  private static final Pattern WHOLE_WITH_POINT = Pattern.compile("\\d+\\.0");
 
   private final ReadOptions options;
   private final Supplier<Conventions> conventions;
@@ -35,9 +37,13 @@ final class RowConverter {
   private Columns columns;
   private RowParser parser;
   private long totalLine;
+  private long pointLine;
 
   RowConverter(
-      CollectionSpec spec, ReadOptions options, Supplier<Conventions> conventions, Consumer<String> doubts) {
+      CollectionSpec spec,
+      ReadOptions options,
+      Supplier<Conventions> conventions,
+      Consumer<String> doubts) {
     this.options = options;
     this.conventions = conventions;
     this.doubts = doubts;
@@ -49,7 +55,8 @@ final class RowConverter {
     columns = new Columns(options, spec.fields());
     parser = new RowParser(spec);
     for (Field field : spec.fields()) {
-      if (fields.putIfAbsent(field.name(), new FieldValues(field, options, conventions, doubts)) == null) {
+      if (fields.putIfAbsent(field.name(), new FieldValues(field, options, conventions, doubts))
+          == null) {
         unfilled.add(field.name());
       }
     }
@@ -71,6 +78,9 @@ final class RowConverter {
       String id = idOf(raw);
       if (TOTAL.matcher(id).matches()) {
         totalLine = raw.line();
+      }
+      if (id.endsWith(".0") && pointLine == 0 && WHOLE_WITH_POINT.matcher(id).matches()) {
+        pointLine = raw.line();
       }
       if (raw.values().keySet().stream().anyMatch(c -> c.equals("_if") || c.startsWith("_if."))) {
         throw Checks.bad("import takes no \"_if\": post such lines to .../rows");
@@ -120,6 +130,12 @@ final class RowConverter {
     }
     if (totalLine > 0) {
       doubts.accept("Line " + totalLine + " looks like a sum of the others, and counts as a row.");
+    }
+    if (pointLine > 0) {
+      doubts.accept(
+          "The id on line "
+              + pointLine
+              + " ends in .0, so it is not the row of that whole number.");
     }
     ids.doubt().ifPresent(doubts);
   }
@@ -189,5 +205,4 @@ final class RowConverter {
             });
     return values;
   }
-
 }

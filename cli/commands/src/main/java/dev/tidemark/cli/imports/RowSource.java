@@ -1,7 +1,5 @@
 package dev.tidemark.cli.imports;
 
-import java.io.UncheckedIOException;
-import java.util.function.Function;
 import dev.tidemark.api.Row;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -9,6 +7,7 @@ import java.io.Closeable;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,11 +79,7 @@ public final class RowSource implements Closeable {
     }
     var input = new Input(bytes, options, this.doubts);
     stream = new Stream(input, new StreamRows(input));
-    stream
-        .rows()
-        .readRun(
-            preview::add,
-            () -> hasRoom(preview, input.position()));
+    stream.rows().readRun(preview::add, () -> hasRoom(preview, input.position()));
   }
 
   private static @Nullable InputStream streamOf(Path file) throws IOException {
@@ -117,7 +113,8 @@ public final class RowSource implements Closeable {
    *
    * @param mayWiden whether a {@code long} may become a {@code double}
    */
-  public Checked fit(List<Field> fields, boolean mayWiden, Function<List<Field>, CollectionSpec> define) {
+  public Checked fit(
+      List<Field> fields, boolean mayWiden, Function<List<Field>, CollectionSpec> define) {
     try {
       return check(define.apply(fields));
     } catch (ImportException e) {
@@ -131,7 +128,9 @@ public final class RowSource implements Closeable {
     return check(define.apply(fitting));
   }
 
-  /** A file that lacks a field and has a new column may have renamed one, which the user must say. */
+  /**
+   * A file that lacks a field and has a new column may have renamed one, which the user must say.
+   */
   private boolean mayAdd(List<Field> fields) {
     return isNew || survey(fields).hasEveryGivenField();
   }
@@ -176,15 +175,17 @@ public final class RowSource implements Closeable {
       var held = new ArrayList<RawRow>();
       long start = stream.input().position();
       try {
-        stream.rows().readRun(
-            raw -> {
-              if (held.isEmpty() && !converter.lacksField(raw)) {
-                save.accept(raw);
-              } else {
-                held.add(raw);
-              }
-            },
-            () -> held.isEmpty() || hasRoom(held, stream.input().position() - start));
+        stream
+            .rows()
+            .readRun(
+                raw -> {
+                  if (held.isEmpty() && !converter.lacksField(raw)) {
+                    save.accept(raw);
+                  } else {
+                    held.add(raw);
+                  }
+                },
+                () -> held.isEmpty() || hasRoom(held, stream.input().position() - start));
       } finally {
         if (!held.isEmpty() && mayAdd(spec.fields())) {
           now = grow(now, held, addField);
@@ -196,7 +197,8 @@ public final class RowSource implements Closeable {
     converter.finish();
   }
 
-  private CollectionSpec grow(CollectionSpec spec, List<RawRow> rows, Function<Field, CollectionSpec> addField) {
+  private CollectionSpec grow(
+      CollectionSpec spec, List<RawRow> rows, Function<Field, CollectionSpec> addField) {
     var inference = new Inference(options, spec.fields());
     preview.forEach(inference::observe);
     rows.forEach(inference::observe);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +24,24 @@ final class ShopifyRows implements RowReader {
   private static final int MAX_LINES = 10_000;
 
   private final RowReader lines;
+  private final Consumer<String> doubts;
+  private final @Nullable String title;
   private final List<String> ofVariant;
   private final String handle;
   private final String id;
   private final boolean hasId;
   private final Deque<RawRow> ready = new ArrayDeque<>();
   private @Nullable RawRow ahead;
+  private boolean doubtedHandle;
 
-  private ShopifyRows(CsvRows lines, String handle, String id) {
+  private ShopifyRows(CsvRows lines, String handle, String id, Consumer<String> doubts) {
+    this.doubts = doubts;
     this.lines = lines;
     List<String> columns = lines.columns();
     this.ofVariant = columns.stream().filter(is(OF_VARIANT)).toList();
     this.handle = handle;
+    this.title =
+        columns.stream().filter(c -> Columns.key(c).equals("title")).findFirst().orElse(null);
     String named =
         columns.stream()
             .filter(c -> Columns.key(c).equals(Columns.key(id)))
@@ -45,9 +52,9 @@ final class ShopifyRows implements RowReader {
   }
 
   /** The table as products, if it is such an export, or else as it is. */
-  static RowReader ifExport(CsvRows table, ReadOptions options) {
+  static RowReader ifExport(CsvRows table, ReadOptions options, Consumer<String> doubts) {
     String handle = handleOf(table.columns());
-    return handle == null ? table : new ShopifyRows(table, handle, options.id);
+    return handle == null ? table : new ShopifyRows(table, handle, options.id, doubts);
   }
 
   /** The column that names each line's product, if these are the columns of an export. */
@@ -89,6 +96,12 @@ final class ShopifyRows implements RowReader {
       line = lines.next();
     }
     ahead = line;
+    if (line != null && title != null && line.values().get(title) == null && !doubtedHandle) {
+      doubtedHandle = true;
+      doubts.accept(
+          "Line %d has no title, but another handle than the line above, so it starts a product."
+              .formatted(line.line()));
+    }
     return product;
   }
 

@@ -103,7 +103,8 @@ final class Wrapper {
         && (isUsual(outer.getLast()) || !Columns.key(inner.getLast()).startsWith("product"));
   }
 
-  private static List<List<String>> preferring(List<List<String>> paths, Predicate<List<String>> wanted) {
+  private static List<List<String>> preferring(
+      List<List<String>> paths, Predicate<List<String>> wanted) {
     List<List<String>> some = paths.stream().filter(wanted).toList();
     return some.isEmpty() ? paths : some;
   }

@@ -1,17 +1,17 @@
 package dev.tidemark.cli.imports;
 
-import java.util.Set;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import static javax.xml.stream.XMLStreamConstants.CDATA;
 import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import dev.tidemark.api.Limits;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -36,7 +36,10 @@ final class XmlRows implements RowReader {
     }
   }
 
-  /** Paths start below the root. It stops at a usual row, since a stream's next may be long in coming. */
+  /**
+   * Paths start below the root. It stops at a usual row, since a stream's next may be long in
+   * coming.
+   */
   private static void lookAtElements(Reader start, Wrapper wrapper) {
     var path = new ArrayList<String>();
     try {
@@ -44,7 +47,9 @@ final class XmlRows implements RowReader {
       while (in.next() != START_ELEMENT) {
         // The prolog.
       }
-      for (int event = in.next(); (event != END_ELEMENT || !path.isEmpty()) && path.size() <= Limits.MAX_NESTING; event = in.next()) {
+      for (int event = in.next();
+          (event != END_ELEMENT || !path.isEmpty()) && path.size() <= Limits.MAX_NESTING;
+          event = in.next()) {
         if (event == START_ELEMENT) {
           noteElement(in, path, wrapper);
         } else if (event == END_ELEMENT) {

@@ -18,25 +18,41 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ExportsTest extends FilesTest {
   static Stream<Arguments> conventions() {
     return Stream.of(
-        arguments("id,gtin,delta\n`007,`0042,`-3.5\n8,='0043',`+2\n", "007 {'gtin':'0042','delta':'-3.5'}|8 {'gtin':'0043','delta':'+2'}"),
+        arguments(
+            "id,gtin,delta\n`007,`0042,`-3.5\n8,='0043',`+2\n",
+            "007 {'gtin':'0042','delta':'-3.5'}|8 {'gtin':'0043','delta':'+2'}"),
         arguments("id,qty\n1,`-3\n2,4\n", "1 {'qty':-3}|2 {'qty':4}"),
-        arguments("id,era\n1,`90s\n2,`Tis\n3,`=SUM(A1)\n", "1 {'era':'`90s'}|2 {'era':'`Tis'}|3 {'era':'=SUM(A1)'}"),
+        arguments(
+            "id,era\n1,`90s\n2,`Tis\n3,`=SUM(A1)\n",
+            "1 {'era':'`90s'}|2 {'era':'`Tis'}|3 {'era':'=SUM(A1)'}"),
         arguments("id;price;qty\n1;4,50;2.500\n", "1 {'price':4.5,'qty':2500}"),
         arguments("id,weight\n1,'0,75'\n2,1.250\n", "1 {'weight':0.75}|2 {'weight':1250.0}"),
         arguments("id,size,weight\n1,'38,40',1.250\n", "1 {'size':'38,40','weight':1.25}"),
-        arguments("id,from,to\n1,02/03/2024,12/31/2024\n", "1 {'from':'2024-02-03','to':'2024-12-31'}"),
-        arguments("id,width\n1,40\n2,50\n3,Custom\n", "1 {'width':'40'}|2 {'width':'50'}|3 {'width':'Custom'}"),
+        arguments(
+            "id,from,to\n1,02/03/2024,12/31/2024\n", "1 {'from':'2024-02-03','to':'2024-12-31'}"),
+        arguments(
+            "id,width\n1,40\n2,50\n3,Custom\n",
+            "1 {'width':'40'}|2 {'width':'50'}|3 {'width':'Custom'}"),
         arguments("id,npk,version\n1,10-10-10,1.2.10\n", "1 {'npk':'10-10-10','version':'1.2.10'}"),
         arguments(
             "id,Categories,Images\n1,'Home > Rugs\\, mats, Sale','http://c/w_1,h_2/a.jpg, http://c/b.jpg'\n",
             "1 {'Categories':['Home > Rugs, mats','Sale'],'Images':['http://c/w_1,h_2/a.jpg','http://c/b.jpg']}"),
+        arguments(
+            "{'id':1,'title':'The <b>x</b> tag &amp; more'}",
+            "1 {'title':'The <b>x</b> tag &amp; more'}"),
+        arguments(
+            "id,created,stock,miles\n1,45500.5,4.0,45500\n",
+            "1 {'created':'2024-07-27T12:00','stock':4,'miles':45500.0}"),
         arguments("id,tags\n1,new|oak\n", "1 {'tags':['new','oak']}"),
         arguments(
             "id,title,description\n1,Salt &amp; <b>pepper</b>,Cr&egrave;me<br>jug<style>p{top:0}</style>\n2,R&D,a < b\n",
-            "1 {'title':'Salt & <b>pepper</b>','description':'Crème jug'}|2 {'title':'R&D','description':'a < b'}"),
+            "1 {'title':'Salt & pepper','description':'Crème jug'}|2 {'title':'R&D','description':'a < b'}"),
         arguments("{'id':1,'care':'<ul><li>Wash</li><li>Dry</li></ul>'}", "1 {'care':'Wash Dry'}"),
-        arguments("id,Photo,Photo,Photo 2\n1,a,b,c\n", "1 {'Photo':'a','photo_3':'b','photo_2':'c'}"),
-        arguments("id,Preis (€),Preis ($),3D view\n1,5,6,x\n", "1 {'preis':5.0,'preis_2':6.0,'column_3d_view':'x'}"));
+        arguments(
+            "id,Photo,Photo,Photo 2\n1,a,b,c\n", "1 {'Photo':'a','photo_3':'b','photo_2':'c'}"),
+        arguments(
+            "id,Preis (€),Preis ($),3D view\n1,5,6,x\n",
+            "1 {'preis':5.0,'preis_2':6.0,'column_3d_view':'x'}"));
   }
 
   static Stream<Arguments> wrappers() {
@@ -82,9 +98,11 @@ class ExportsTest extends FilesTest {
     assertThatThrownBy(() -> read("id,at\n1,3/4/24 9:00\n")).hasMessageContaining("--dates dmy");
     assertThatThrownBy(() -> read("id,at\n1,13/4/24\n2,4/13/24\n3,3/4/24\n"))
         .hasMessageStartingWith("line 4: \"3/4/24\" has its day or its month first");
-    assertThatThrownBy(() -> read("id,a,b,c\n1,1.5,'2,5','1,300'\n")).hasMessageContaining("--decimal");
+    assertThatThrownBy(() -> read("id,a,b,c\n1,1.5,'2,5','1,300'\n"))
+        .hasMessageContaining("--decimal");
     String twoLists = "{'shirts':[{'id':'a','t':'x'}],'hats':[{'id':'b','t':'y'}]}";
-    assertThatThrownBy(() -> read(twoLists)).hasMessageContaining("\"shirts\", \"hats\": name them with --rows");
+    assertThatThrownBy(() -> read(twoLists))
+        .hasMessageContaining("\"shirts\", \"hats\": name them with --rows");
     assertThat(read(twoLists, "--rows=hats")).containsExactly("b {'t':'y'}");
   }
 
@@ -93,7 +111,9 @@ class ExportsTest extends FilesTest {
     assertThat(read("{'items':[{'id':'v'}],'id':'a'}")).containsExactly("a {'items.id':'v'}");
     assertThatThrownBy(() -> read("{'sku':'a','items':[{'id':'v'}]}\n{'sku':'b'}"))
         .hasMessageContaining("--id");
-    assertThat(read("<all><thing><id>a</id><item id='1'/><item id='2'/></thing><thing><id>b</id></thing></all>"))
+    assertThat(
+            read(
+                "<all><thing><id>a</id><item id='1'/><item id='2'/></thing><thing><id>b</id></thing></all>"))
         .hasSize(2)
         .first()
         .asString()

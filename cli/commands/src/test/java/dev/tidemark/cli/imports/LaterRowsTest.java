@@ -20,7 +20,8 @@ class LaterRowsTest extends FilesTest {
 
   @Test
   void tomorrowsFileFits() throws IOException {
-    assertThat(readInto(fieldsOf(MONDAY), HEADER + "1,40.5,XL,0012345678905,7.5,31/12/2025\n", false))
+    assertThat(
+            readInto(fieldsOf(MONDAY), HEADER + "1,40.5,XL,0012345678905,7.5,31/12/2025\n", false))
         .containsExactly(
             "1 {'depth':40.5,'size':'XL','ean':'0012345678905','rebate':7.5,'ends':'2025-12-31'}");
   }
@@ -48,10 +49,12 @@ class LaterRowsTest extends FilesTest {
 
   @Test
   void aStreamAddsAFieldWhenItsColumnIsFirstFilled() throws IOException {
-    String text = "id,title,ends\n" + "1,Oak,\n".repeat(10_500) + "2,Ash,1/2/2025\n3,Elm,20/2/2025\n";
+    String text =
+        "id,title,ends\n" + "1,Oak,\n".repeat(10_500) + "2,Ash,1/2/2025\n3,Elm,20/2/2025\n";
     var bytes = new ByteArrayInputStream(text.getBytes(UTF_8));
     var rows = new ArrayList<String>();
-    try (var source = new RowSource(Path.of("-"), bytes, new ReadOptions(), (_, _, _) -> {}, _ -> {})) {
+    try (var source =
+        new RowSource(Path.of("-"), bytes, new ReadOptions(), (_, _, _) -> {}, _ -> {})) {
       var fields = new ArrayList<>(source.inferFields(List.of()));
       source.forEach(
           define(fields),
@@ -74,7 +77,8 @@ class LaterRowsTest extends FilesTest {
     }
   }
 
-  private List<String> readInto(List<Field> fields, String file, boolean replace) throws IOException {
+  private List<String> readInto(List<Field> fields, String file, boolean replace)
+      throws IOException {
     try (RowSource source = open(file)) {
       return rowsOf(source, define(source.fit(fields, replace, FilesTest::define).fields()));
     }

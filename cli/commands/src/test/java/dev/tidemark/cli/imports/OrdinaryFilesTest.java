@@ -37,7 +37,8 @@ class OrdinaryFilesTest extends FilesTest {
         arguments("id;p\n1;15,50 €\n2;1.299,00 €\n", "1 {'p':15.5}|2 {'p':1299.0}"),
         arguments("id\tp\n1\t15.00 USD\n2\tUSD 7\n", "1 {'p':15.0}|2 {'p':7.0}"),
         arguments(
-            "{'id':1,'sizes':[38,39],'tags':['a','b']}", "1 {'sizes':[38.0,39.0],'tags':['a','b']}"),
+            "{'id':1,'sizes':[38,39],'tags':['a','b']}",
+            "1 {'sizes':[38.0,39.0],'tags':['a','b']}"),
         arguments(
             "{'id':1,'v':[{'size':'S','n':1},{'size':'M','n':2}]}",
             "1 {'v.size':['S','M'],'v.n':[1.0,2.0]}"),
@@ -103,6 +104,8 @@ class OrdinaryFilesTest extends FilesTest {
         arguments("id,n\n1,1\n2,2\n1,3\n1,4\n", "2 of the 4 rows replace an earlier one"),
         arguments("id,model\n1,1.10\n2,1.1\n", "\"1.10\" and \"1.1\" would become the same"),
         arguments("{'id':1,'n':'12'}", "n is a keyword, which sorts and compares as text"),
+        arguments("id,n\n11.0,1\n12.0,2\n", "The id on line 2 ends in .0"),
+        arguments("Handle,Title,Variant SKU\ncap,Cap,1\nCap,,2\n", "Line 3 has no title"),
         arguments("id,n\n1,12 kg\n2,9 kg\n", "its numbers have units"),
         arguments("id,kind\n1,MILK\n2,MILK\n", "will not see the keywords kind"),
         arguments("id,t,n\n1,'Big,1\n2,Lamp,2\n3,27',3\n", "A quote joins lines 2 to 4"));
@@ -206,5 +209,4 @@ class OrdinaryFilesTest extends FilesTest {
     pipe.close();
     done.join();
   }
-
 }
