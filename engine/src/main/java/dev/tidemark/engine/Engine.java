@@ -14,10 +14,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +147,11 @@ public interface Engine {
   /** Opens a file that holds just this object's bytes, and checks its length and checksum. */
   OpenObject open(Path file, StoredObject object) throws IOException;
 
+  /** Opens a file that this process has checked before, for one page of a pinned cursor. */
+  default OpenObject reopen(Path file, StoredObject object) throws IOException {
+    return open(file, object);
+  }
+
   /**
    * Opens an object in a buffer, on the heap or mapped, and checks its length and checksum. The
    * caller keeps the bytes as they are until it has closed the result.
@@ -176,4 +183,42 @@ public interface Engine {
       List<Piece> pieces,
       Function<StoredObject, OpenObject> objects,
       @Nullable Slice previous);
+
+  /** The same, for an engine that {@link #takesEdits}: {@code patched} holds the rows it builds. */
+  default Slice slice(
+      CollectionSpec spec,
+      ShardSet shards,
+      List<Piece> pieces,
+      Function<StoredObject, OpenObject> objects,
+      @Nullable Slice previous,
+      PatchStore patched) {
+    return slice(spec, shards, pieces, objects, previous);
+  }
+
+  /**
+   * Whether {@link #part} takes any of a slice's pieces. If not, it is given them all, so a page of
+   * a pinned cursor needs room for its whole version.
+   */
+  default boolean searchesInParts() {
+    return false;
+  }
+
+  /**
+   * Joins some pieces of an earlier slice again, whose patched segments may be among them.
+   *
+   * @param dead gives what that slice's {@link LiveRows#dead} gave
+   */
+  default Searchable part(
+      CollectionSpec spec,
+      ShardSet shards,
+      List<Piece> pieces,
+      Function<StoredObject, OpenObject> objects,
+      LongFunction<BitSet> dead) {
+    return slice(
+        spec,
+        shards,
+        pieces.stream().filter(piece -> !PatchedSegment.is(piece)).toList(),
+        objects,
+        null);
+  }
 }

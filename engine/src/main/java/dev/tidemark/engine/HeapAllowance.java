@@ -24,6 +24,13 @@ public final class HeapAllowance {
     return new HeapAllowance(Long.MAX_VALUE);
   }
 
+  /** For work that no small allowance could hold. */
+  public void requireUnlimited() {
+    if (leftBytes < Integer.MAX_VALUE) {
+      throw new Exceeded();
+    }
+  }
+
   public void take(long bytes) {
     leftBytes -= bytes;
     if (leftBytes < 0) {

@@ -93,6 +93,19 @@ public final class LiveRows {
     return Objects.requireNonNull(marks.get(segment)).dead();
   }
 
+  /** Those of them that are hidden. */
+  public BitSet hidden(long segment) {
+    return Objects.requireNonNull(marks.get(segment)).hidden();
+  }
+
+  /** {@link #dead} of every segment that has any such row, patched ones too. */
+  public Map<Long, BitSet> allDead() {
+    var all = new HashMap<Long, BitSet>();
+    marks.forEach((segment, its) -> all.put(segment, its.dead()));
+    all.values().removeIf(BitSet::isEmpty);
+    return all;
+  }
+
   /** How many rows of a segment are hidden, or 0 if it is not among the pieces. */
   public int hiddenRows(long segment) {
     Marks found = marks.get(segment);

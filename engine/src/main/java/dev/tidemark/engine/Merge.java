@@ -22,7 +22,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of one search's answer. */
@@ -32,12 +34,18 @@ final class Merge {
 
   private final Query query;
   private final SearchRequest request;
-  private final List<Matches> settled = new ArrayList<>();
-  private final List<ShardView> views = new ArrayList<>();
+  private final List<Matches> settled;
+  private final List<ShardView> views;
 
-  Merge(Query query, List<Partial> partials) {
+  private Merge(Query query, List<Matches> matches, List<ShardView> views) {
     this.query = query;
     this.request = query.request();
+    this.settled = new ArrayList<>(matches);
+    this.views = new ArrayList<>(views);
+  }
+
+  Merge(Query query, List<Partial> partials) {
+    this(query, List.of(), List.of());
     ShardSet covered = ShardSet.EMPTY;
     for (Partial partial : partials) {
       if (covered.intersects(partial.shards())) {
@@ -52,6 +60,41 @@ final class Merge {
     }
     views.sort(Comparator.comparingInt(ShardView::shard));
     settle();
+  }
+
+  /** What one search of the segments of both parts would have found. They have the same shards. */
+  static Partial sum(Query query, Partial some, Partial others) {
+    var byLevel = new TreeMap<Integer, List<Matches>>();
+    var views = new TreeMap<Integer, ShardView>();
+    for (Partial part : List.of(some, others)) {
+      part.levels()
+          .forEach(each -> byLevel.computeIfAbsent(each.level(), _ -> new ArrayList<>()).add(each));
+      part.explain().forEach(view -> views.merge(view.shard(), view, ShardView::with));
+    }
+    List<Matches> levels =
+        byLevel.values().stream().map(level -> new Merge(query, level, List.of()).sum()).toList();
+    return new Partial(some.shards(), levels, List.copyOf(views.values()));
+  }
+
+  /** Like a search, it stops after the hit that passes the limit on a page. */
+  private Matches sum() {
+    var hits = new ArrayList<Ranked>();
+    long bytes = 0;
+    for (Ranked hit : best(_ -> true)) {
+      if (bytes <= Limits.MAX_PAGE_BYTES) {
+        hits.add(hit);
+      }
+      bytes += hit.bytes();
+    }
+    return new Matches(
+        settled.getFirst().level(),
+        settled.stream().mapToLong(Matches::unfiltered).sum(),
+        settled.stream().mapToLong(Matches::passed).sum(),
+        settled.stream().mapToLong(Matches::total).sum(),
+        hits,
+        facetCounts(),
+        IntStream.range(0, query.stats().size()).mapToObj(this::range).toList(),
+        request.groupBy() == null ? null : groups());
   }
 
   SearchResponse answer(long version, long through) {
@@ -79,17 +122,17 @@ final class Merge {
         request.explain() ? views : null,
         query.stats().isEmpty() ? null : stats(),
         request.query() == null ? null : matched(),
-        request.groupBy() == null ? null : groups());
+        request.groupBy() == null ? null : groups().count());
   }
 
-  private @Nullable Long groups() {
+  private Groups groups() {
     var all = new Groups();
     for (Matches matches : settled) {
       if (matches.groups() != null) {
         all.addAll(matches.groups());
       }
     }
-    return all.count();
+    return all;
   }
 
   /** Drops the levels after the first that has enough rows with those before it. */
@@ -179,33 +222,42 @@ final class Merge {
     }
   }
 
+  private List<FacetCounts> facetCounts() {
+    if (settled.size() == 1) {
+      return settled.getFirst().facets();
+    }
+    List<FacetCounts> sums = FacetCounts.forSearch(query.facets().size());
+    for (int f = 0; f < sums.size(); f++) {
+      for (Matches matches : settled) {
+        sums.get(f).addAll(matches.facets().get(f));
+      }
+    }
+    return sums;
+  }
+
   private Map<String, List<FacetCount>> facets() {
     var merged = new LinkedHashMap<String, List<FacetCount>>();
-    List<Field> fields = query.facets();
-    boolean one = settled.size() == 1;
-    List<FacetCounts> sums =
-        one ? settled.getFirst().facets() : FacetCounts.forSearch(fields.size());
-    for (int f = 0; f < fields.size(); f++) {
-      FacetCounts counts = sums.get(f);
-      if (!one) {
-        for (Matches matches : settled) {
-          counts.addAll(matches.facets().get(f));
-        }
-      }
-      merged.put(fields.get(f).name(), counts.top(fields.get(f).type(), request.facetSize()));
+    List<FacetCounts> sums = facetCounts();
+    for (int f = 0; f < query.facets().size(); f++) {
+      Field field = query.facets().get(f);
+      merged.put(field.name(), sums.get(f).top(field.type(), request.facetSize()));
     }
     return merged;
+  }
+
+  private Range range(int stat) {
+    Range range = Range.EMPTY;
+    for (Matches matches : settled) {
+      range = range.union(matches.ranges().get(stat));
+    }
+    return range;
   }
 
   private Map<String, Stats> stats() {
     var merged = new LinkedHashMap<String, Stats>();
     for (int f = 0; f < query.stats().size(); f++) {
-      Range range = Range.EMPTY;
-      for (Matches matches : settled) {
-        range = range.union(matches.ranges().get(f));
-      }
       Field field = query.stats().get(f);
-      merged.put(field.name(), range.toStats(field.type()));
+      merged.put(field.name(), range(f).toStats(field.type()));
     }
     return merged;
   }

@@ -5,6 +5,7 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.engine.Marks.Draft;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -53,7 +54,7 @@ final class PatchedRows {
   }
 
   static boolean owns(PieceRows rows) {
-    return rows.piece().id() < 0;
+    return PatchedSegment.is(rows.piece());
   }
 
   /**
@@ -188,7 +189,9 @@ final class PatchedRows {
     var objects = new ArrayList<>(List.of(built.rows()));
     built.indexes().forEach(index -> objects.add(index.bytes()));
     long id = IDS.incrementAndGet();
-    Piece piece = Piece.whole(new Segment(id, 0, Segment.Origin.COMPACT, built.at("", 0)));
+    var name = new FileName(opener.spec().id(), 0, "patched" + (id - Long.MIN_VALUE));
+    Piece piece =
+        Piece.whole(new Segment(id, 0, Segment.Origin.COMPACT, built.at(name.toString(), 0)));
     var segment =
         new PatchedSegment(opener.open(piece, objects), opener.spec(), Set.copyOf(waitingAnchors));
     segments.add(segment);

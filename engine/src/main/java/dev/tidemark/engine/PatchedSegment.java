@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param anchors for each live row, a piece that has an earlier write of its id
  */
 public record PatchedSegment(Patcher.Opened opened, CollectionSpec spec, Set<Long> anchors) {
+  /** Whether a piece is of this kind, and so in no version. */
+  public static boolean is(Piece piece) {
+    return piece.id() < 0;
+  }
+
+  public Piece piece() {
+    return rows().piece();
+  }
+
   PieceRows rows() {
     return opened.rows();
   }

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** An engine's way to make the rows that patches give searchable on a node. */
 public interface Patcher {
-  /** A segment that is in no store, and needs no closing. */
+  /** A segment that is in no store. A {@link PatchStore} has its objects. */
   interface Opened {
     PieceRows rows();
   }

@@ -44,7 +44,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
 
   /** One part for each search. Several together may take no more of the heap than one could. */
   public List<Partial> search(
-      Slice slice, ShardSet shards, long deadlineNanos, HeapAllowance heap) {
+      Searchable slice, ShardSet shards, long deadlineNanos, HeapAllowance heap) {
     var parts = new ArrayList<Partial>(each.size());
     long bytes = 0;
     for (Query query : each) {
@@ -57,6 +57,15 @@ public record Queries(CollectionSpec spec, List<Query> each) {
       parts.add(slice.search(query, shards, deadlineNanos, heap));
     }
     return parts;
+  }
+
+  /** Joins what {@link #search} gave for other segments of the same shards. */
+  public List<Partial> add(List<Partial> some, List<Partial> others) {
+    var sums = new ArrayList<Partial>(each.size());
+    for (Query query : each) {
+      sums.add(Merge.sum(query, some.get(sums.size()), others.get(sums.size())));
+    }
+    return sums;
   }
 
   /** Joins what {@link #search} gave for each set of shards into one answer for each search. */

@@ -1,26 +1,18 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.Piece;
 
-/** The views of some shards at one version. Any number of threads may search it at once. */
-public interface Slice {
-  /**
-   * Searches some of its shards in one pass.
-   *
-   * @param deadlineNanos by {@link System#nanoTime}
-   * @throws TidemarkException a {@code timeout} once the deadline has passed
-   */
-  Partial search(Query query, ShardSet shards, long deadlineNanos);
-
-  /** The same, for an engine that takes what it builds from {@code heap} as it goes. */
-  default Partial search(Query query, ShardSet shards, long deadlineNanos, HeapAllowance heap) {
-    return search(query, shards, deadlineNanos);
-  }
-
+/** The views of some shards at one version. */
+public interface Slice extends Searchable {
   LiveRows liveRows();
 
   /** How many of a segment's rows later rows hide, in this slice's shards. */
   default int hiddenRows(long segment) {
     return liveRows().hiddenRows(segment);
+  }
+
+  /** About how much of the length of a piece's objects those rows take. */
+  default long hiddenBytes(Piece piece) {
+    return piece.content().lengthOf(hiddenRows(piece.id()));
   }
 }

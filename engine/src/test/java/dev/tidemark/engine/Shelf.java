@@ -12,7 +12,6 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
-import dev.tidemark.model.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -160,7 +159,7 @@ final class Shelf implements AutoCloseable {
 
   private Slice slice(List<Piece> ofRows, ShardSet shards, @Nullable Slice previous) {
     List<Piece> all = Stream.concat(ofRows.stream(), summary.stream()).toList();
-    List<Piece> cut = new Version(1, 1, List.of(), all).piecesOf(shards);
+    List<Piece> cut = Piece.cutTo(shards, all);
     return engine.slice(spec(), shards, cut, this::open, previous);
   }
 

@@ -25,6 +25,14 @@ final class NodeCommand extends ServerCommand {
       description = "Its budget for segments and indexes.")
   long memory;
 
+  @Option(
+      names = "--pin-disk",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description =
+          "Disk for pinned cursors. Default: 4 times --memory, and at most a quarter of what is free.")
+  @Nullable Long pinDisk;
+
   @Option(names = "--port", description = "For the cluster. Default: ${DEFAULT-VALUE}.")
   int port = 7401;
 
@@ -90,6 +98,7 @@ final class NodeCommand extends ServerCommand {
                 peer.storeConditions,
                 dir,
                 memory,
+                pinDisk,
                 Objects.requireNonNullElse(machine, name),
                 zone,
                 cores,

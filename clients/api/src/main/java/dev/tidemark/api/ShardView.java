@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,16 @@ public record ShardView(int shard, @Nullable String node, List<SegmentView> segm
       return new IndexView(
           index.field(), index.object().id(), index.settings(), index.object().length());
     }
+  }
+
+  /** With other segments of the same shard. */
+  public ShardView with(ShardView more) {
+    return new ShardView(
+        shard,
+        node,
+        Stream.concat(segments.stream(), more.segments.stream())
+            .sorted(Comparator.comparingLong(SegmentView::id))
+            .toList());
   }
 
   /** What each of {@code shards} reads of {@code pieces}. */

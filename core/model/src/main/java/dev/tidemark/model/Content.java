@@ -81,6 +81,15 @@ public record Content(
     return charge;
   }
 
+  /** The share of its objects' length that so many of its rows would have if all were alike. */
+  public long lengthOf(int someRows) {
+    long length = rows.length();
+    for (Index index : indexes) {
+      length += index.object().length();
+    }
+    return someRows == 0 ? 0 : (long) ((double) length * someRows / rowCount);
+  }
+
   /** How many of its bytes are in the catalog's log. A segment is logged whole, but for swaps. */
   public long loggedBytes() {
     if (!rows.inLog()) {

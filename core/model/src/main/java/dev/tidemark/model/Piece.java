@@ -26,6 +26,10 @@ public record Piece(Segment segment, ShardSet shards) {
     return result;
   }
 
+  public static List<StoredObject> objectsOf(List<Piece> pieces) {
+    return pieces.stream().flatMap(piece -> piece.content().objects().stream()).toList();
+  }
+
   public long id() {
     return segment.id();
   }

@@ -49,8 +49,8 @@ public record StoredObject(
     this(file, offset, length, crc32c, logged, 0);
   }
 
-  /** The same object, carrying its bytes. */
-  public StoredObject withLogged(byte[] bytes) {
+  /** The same object, carrying its bytes, or none. */
+  public StoredObject withLogged(byte @Nullable [] bytes) {
     return new StoredObject(file, offset, length, crc32c, bytes);
   }
 

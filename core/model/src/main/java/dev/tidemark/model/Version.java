@@ -62,6 +62,11 @@ public record Version(
     return pieces.stream().filter(piece -> !piece.isSummary()).toList();
   }
 
+  /** Just its numbers. */
+  public Version withoutPieces() {
+    return new Version(number, through, views, List.of());
+  }
+
   public Version withoutSummary() {
     return new Version(number, through, views, rowPieces());
   }

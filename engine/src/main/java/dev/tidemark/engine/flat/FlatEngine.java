@@ -9,8 +9,10 @@ import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.InvalidObjectException.OtherDefinition;
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.engine.OpenObject;
+import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.RowTable;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.engine.Searchable;
 import dev.tidemark.engine.Slice;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -22,13 +24,19 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in engine. It was released under the name {@code lucene}, and keeps it. */
 public final class FlatEngine implements Engine {
+  private final KeywordWords keywords = new KeywordWords();
+
   @Override
   public String name() {
     return "lucene";
@@ -115,13 +123,24 @@ public final class FlatEngine implements Engine {
   }
 
   @Override
-  @SuppressWarnings("MustBeClosedChecker") // The object that is returned closes the arena.
   public OpenObject open(Path file, StoredObject object) throws IOException {
+    return map(file, object, bytes -> requireIntact(object, bytes));
+  }
+
+  @Override
+  public OpenObject reopen(Path file, StoredObject object) throws IOException {
+    require(Files.size(file) == object.length(), "a file has lost some of its bytes");
+    return map(file, object, UnaryOperator.identity());
+  }
+
+  @SuppressWarnings("MustBeClosedChecker") // The object that is returned closes the arena.
+  private static OpenObject map(Path file, StoredObject object, UnaryOperator<ByteBuffer> check)
+      throws IOException {
     Arena arena = Arena.ofShared();
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer bytes =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).asByteBuffer();
-      return FlatObject.of(object, requireIntact(object, bytes), arena);
+      return FlatObject.of(object, check.apply(bytes), arena);
     } catch (IOException | RuntimeException | Error e) {
       arena.close();
       throw e;
@@ -140,7 +159,45 @@ public final class FlatEngine implements Engine {
       List<Piece> pieces,
       Function<StoredObject, OpenObject> objects,
       @Nullable Slice previous) {
+    return slice(spec, shards, pieces, objects, previous, PatchStore.onHeap(this));
+  }
+
+  @Override
+  public Slice slice(
+      CollectionSpec spec,
+      ShardSet shards,
+      List<Piece> pieces,
+      Function<StoredObject, OpenObject> objects,
+      @Nullable Slice previous,
+      PatchStore patched) {
     return new FlatSlice(
-        new FlatPatcher(this, spec), shards, pieces, objects, (FlatSlice) previous);
+        new FlatPatcher(this, spec, patched),
+        keywords,
+        shards,
+        pieces,
+        objects,
+        (FlatSlice) previous);
+  }
+
+  @Override
+  public boolean searchesInParts() {
+    return true;
+  }
+
+  @Override
+  public Searchable part(
+      CollectionSpec spec,
+      ShardSet shards,
+      List<Piece> pieces,
+      Function<StoredObject, OpenObject> objects,
+      LongFunction<BitSet> dead) {
+    List<OpenSegment> segments =
+        pieces.stream()
+            .filter(piece -> !piece.isSummary())
+            .map(piece -> OpenSegment.of(spec, piece, objects, null))
+            .toList();
+    var vocabulary =
+        new Vocabulary(Segments.summaryOf(pieces, objects), spec.synonyms(), keywords, null);
+    return new Segments(shards, vocabulary, segments, dead);
   }
 }

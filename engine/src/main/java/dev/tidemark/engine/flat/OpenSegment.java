@@ -12,12 +12,10 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
-import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +39,12 @@ final class OpenSegment implements Patcher.Opened {
   /** The same, with each one's field. */
   final String indexed;
 
-  /** By place: the words of a keyword's values, made when a search first names that field. */
-  private final Map<Integer, SoftReference<TextIndex>> keywords = new ConcurrentHashMap<>();
-
   private final Map<String, IndexSettings> defined;
   private final boolean whole;
   private final List<IndexObject> indexes;
   private final List<FlatObject> objects;
   private final PieceRows pieceRows;
+  private volatile @Nullable RowWeights weights;
 
   private OpenSegment(
       CollectionSpec spec,
@@ -147,24 +143,18 @@ final class OpenSegment implements Patcher.Opened {
         : KEYWORD_ANALYZER;
   }
 
-  /**
-   * A text field's index, or null if the segment is older than the field. For a keyword it is
-   * {@link TextIndexWriter#ofValues}, which the heap keeps while it has room.
-   */
-  @Nullable TextIndex wordsOf(Field field, int place) {
-    if (field.type() == FieldType.TEXT) {
-      return textOf(field);
+  /** Made when it first has a hidden row. */
+  RowWeights weights(CollectionSpec spec) {
+    RowWeights known = weights;
+    if (known == null) {
+      known = new RowWeights(spec, piece.content(), rows);
+      weights = known;
     }
-    SoftReference<TextIndex> kept = keywords.get(place);
-    TextIndex words = kept == null ? null : kept.get();
-    if (words == null) {
-      words = TextIndexWriter.ofValues(rows.column(place));
-      keywords.put(place, new SoftReference<>(words));
-    }
-    return words;
+    return known;
   }
 
-  private @Nullable TextIndex textOf(Field field) {
+  /** A text field's index, or null if the segment is older than the field. */
+  @Nullable TextIndex textOf(Field field) {
     for (IndexObject index : indexes) {
       if (index instanceof TextIndex text && text.label().field().name().equals(field.name())) {
         return text;

@@ -84,25 +84,26 @@ final class QueryPlan {
   }
 
   /** Those clauses that have any rows in a segment. */
-  List<Clause> open(OpenSegment segment, Runnable checkDeadline) {
+  List<Clause> open(OpenSegment segment, SearchContext context) {
     var opened = new ArrayList<Clause>();
     clauses.forEach(
         (sought, fields) -> {
           var postings = new ArrayList<Postings>();
           for (InField each : fields) {
-            open(each, segment, postings);
+            open(each, segment, context, postings);
           }
           if (!postings.isEmpty() && needed != 0) {
             opened.add(new Clause(sought.words() & needed, postings));
           }
-          checkDeadline.run();
+          context.checkDeadline();
         });
     return opened;
   }
 
-  private void open(InField each, OpenSegment segment, List<Postings> postings) {
+  private void open(
+      InField each, OpenSegment segment, SearchContext context, List<Postings> postings) {
     Searched searched = each.searched;
-    TextIndex index = segment.wordsOf(searched.field(), searched.place());
+    TextIndex index = context.wordsOf(segment, searched.field(), searched.place());
     if (index == null) {
       return;
     }

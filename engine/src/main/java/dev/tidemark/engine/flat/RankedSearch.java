@@ -50,7 +50,7 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     }
     QueryPlan plan =
         plans.computeIfAbsent(visited.indexed, _ -> new QueryPlan(words, fields, visited));
-    List<Clause> clauses = plan.open(visited, context::checkDeadline);
+    List<Clause> clauses = plan.open(visited, context);
     long present = 0;
     for (Clause clause : clauses) {
       present |= clause.words();

@@ -5,8 +5,9 @@ import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
-import dev.tidemark.engine.analysis.Synonyms;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
@@ -21,18 +22,15 @@ final class SearchContext {
 
   final Query query;
   final HeapAllowance heap;
-  private final TermCounts table;
-  private final Synonyms synonyms;
+  private final Vocabulary vocabulary;
   private final long deadlineNanos;
   private final @Nullable List<WantedId> ids;
   private @Nullable QueryWords words;
 
-  SearchContext(
-      Query query, TermCounts table, Synonyms synonyms, long deadlineNanos, HeapAllowance heap) {
+  SearchContext(Query query, Vocabulary vocabulary, long deadlineNanos, HeapAllowance heap) {
     this.heap = heap;
     this.query = query;
-    this.table = table;
-    this.synonyms = synonyms;
+    this.vocabulary = vocabulary;
     this.deadlineNanos = deadlineNanos;
     List<String> given = query.request().ids();
     ids = given == null ? null : given.stream().distinct().map(this::locate).toList();
@@ -53,9 +51,16 @@ final class SearchContext {
 
   QueryWords words() {
     if (words == null) {
-      words = new QueryWords(query.request(), table, synonyms);
+      words = new QueryWords(query.request(), vocabulary.table, vocabulary.synonyms());
     }
     return words;
+  }
+
+  /** The index of a field's words, or null if it is a text field that the segment is older than. */
+  @Nullable TextIndex wordsOf(OpenSegment segment, Field field, int place) {
+    return field.type() == FieldType.TEXT
+        ? segment.textOf(field)
+        : vocabulary.keywords.of(segment, place, heap);
   }
 
   /** The rows of a segment that have the search's ids, in order, or null if it names none. */

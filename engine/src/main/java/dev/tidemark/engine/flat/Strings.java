@@ -105,6 +105,24 @@ final class Strings {
     return offset(count);
   }
 
+  int totalLength() {
+    return end() - start;
+  }
+
+  /** The string that has this one of all their bytes. */
+  int indexAt(int position) {
+    int low = 0;
+    for (int high = count; high - low > 1; ) {
+      int middle = (low + high) >>> 1;
+      if (offset(middle) - start <= position) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   int length(int index) {
     return offset(index + 1) - offset(index);
   }

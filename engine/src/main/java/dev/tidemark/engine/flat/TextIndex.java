@@ -77,6 +77,10 @@ final class TextIndex implements IndexObject, Dictionary {
     lengths = format2 ? null : Numbers.readWithWidth(bytes, places.end(size()));
   }
 
+  int byteSize() {
+    return bytes.capacity();
+  }
+
   static float score(int weights) {
     return (float) (weights / (double) UNIT);
   }

@@ -6,8 +6,6 @@ import dev.tidemark.engine.ShardHash;
 import dev.tidemark.engine.analysis.Analysis;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -75,14 +73,16 @@ final class TextIndexWriter {
 
   /** An index on the heap of the words of a keyword's values, whose row 0 is ordinal 1. */
   static TextIndex ofValues(Column column) {
-    var values = new ArrayList<@Nullable Object>(column.distinct());
-    for (int v = 0; v < column.distinct(); v++) {
-      values.add(new String(column.values().get(v), StandardCharsets.UTF_8));
+    var writer =
+        new TextIndexWriter(Analysis.named(OpenSegment.KEYWORD_ANALYZER), column.distinct(), false);
+    for (int value = 0; value < column.distinct(); value++) {
+      column.values().append(value, writer.text);
+      writer.addText();
     }
     var out = new ByteBuffersDataOutput();
-    write(out, OpenSegment.KEYWORD_ANALYZER, values, Engine.EarlierIndexes.NONE, false);
+    writer.write(out);
     ByteBuffer bytes = ByteBuffer.wrap(out.toArrayCopy()).order(ByteOrder.LITTLE_ENDIAN);
-    return new TextIndex(null, values.size(), bytes, 0, false);
+    return new TextIndex(null, column.distinct(), bytes, 0, false);
   }
 
   private void addRows(Origins rows, int place, Engine.EarlierIndexes earlier) {

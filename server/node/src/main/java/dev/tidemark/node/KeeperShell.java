@@ -2,20 +2,25 @@ package dev.tidemark.node;
 
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Load;
+import dev.tidemark.core.keeper.Opened;
+import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
-import dev.tidemark.node.load.ServingEngine;
+import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
 import dev.tidemark.node.relay.CellTokens;
 import dev.tidemark.node.relay.TraceNotebook;
@@ -25,6 +30,8 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.NodeEvent.Kind;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -49,6 +56,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   private final Wire wire;
   private final Engines engines;
   private final Loader loader;
+  private final ParkedSlices parked;
   private final EventLog events;
   private final QueryRouter entry;
   private final ControlLoop control;
@@ -75,6 +83,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     this.wire = wire;
     this.engines = engines;
     this.loader = loader;
+    this.parked = loader.parkedSlices();
     this.events = events;
     this.entry = entry;
     this.budgetBytes = config.budgetBytes();
@@ -88,7 +97,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
             config.zone(),
             config.budgetBytes(),
             config.cores());
-    keeper = new ViewKeeper<>(self, incarnation, entry, this, wire.nowMs());
+    keeper = new ViewKeeper<>(self, config.pinDiskQuota(), incarnation, entry, this, wire.nowMs());
     tokens = new CellTokens(wire);
     link = new CoordinatorLink(wire, config.coordinators(), this::received);
   }
@@ -177,10 +186,26 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   }
 
   @Override
-  public void free(StoredObject object) {
+  public void free(StoredObject object, boolean keepFile) {
     loader.free(
         object,
+        keepFile,
         freed -> post(freed ? () -> keeper.freed(object) : () -> keeper.freeFailed(object)));
+  }
+
+  @Override
+  public void delete(StoredObject object) {
+    parked.delete(object);
+  }
+
+  @Override
+  public long park(ParkedSlice slice, View opened) {
+    return parked.park(slice, opened);
+  }
+
+  @Override
+  public void unpark(ParkedSlice slice) {
+    parked.unpark(slice);
   }
 
   @Override
@@ -190,14 +215,39 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     var _ =
         CompletableFuture.completedFuture(slice.spec())
             .thenCompose(
-                spec -> engines.of(spec).open(slice, keeper.predecessor(slice), loader::get))
+                spec ->
+                    engines
+                        .of(spec)
+                        .open(
+                            slice,
+                            keeper.predecessor(slice),
+                            loader::get,
+                            (piece, objects) -> keepPatched(slice, piece, objects)))
             .whenComplete((opened, failure) -> post(() -> openEnded(slice, opened, failure)));
   }
 
+  /** Charges a patched segment before it is kept. Any thread may call it. */
+  private List<OpenObject> keepPatched(
+      PinnedSnapshot<View> opening, Piece piece, List<byte[]> objects) throws IOException {
+    long charge = piece.content().charge();
+    if (!keeper.tryCharge(charge)) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM, "its budget has no room for the rows that patches give");
+    }
+    try {
+      List<OpenObject> open = loader.keepPatched(piece, objects);
+      post(() -> keeper.built(opening, piece));
+      return open;
+    } catch (IOException | RuntimeException e) {
+      keeper.refund(charge);
+      throw e;
+    }
+  }
+
   private void openEnded(
-      PinnedSnapshot<View> slice, ServingEngine.Opened opened, @Nullable Throwable failure) {
+      PinnedSnapshot<View> slice, Opened<View> opened, @Nullable Throwable failure) {
     if (failure == null) {
-      keeper.opened(slice, opened.view(), opened.waste(), opened.liveRows());
+      keeper.opened(slice, opened);
       nameEngine(slice);
     } else {
       LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), failure);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeConditions makes the store look slow or unreliable, for benchmarks; otherwise empty
  * @param dir its disk cache, which is worth keeping across restarts and safe to lose
  * @param budgetBytes the memory for segments and indexes
+ * @param pinDiskBytes see {@link #pinDiskQuota}
  * @param machine copies of a shard go on different machines, and zones where possible
  * @param cores how many searches it can run at once
  * @param eventLog a file to append every load, free, open and close to, for fault tests
@@ -33,6 +34,7 @@ public record NodeConfig(
     String storeConditions,
     Path dir,
     long budgetBytes,
+    @Nullable Long pinDiskBytes,
     String machine,
     String zone,
     int cores,
@@ -44,5 +46,15 @@ public record NodeConfig(
     if (budgetBytes < 1 || cores < 1) {
       throw new IllegalArgumentException("a node needs some memory and at least one core");
     }
+  }
+
+  /**
+   * The disk for the versions that pinned cursors keep. Unless it is given, it is four times the
+   * budget, or a quarter of what is free if that is less, so that pins never leave a load no room.
+   */
+  long pinDiskQuota() {
+    return pinDiskBytes != null
+        ? pinDiskBytes
+        : 4 * Math.min(budgetBytes, dir.toFile().getUsableSpace() / 16);
   }
 }

@@ -3,7 +3,9 @@ package dev.tidemark.node;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.engine.Engine;
+import dev.tidemark.model.NodeInfo;
 import dev.tidemark.node.cells.CellRouter;
 import dev.tidemark.node.cells.Gateway;
 import dev.tidemark.node.http.HttpServer;
@@ -35,8 +37,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-  /** The entry sends an unanswered confirmation again well before this. */
-  private static final long CONFIRM_TIMEOUT_MS = 3_000;
+  /** The entry sends an unanswered confirmation or lease again well before this. */
+  private static final long CALL_TIMEOUT_MS = 3_000;
 
   private final Closer parts;
 
@@ -44,6 +46,8 @@ public final class NodeProcess implements AutoCloseable {
   private final SearchThreads threads;
   private final QueryRouter entry;
   private final KeeperShell shell;
+  private final Wire wire;
+  private final ShardServer shards;
   private final String url;
 
   /** Starts a node, which joins the cluster as soon as a coordinator leads. */
@@ -63,7 +67,7 @@ public final class NodeProcess implements AutoCloseable {
     // Searches run on the wire's loops and in the pools, and would crash on an unmapped segment. So
     // the data closes after both have ended. See GracefulStopTest.
     Closer data = parts.own(new Closer());
-    Wire wire = parts.own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
+    wire = parts.own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
     ObjectStore store = data.own(ObjectStore.open(config.store()));
     wire.health().require(parts.own(new StoreCheck(store))::obstacle).warn(store::trouble);
     wire.faults()
@@ -81,7 +85,7 @@ public final class NodeProcess implements AutoCloseable {
     shell = parts.own(new KeeperShell(config, wire, loader, events, engines, entry, incarnation));
     shell.link.keepNotes(store::exchangeNotes);
     Directory directory = shell.keeper.directory();
-    var shards = new ShardServer(config.id(), shell.keeper, engines, threads);
+    shards = new ShardServer(config.id(), shell.keeper, engines, loader.parkedSlices(), threads);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);
@@ -99,6 +103,7 @@ public final class NodeProcess implements AutoCloseable {
                 .receive(Forwarder.WITHDRAW, (_, waiter) -> searches.withdraw(waiter))
                 .receive(PutBack.TOPIC, (_, lost) -> lost.objects().forEach(loader::restore))
                 .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))
+                .serve(ShardServer.LEASE, (_, lease) -> shards.take(lease))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
     wire.requireTrustedAt(address);
@@ -129,7 +134,17 @@ public final class NodeProcess implements AutoCloseable {
   private final class EntryIo implements QueryRouter.Io {
     @Override
     public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
-      var _ = shell.link.call(call, CONFIRM_TIMEOUT_MS).thenAccept(reply);
+      var _ = shell.link.call(call, CALL_TIMEOUT_MS).thenAccept(reply);
+    }
+
+    @Override
+    public void lease(String node, Lease lease, Runnable taken) {
+      if (node.equals(wire.id())) {
+        var _ = shards.take(lease).thenRun(taken);
+      } else if (shell.keeper.directory().node(node) instanceof NodeInfo holder) {
+        var _ =
+            wire.call(holder.address(), ShardServer.LEASE, lease, CALL_TIMEOUT_MS).thenRun(taken);
+      }
     }
 
     @Override

@@ -138,6 +138,7 @@ record NodeService(
         config.budgetBytes(),
         shell.keeper.memory(),
         loader.chargedHeapBytes(),
-        entry.oldestPinMs());
+        entry.oldestPinMs(),
+        shell.keeper.parkedBytes());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -138,21 +140,35 @@ class NodeProcessTest {
   }
 
   @Test
-  void aPinnedCursorReadsItsOwnVersionThroughAnyNode() throws Exception {
+  void aPinnedCursorReadsItsOwnVersionFromTheDiskThroughAnyNode() throws Exception {
     rig.start("n1", "n2");
-    Version first = rig.seal(0, 15);
+    rig.sealLarge(0, 20);
+    Version first = rig.seal(15, 35);
     rig.serve(SPLIT);
-    SearchResponse page = search("n1", SearchRequest.builder().pin(true));
-    rig.seal(15, 40);
+    SearchRequest.Builder all = SearchRequest.builder().pin(true);
+    List<Hit> expected = search("n1", SearchRequest.builder().limit(1000)).hits();
+    SearchResponse page = search("n1", all);
+    rig.forgetSegments();
+    Version second = rig.seal(0, 2);
     rig.serve(SPLIT, first);
-    rig.awaitHolding("n1", held -> held.pins().size() == 1);
-
-    SearchResponse last = search("n2", SearchRequest.builder().cursor(page.cursor()));
-    assertThat(last.version()).isEqualTo(first.number());
-    assertThat(last.hits()).hasSize(5);
     rig.awaitHolding("n1", held -> held.pins().isEmpty());
-    assertThat(post("n2", "shop", SearchRequest.builder().cursor(page.cursor())).statusCode())
-        .isEqualTo(410);
+    rig.serve(SPLIT);
+    long kept = second.pieces().stream().mapToLong(piece -> piece.content().charge()).sum();
+    rig.await(
+        () -> Math.max(rig.memory("n1").residentBytes(), rig.memory("n2").residentBytes()) <= kept);
+
+    var hits = new ArrayList<>(page.hits());
+    String onward = page.cursor();
+    while (page.cursor() != null) {
+      page = search("n2", all.cursor(page.cursor()));
+      assertThat(page.version()).isEqualTo(first.number());
+      hits.addAll(page.hits());
+    }
+    assertThat(hits).hasSize(35).isEqualTo(expected);
+    rig.stop("n1");
+    rig.start("n1");
+    rig.serve(SPLIT);
+    assertThat(post("n1", "shop", all.cursor(onward)).statusCode()).isEqualTo(410);
     assertThat(post("n2", "shop", SearchRequest.builder().cursor("a.b")).statusCode())
         .isEqualTo(400);
   }

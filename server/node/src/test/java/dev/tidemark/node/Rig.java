@@ -109,6 +109,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
         "",
         dir.resolve(id),
         64 << 20,
+        null,
         id,
         "zone",
         2,

@@ -1,12 +1,15 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.sim.Violation.Kind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -17,11 +20,16 @@ final class NodeMemory {
   private final Set<StoredObject> charged = new LinkedHashSet<>();
   private final Set<StoredObject> loaded = new LinkedHashSet<>();
 
-  /** How many open slices use each object. */
+  /** How many open slices and pages use each object. */
   private final Map<StoredObject, Integer> users = new HashMap<>();
 
   /** The open slices, and how many searches are reading each. */
   private final Map<PinnedSnapshot<?>, Integer> readers = new HashMap<>();
+
+  /** What pinned cursors keep on the disk. */
+  private final Map<ParkedSlice, SimEngine.View> parked = new HashMap<>();
+
+  private final Set<StoredObject> kept = new HashSet<>();
 
   private long bytes;
   private long peakBytes;
@@ -45,11 +53,39 @@ final class NodeMemory {
     loaded.add(object);
   }
 
-  void freeing(StoredObject object) {
+  void freeing(StoredObject object, boolean keepFile) {
     if (users.containsKey(object)) {
       throw breach(Kind.FREED_IN_USE, "frees " + object.id() + " under an open slice");
     }
     loaded.remove(object);
+    if (keepFile) {
+      kept.add(object);
+    }
+  }
+
+  void deleted(StoredObject object) {
+    if (!kept.remove(object)) {
+      throw breach(Kind.PROTOCOL, "deletes " + object.id() + ", which it has not kept");
+    }
+  }
+
+  void parked(ParkedSlice slice, SimEngine.View view) {
+    if (parked.put(slice, view) != null) {
+      throw breach(Kind.PROTOCOL, "parks " + slice.id() + " twice");
+    }
+  }
+
+  void unparked(ParkedSlice slice) {
+    viewOf(slice);
+    parked.remove(slice);
+  }
+
+  SimEngine.View viewOf(ParkedSlice slice) {
+    SimEngine.View view = parked.get(slice);
+    if (view == null) {
+      throw breach(Kind.FREED_IN_USE, "uses " + slice.id() + ", which is not parked");
+    }
+    return view;
   }
 
   /** A free has succeeded, or a load has failed. */
@@ -61,12 +97,7 @@ final class NodeMemory {
   }
 
   void opening(PinnedSnapshot<?> slice) {
-    for (StoredObject object : slice.objects()) {
-      if (!loaded.contains(object)) {
-        throw breach(Kind.WRONG_ANSWER, "opens " + slice.id() + " without " + object.id());
-      }
-      users.merge(object, 1, Integer::sum);
-    }
+    use(slice.objects());
     readers.put(slice, 0);
   }
 
@@ -74,9 +105,20 @@ final class NodeMemory {
     if (!Objects.equals(readers.remove(slice), 0)) {
       throw breach(Kind.FREED_IN_USE, "closes " + slice.id() + " under a search, or twice");
     }
-    slice
-        .objects()
-        .forEach(object -> users.computeIfPresent(object, (_, n) -> n == 1 ? null : n - 1));
+    stopUsing(slice.objects());
+  }
+
+  void use(List<StoredObject> objects) {
+    for (StoredObject object : objects) {
+      if (!loaded.contains(object)) {
+        throw breach(Kind.WRONG_ANSWER, "uses " + object.id() + ", which is not loaded");
+      }
+      users.merge(object, 1, Integer::sum);
+    }
+  }
+
+  void stopUsing(List<StoredObject> objects) {
+    objects.forEach(object -> users.computeIfPresent(object, (_, n) -> n == 1 ? null : n - 1));
   }
 
   /** A search starts reading a slice, or with a {@code change} of -1 ends. */
@@ -98,6 +140,11 @@ final class NodeMemory {
 
   Set<StoredObject> loaded() {
     return loaded;
+  }
+
+  /** The files that freed objects have left for pinned cursors. */
+  Set<StoredObject> kept() {
+    return kept;
   }
 
   long bytes() {

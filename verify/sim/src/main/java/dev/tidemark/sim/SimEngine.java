@@ -15,6 +15,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,7 @@ final class SimEngine {
   }
 
   View open(int shards, List<Piece> pieces) {
-    var hidden = new TreeMap<Long, Integer>();
+    var hidden = new TreeMap<Piece, Integer>(Comparator.comparingLong(Piece::id));
     long[] digests = new long[shards];
     long newestSeal = 0;
     for (IdWrites writes : byId(shards, pieces)) {
@@ -80,11 +81,13 @@ final class SimEngine {
       Row outcome = writes.outcome();
       digests[writes.last().shard(shards)] += outcome == null ? 0 : outcome.digest();
       for (IdWrites.Located each : writes.hidden()) {
-        hidden.merge(each.piece().id(), each.row().count(), Integer::sum);
+        hidden.merge(each.piece(), each.row().count(), Integer::sum);
       }
     }
     var waste = new ArrayList<ReplicaReport.Waste>();
-    hidden.forEach((segment, rows) -> waste.add(new ReplicaReport.Waste(segment, rows)));
+    hidden.forEach(
+        (piece, rows) ->
+            waste.add(new ReplicaReport.Waste(piece.id(), rows, piece.content().lengthOf(rows))));
     return new View(digests, waste, pieces, newestSeal);
   }
 

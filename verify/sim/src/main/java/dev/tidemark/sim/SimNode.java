@@ -2,10 +2,13 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Load;
+import dev.tidemark.core.keeper.Opened;
+import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.NodeInfo;
@@ -39,6 +42,9 @@ final class SimNode extends Peer {
 
   /** The objects in its cache, which outlives the process. */
   final Set<StoredObject> disk = new HashSet<>();
+
+  /** The quota for pinned cursors, in budgets. It counts from the next start. */
+  double pinDisk = 4;
 
   private @Nullable Life life;
 
@@ -112,7 +118,9 @@ final class SimNode extends Peer {
     final NodeMemory memory = new NodeMemory(info);
     final Link link = new Link(SimNode.this);
     final QueryRouter entry = new QueryRouter(name, incarnation() << 32, this, nowMs());
-    final ViewKeeper<View> keeper = new ViewKeeper<>(info, incarnation(), entry, this, nowMs());
+    final ViewKeeper<View> keeper =
+        new ViewKeeper<>(
+            info, (long) (pinDisk * info.budgetBytes()), incarnation(), entry, this, nowMs());
     private final Set<Load> loads = new HashSet<>();
 
     /** When each thread of the two lanes for opens will be free. */
@@ -131,7 +139,7 @@ final class SimNode extends Peer {
     public void load(Load load) {
       memory.loading(load.object());
       loads.add(load);
-      if (disk.contains(load.object())) {
+      if (disk.contains(load.object()) || memory.kept().contains(load.object())) {
         load.fetched();
         after(1 + load.object().length() / 2_000_000, () -> succeed(load));
       } else if (!hangsOn.test(load.object()) && !sim.dice.chance(sim.store.hangs)) {
@@ -172,8 +180,8 @@ final class SimNode extends Peer {
     }
 
     @Override
-    public void free(StoredObject object) {
-      memory.freeing(object);
+    public void free(StoredObject object, boolean keepFile) {
+      memory.freeing(object, keepFile);
       after(
           sim.dice.between(0, 3),
           () -> {
@@ -186,6 +194,34 @@ final class SimNode extends Peer {
               keeper.freed(object);
             }
           });
+    }
+
+    @Override
+    public void delete(StoredObject object) {
+      memory.deleted(object);
+    }
+
+    @Override
+    public long park(ParkedSlice slice, View opened) {
+      memory.parked(slice, opened);
+      return opened.pieces().size();
+    }
+
+    @Override
+    public void unpark(ParkedSlice slice) {
+      memory.unparked(slice);
+    }
+
+    @Override
+    public void lease(String node, Lease lease, Runnable taken) {
+      SimNode to = sim.node(node);
+      long asker = incarnation();
+      Runnable take =
+          () -> {
+            to.keeper().lease(lease);
+            sim.network.send(to, SimNode.this, () -> handleIn(asker, taken));
+          };
+      sim.network.send(SimNode.this, to, () -> to.handle(take));
     }
 
     @Override
@@ -205,7 +241,7 @@ final class SimNode extends Peer {
               keeper.openFailed(slice, null, "simulated");
             } else {
               sim.barrier.opened(name, slice);
-              keeper.opened(slice, view, view.waste());
+              keeper.opened(slice, new Opened<>(view, view.waste()));
             }
           });
     }

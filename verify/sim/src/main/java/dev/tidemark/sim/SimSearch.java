@@ -6,6 +6,7 @@ import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.entry.ShardRequest;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
@@ -13,9 +14,9 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.sim.SimEngine.View;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -97,28 +98,41 @@ final class SimSearch implements Caller<SimSearch.Found> {
   }
 
   private void serve(SimNode node, ShardRequest<Found> ask, Consumer<Runnable> back) {
-    List<PinnedSnapshot<View>> slices;
-    try {
-      slices = node.keeper().acquire(collection, ask.views());
-    } catch (TidemarkException refused) {
-      back.accept(() -> ask.failed(refused));
-      return;
+    var parts = new TreeMap<Integer, Part<Found>>();
+    Consumer<TidemarkException> refuse = why -> back.accept(() -> ask.failed(why));
+    for (SliceId views : ask.views()) {
+      Consumer<Part<Found>> found =
+          part -> {
+            parts.put(ask.views().indexOf(views), part);
+            if (parts.size() == ask.views().size()) {
+              back.accept(() -> ask.answered(List.copyOf(parts.values()), 0));
+            }
+          };
+      try {
+        read(node, node.keeper().acquire(collection, List.of(views)).getFirst(), views, found);
+      } catch (TidemarkException notHeld) {
+        if (ask.lease() == null) {
+          refuse.accept(notHeld);
+          return;
+        }
+        var page = new SimPage(node, views.shards(), readMs, found, refuse);
+        node.keeper().readParked(ask.lease(), views, Timing.MAX_DEADLINE_MS, page);
+      }
     }
-    slices.forEach(slice -> node.memory().reading(slice, 1));
+  }
+
+  private void read(
+      SimNode node, PinnedSnapshot<View> slice, SliceId views, Consumer<Part<Found>> then) {
+    node.memory().reading(slice, 1);
     node.after(
         readMs,
         () -> {
-          var parts = new ArrayList<Part<Found>>();
-          for (int i = 0; i < slices.size(); i++) {
-            PinnedSnapshot<View> slice = slices.get(i);
-            ShardSet shards = ask.views().get(i).shards();
-            var found = new Found(slice.opened().digest(shards), slice.pieces());
-            parts.add(slice.part(node.name, shards, found));
-            slice.spent(micros);
-            node.memory().reading(slice, -1);
-            slice.release();
-          }
-          back.accept(() -> ask.answered(parts, 0));
+          var found = new Found(slice.opened().digest(views.shards()), slice.pieces());
+          Part<Found> part = slice.part(node.name, views.shards(), found);
+          slice.spent(micros);
+          node.memory().reading(slice, -1);
+          slice.release();
+          then.accept(part);
         });
   }
 

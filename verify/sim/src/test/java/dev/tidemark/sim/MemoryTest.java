@@ -180,7 +180,7 @@ class MemoryTest extends Script {
     run(11 * SECOND);
     long lost = pages.stream().filter(page -> page.answer == null).count();
     figure("readers who lost their pin, and all", List.of(lost, pages.size()));
-    assertThat(lost).isLessThan(pages.size() / 10);
+    assertThat(lost).isZero();
     assertThat(sim.tally.refusedWrites).isZero();
   }
 

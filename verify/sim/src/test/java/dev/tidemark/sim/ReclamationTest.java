@@ -72,10 +72,11 @@ class ReclamationTest extends Script {
     long inPassing = MB;
     assertThat(retained.values()).allMatch(at -> at.barrier <= at.intervals + inPassing);
     assertThat(retained.get(60).epochs).isGreaterThan(10 * retained.get(60).intervals);
-    assertThat(retained.get(25).barrier).isGreaterThan(rewriting ? versionBytes * 9 / 10 : 0);
     assertThat(retained.get(60).elsewhere).isLessThan(inPassing);
     if (reader == Reader.CURSOR) {
-      assertThat(retained.get(60).barrier).as("once it has expired").isLessThan(inPassing);
+      assertThat(retained.values()).as("it is on the disk").allMatch(at -> at.barrier < inPassing);
+    } else {
+      assertThat(retained.get(25).barrier).isGreaterThan(rewriting ? versionBytes * 9 / 10 : 0);
     }
   }
 

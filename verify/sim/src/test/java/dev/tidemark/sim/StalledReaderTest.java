@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A reader holds the version that it reads, for a bounded time, and nothing newer. */
+/** A search holds the version that it reads, and nothing newer. A cursor holds it on the disk. */
 class StalledReaderTest extends Script {
   private List<StoredObject> pinned;
   private SimNode entry;
@@ -50,26 +49,56 @@ class StalledReaderTest extends Script {
     }
     run(SECOND);
 
-    var expected = new HashSet<>(pinned);
-    expected.addAll(objects(current(SHOP)));
-    assertThat(other.memory().charged()).isEqualTo(expected);
-    assertThat(status(SHOP).retained()).containsExactly(first.version(), current(SHOP).number());
+    assertThat(other.memory().charged()).isEqualTo(Set.copyOf(objects(current(SHOP))));
+    assertThat(other.memory().kept()).isEqualTo(Set.copyOf(pinned));
+    assertThat(status(SHOP).retained()).containsExactly(current(SHOP).number());
+    settle();
     assertThat(nextPage(first).answer.version()).isEqualTo(first.version());
 
-    until(Timing.CURSOR_MS, "the cursor to expire", () -> !holdsAny(other, pinned));
+    until(61 * SECOND, "the cursor to expire", () -> other.memory().kept().isEmpty());
     assertThat(nextPage(first).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+  }
+
+  @Test
+  void anExportOfTenMinutesOutlastsCompactionsAndTheStoresFiles() {
+    Answer<?> first = openCursor();
+    keepWriting(2_000, SHOP);
+    for (int round = 0; round < 20; round++) {
+      compact();
+      run(30 * SECOND);
+      assertThat(nextPage(first).answer.version()).isEqualTo(first.version());
+    }
+    assertThat(pinned).noneMatch(sim.store::has);
+  }
+
+  @Test
+  void pastTheQuotaAPinEnds() {
+    Answer<?> unused = openCursor();
+    for (SimNode node : sim.nodes) {
+      node.pinDisk = 0.001;
+      node.restartWith(GB);
+    }
     settle();
+    assertThat(nextPage(unused).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    Answer<?> first =
+        outcome(new SimSearch(sim, entry, SHOP, new Read.Current(null, 0, true)).start()).answer;
+    compact();
+    settle();
+    assertThat(nextPage(first).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    assertThat(other.memory().kept()).isEmpty();
   }
 
   @Test
   void aDeadReadersVersionIsFreedWithinTheMinute() {
     openCursor();
+    run(SECOND);
     entry.crash();
 
     compact();
     assertThat(holdsAny(other, pinned)).isTrue();
 
     figure("ms to free", until(60 * SECOND, "its pin to expire", () -> !holdsAny(other, pinned)));
+    until(60 * SECOND, "its lease to expire", () -> other.memory().kept().isEmpty());
   }
 
   @Test

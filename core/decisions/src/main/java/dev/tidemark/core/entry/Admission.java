@@ -1,5 +1,6 @@
 package dev.tidemark.core.entry;
 
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.model.CollectionSpec;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A route that searches are, or were, admitted at. The gate holds one reference while it admits at
- * it, and each search and cursor holds another. It is reported as pinned until the last is gone.
+ * it, and each search holds another. It is reported as pinned until the last is gone.
  */
 final class Admission {
   /** As its version defines it. */
@@ -19,6 +20,9 @@ final class Admission {
   final Version version;
   final Digests digests;
   final References references;
+
+  /** What keeps its slices if the barrier does not. */
+  final Lease.@Nullable Id lease;
 
   /** When the entry left this version. */
   volatile long replacedAtMs = Long.MAX_VALUE;
@@ -40,6 +44,21 @@ final class Admission {
             ? new Digests(spec.shards(), version.pieces())
             : before.digests.after(VersionDiff.between(before.version, version));
     this.references = new References(unpinned);
+    this.lease = null;
+  }
+
+  private Admission(Admission pinned, Lease.Id lease) {
+    this.spec = pinned.spec;
+    this.route = pinned.route;
+    this.version = pinned.version.withoutPieces();
+    this.digests = pinned.digests;
+    this.references = new References(() -> {});
+    this.lease = lease;
+  }
+
+  /** The same route for the pages of pinned cursors. It pins nothing. */
+  Admission under(Lease.Id id) {
+    return new Admission(this, id);
   }
 
   ReplicaReport.Pin pin() {

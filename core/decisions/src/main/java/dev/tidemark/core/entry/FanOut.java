@@ -95,7 +95,10 @@ final class FanOut<P> {
   void failed(ShardRequest<P> ask, TidemarkException why) {
     end(ask);
     failed.add(ask.node());
-    lastFailure = why;
+    // A copy that has lost the views says nothing of one that could not be reached.
+    if (lastFailure == null || at.lease == null || why.code() != ErrorCode.VIEW_NOT_HELD) {
+      lastFailure = why;
+    }
   }
 
   /** Marks the asks that have taken too long, and says whether there were any. */
@@ -183,7 +186,7 @@ final class FanOut<P> {
           Peers.Peer peer = entry.peers().get(node);
           peer.asked(nowMs);
           peer.outstanding.incrementAndGet();
-          asks.add(new ShardRequest<>(search, peer, views, nowMs));
+          asks.add(new ShardRequest<>(search, peer, views, at.lease, nowMs));
         });
     return rest;
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.core.entry;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.Timing;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -26,6 +27,9 @@ public final class QueryRouter {
     /** Calls the leading coordinator. A call that fails is simply not answered. */
     void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply);
 
+    /** Gives a node a lease, this one too. A call that fails is simply not answered. */
+    void lease(String node, Lease lease, Runnable taken);
+
     /** How many searches one of this collection would wait behind, for a core on this node. */
     int backlog(String collection);
   }
@@ -45,7 +49,7 @@ public final class QueryRouter {
   public QueryRouter(String self, long incarnation, Io io, long nowMs) {
     this.self = self;
     this.io = io;
-    this.cursors = new PinnedCursors(incarnation);
+    this.cursors = new PinnedCursors(self, incarnation, io);
     this.confirmations = new Confirmations(io);
     this.latestMs = new AtomicLong(nowMs);
   }
@@ -59,8 +63,9 @@ public final class QueryRouter {
     latestMs.accumulateAndGet(nowMs, Math::max);
     RoutePins gate = gates.get(collection);
     if (read instanceof Read.NextPage && gate == null) {
-      caller.refuse(PinnedCursors.expired());
-    } else if (gate == null || (read instanceof Read.Current && gate.peek() == null)) {
+      gate = new RoutePins(cursors, () -> {}); // A cursor outlasts this node's copies.
+    }
+    if (gate == null || (read instanceof Read.Current && gate.peek() == null)) {
       caller.forward();
     } else {
       long deadlineMs = nowMs + timeoutMs;
@@ -74,6 +79,11 @@ public final class QueryRouter {
     cursors.finish(cursor, nowMs());
   }
 
+  /** Ends the pinned cursors of a collection that has been dropped. */
+  public void endCursors(String collection) {
+    cursors.closeAll(collection);
+  }
+
   /** Hedges, times out and expires whatever is due. */
   public void advance(long nowMs) {
     latestMs.accumulateAndGet(nowMs, Math::max);
@@ -81,7 +91,7 @@ public final class QueryRouter {
       search.advance(nowMs);
     }
     confirmations.advance(nowMs);
-    cursors.expire(nowMs);
+    cursors.advance(nowMs);
   }
 
   /**

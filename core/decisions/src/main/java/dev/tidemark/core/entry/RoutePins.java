@@ -45,25 +45,10 @@ public final class RoutePins {
     }
   }
 
-  /** Admits no more searches. Those running, and open cursors, keep their pins. */
+  /** Admits no more searches. Those running keep their pins. */
   public void stop(long nowMs) {
     if (admitting != null) {
       replace(null, nowMs);
-    }
-  }
-
-  /** Stops, and ends the collection's cursors too. */
-  public void shut(long nowMs) {
-    stop(nowMs);
-    cursors.closeAll(left);
-  }
-
-  /** Ends the cursors of these versions. Running searches keep their pins. */
-  public void endCursorsAt(List<Long> versions) {
-    List<Admission> old =
-        left.stream().filter(each -> versions.contains(each.version.number())).toList();
-    if (!old.isEmpty()) {
-      cursors.closeAll(old);
     }
   }
 
@@ -89,7 +74,7 @@ public final class RoutePins {
     }
     if (old != null) {
       if (fresh != null && fresh.version.number() == old.version.number()) {
-        cursors.move(old, fresh);
+        cursors.move(old, fresh, nowMs);
       }
       old.replacedAtMs = nowMs;
       left.add(old);

@@ -291,9 +291,14 @@ final class Search<P> {
     try {
       asks = attempt.plan(entry.nowMs());
     } catch (TidemarkException noCopyLeft) {
-      if (read instanceof Read.NextPage
-          || noCopyLeft.code() == ErrorCode.OVERLOADED
-          || gate.peek() == at) {
+      Admission admitting = gate.peek();
+      if (read instanceof Read.NextPage) {
+        boolean current = admitting != null && admitting.version.number() == at.version.number();
+        throw current || noCopyLeft.code() != ErrorCode.VIEW_NOT_HELD
+            ? noCopyLeft
+            : PinnedCursors.expired();
+      }
+      if (noCopyLeft.code() == ErrorCode.OVERLOADED || admitting == at) {
         throw noCopyLeft;
       }
       admit();

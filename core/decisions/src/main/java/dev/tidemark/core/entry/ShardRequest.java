@@ -1,9 +1,11 @@
 package dev.tidemark.core.entry;
 
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message of a fan-out: all that a search wants of one node. Its outcome may be given on any
@@ -20,10 +22,17 @@ public final class ShardRequest<P> {
   private final Search<P> search;
   final Peers.Peer peer;
   private final List<SliceId> views;
+  private final Lease.@Nullable Id lease;
   final long sentAtMs;
   State state = State.AWAITED;
 
-  ShardRequest(Search<P> search, Peers.Peer peer, List<SliceId> views, long sentAtMs) {
+  ShardRequest(
+      Search<P> search,
+      Peers.Peer peer,
+      List<SliceId> views,
+      Lease.@Nullable Id lease,
+      long sentAtMs) {
+    this.lease = lease;
     this.search = search;
     this.peer = peer;
     this.views = views;
@@ -37,6 +46,11 @@ public final class ShardRequest<P> {
   /** The views to search, one for each of the node's copies that is needed. */
   public List<SliceId> views() {
     return views;
+  }
+
+  /** For a page of a pinned cursor: the lease under which the node may have parked them. */
+  public Lease.@Nullable Id lease() {
+    return lease;
   }
 
   /**

@@ -19,6 +19,9 @@ final class Account {
   long residentBytes;
   long missingBytes;
 
+  /** The part of its resident bytes that is patched rows. */
+  long patchedBytes;
+
   /**
    * How long its loads have gone without a byte, over those that were given up. If compaction
    * replaced each hung object within the time that makes a stall, none would ever be reported
@@ -42,11 +45,12 @@ final class Account {
     freeing += resident.state == Resident.State.FREEING ? sign : 0;
     if (resident.state.charged()) {
       residentBytes += charge;
+      patchedBytes += resident.patched ? charge : 0;
       switch (resident.state.leaving() ? Purpose.SUPERSEDED : resident.purpose) {
         case CURRENT -> currentBytes += charge;
         case NEXT -> nextBytes += charge;
         case STAGED -> stagedBytes += charge;
-        case SUPERSEDED -> supersededBytes += charge;
+        case PAGE, SUPERSEDED -> supersededBytes += charge;
       }
     }
     if (resident.state.leaving() && resident.failures > 0) {

@@ -20,4 +20,8 @@ final class Claim {
     this.purpose = purpose;
     this.whenLoaded = whenLoaded;
   }
+
+  boolean hasFailedLoad() {
+    return objects.stream().anyMatch(each -> each.failures > 0 && !each.state.leaving());
+  }
 }

@@ -96,9 +96,12 @@ final class Lanes {
   private final Lane smallStaged = new Lane(12);
   private final Lane largeStaged = new Lane(2);
 
+  /** From the disk, and only once there is room. */
+  private final Lane pages = new Lane(1 << 20);
+
   /** In the order in which they get room. */
   final List<Lane> all =
-      List.of(smallNeeded, largeNeeded, tinyStaged, minorStaged, smallStaged, largeStaged);
+      List.of(smallNeeded, largeNeeded, tinyStaged, minorStaged, smallStaged, largeStaged, pages);
 
   void add(Resident resident) {
     laneOf(resident)
@@ -118,6 +121,9 @@ final class Lanes {
   }
 
   private Lane laneOf(Resident resident) {
+    if (resident.purpose == Purpose.PAGE) {
+      return pages;
+    }
     long length = resident.object.length();
     boolean small = length <= SMALL_BYTES;
     if (resident.purpose == Purpose.STAGED) {

@@ -53,7 +53,7 @@ final class LocalCollection<S> {
     this.name = name;
     this.keeper = keeper;
     this.ledger = ledger;
-    this.snapshots = new Snapshots<>(this, keeper.io, ledger, account);
+    this.snapshots = new Snapshots<>(this, keeper.io, ledger, keeper.parking, account);
     this.gate = entry.addGate(name, () -> keeper.io.post(this::unpinned));
   }
 
@@ -86,6 +86,7 @@ final class LocalCollection<S> {
     Objects.requireNonNull(given, "the first assignment has no spec");
     if (spec != null && spec.id() != given.id()) {
       release(nowMs); // The name now means another collection.
+      keeper.entry.endCursors(name);
     }
     spec = given;
     Version fresh = resolve(assignment.current(), current, next);
@@ -110,7 +111,6 @@ final class LocalCollection<S> {
     } else if (assignment.offer() != null) {
       gate.offer(given, assignment.offer(), fresh, nowMs);
     }
-    gate.endCursorsAt(assignment.endCursorsAt());
     snapshots.assign(
         given,
         Objects.requireNonNullElse(assignment.nextSpec(), given),
@@ -143,7 +143,7 @@ final class LocalCollection<S> {
   /** Lets go of everything. It stays until the last of it has been freed. */
   void release(long nowMs) {
     routine = false;
-    gate.shut(nowMs);
+    gate.stop(nowMs);
     current = null;
     next = null;
     snapshots.dropAll();
@@ -185,6 +185,11 @@ final class LocalCollection<S> {
   /** Opens what is loaded. True if it must be called again even if nothing of its own changes. */
   boolean advance(long nowMs) {
     return snapshots.advance(nowMs);
+  }
+
+  /** The open slice that has {@code views}. */
+  @Nullable PinnedSnapshot<S> find(SliceId views) {
+    return snapshots.ready().stream().filter(slice -> slice.serves(views)).findFirst().orElse(null);
   }
 
   /** Takes a reference to an open slice that has {@code views}. Any thread may call it. */
@@ -253,6 +258,7 @@ final class LocalCollection<S> {
         stagedReady,
         account.missingBytes,
         memory.supersededBytes(),
+        account.patchedBytes,
         memory.failedFrees(),
         troubles,
         gate.admitting(),

@@ -44,7 +44,16 @@ public final class PinnedSnapshot<S> {
   final CollectionSpec spec;
 
   private final SliceId id;
-  private final Digests digests;
+  final Digests digests;
+
+  /** The segments that its open built from patches, or took over from its base. */
+  List<Piece> patched = List.of();
+
+  /** Their slots. While it opens, these are of all that it may come to have. */
+  BitSet patchedSegments = new BitSet();
+
+  /** What is to be parked of it, once it has had a lease. */
+  @Nullable ParkedSlice leased;
 
   State state = State.LOADING;
   Purpose purpose;
@@ -103,7 +112,7 @@ public final class PinnedSnapshot<S> {
   }
 
   public List<StoredObject> objects() {
-    return pieces().stream().flatMap(piece -> piece.content().objects().stream()).toList();
+    return Piece.objectsOf(pieces());
   }
 
   /** While it opens: the rows of the segments that its predecessor lacks, a measure of the work. */
@@ -139,6 +148,13 @@ public final class PinnedSnapshot<S> {
   /** Gives back a reference, from any thread. */
   public void release() {
     references.release();
+  }
+
+  ParkedSlice toPark() {
+    if (leased == null) {
+      leased = new ParkedSlice(this);
+    }
+    return leased;
   }
 
   boolean serves(SliceId views) {

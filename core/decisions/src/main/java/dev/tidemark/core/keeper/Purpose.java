@@ -5,5 +5,7 @@ enum Purpose {
   CURRENT,
   NEXT,
   STAGED,
+  /** A page of a parked slice reads it. */
+  PAGE,
   SUPERSEDED
 }

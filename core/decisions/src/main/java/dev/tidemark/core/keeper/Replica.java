@@ -16,7 +16,7 @@ final class Replica<S> {
   /** One that is no longer assigned, and whose last loads it waits for all the same. */
   @Nullable PinnedSnapshot<S> begun;
 
-  /** The last one to open. It may be closed, and its objects freed. */
+  /** The last one to open. It may be closed, and its objects freed, but for its patched rows. */
   @Nullable PinnedSnapshot<S> reached;
 
   private long closeUntilMs = Long.MIN_VALUE;

@@ -43,9 +43,9 @@ final class Resident {
   Account account;
 
   /**
-   * The accounts of all its claims. Each lacks it, has its trouble and hears of its every change.
-   * With only one of them told, a collection that shared a load with its draft never opened ({@code
-   * SharedObjectTest}).
+   * The accounts of all its claims but pages'. Each lacks it, has its trouble and hears of its
+   * every change. With only one of them told, a collection that shared a load with its draft never
+   * opened ({@code SharedObjectTest}).
    */
   List<Account> claimants = List.of();
 
@@ -56,6 +56,9 @@ final class Resident {
 
   /** Its references. */
   final List<Claim> claims = new ArrayList<>(2);
+
+  /** Whether this node built it, from patches. */
+  boolean patched;
 
   State state = State.GONE;
   Purpose purpose = Purpose.SUPERSEDED;

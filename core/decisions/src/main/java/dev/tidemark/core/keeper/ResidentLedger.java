@@ -3,6 +3,7 @@ package dev.tidemark.core.keeper;
 import dev.tidemark.core.keeper.Resident.State;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * starts that would pass the budget. Frees start at once and wait for nothing.
  */
 final class ResidentLedger {
+  private static final long NEVER_FITS = 1L << 45;
   private static final long BACKOFF_MS = 50;
   private static final long MAX_BACKOFF_MS = 2_000;
 
   private final long budgetBytes;
   private final ViewKeeper.Io<?> io;
+  private final Parking<?> parking;
   private final Map<StoredObject, Resident> residents = new HashMap<>();
   private final Account total = new Account(() -> {});
   private final Lanes lanes = new Lanes();
@@ -33,11 +37,15 @@ final class ResidentLedger {
   /** The objects that time matters to: loads under way, and whatever has failed. */
   private final Set<Resident> watched = new LinkedHashSet<>();
 
+  /** The charges of the loads and objects, and of patched rows that opens are still building. */
+  private final AtomicLong charged = new AtomicLong();
+
   private long serial;
   private long nowMs;
   private long watchedAtMs;
 
-  ResidentLedger(long budgetBytes, ViewKeeper.Io<?> io, long nowMs) {
+  ResidentLedger(long budgetBytes, ViewKeeper.Io<?> io, Parking<?> parking, long nowMs) {
+    this.parking = parking;
     this.budgetBytes = budgetBytes;
     this.io = io;
     this.nowMs = nowMs;
@@ -60,6 +68,39 @@ final class ResidentLedger {
       claim.missing += resident.state == State.LOADED ? 0 : 1;
       move(resident, resident.state == State.GONE ? State.QUEUED : resident.state);
     }
+  }
+
+  /** Takes room for patched rows, from any thread. False if there is none. */
+  boolean tryCharge(long bytes) {
+    return charged.getAndUpdate(now -> now + bytes <= budgetBytes ? now + bytes : now) + bytes
+        <= budgetBytes;
+  }
+
+  /** Gives back what {@link #tryCharge} took for rows that could not be kept. */
+  void refund(long bytes) {
+    charged.addAndGet(-bytes);
+  }
+
+  /** Enters patched rows that are charged and in memory already. A claim must follow. */
+  void built(CollectionSpec spec, Account account, StoredObject object) {
+    var resident = new Resident(spec, object, account, serial++);
+    resident.patched = true;
+    residents.put(object, resident);
+    move(resident, State.LOADED);
+  }
+
+  /** The room that a claim on these would take. It is too much while any is being freed. */
+  long bytesToLoad(List<Piece> pieces) {
+    long bytes = 0;
+    for (StoredObject object : Piece.objectsOf(pieces)) {
+      Resident resident = residents.get(object);
+      State state = resident == null ? State.GONE : resident.state;
+      if (state.leaving()) {
+        return NEVER_FITS;
+      }
+      bytes += state.charged() ? 0 : object.charge();
+    }
+    return bytes;
   }
 
   void setPurpose(Claim claim, Purpose purpose) {
@@ -148,15 +189,23 @@ final class ResidentLedger {
       watchedAtMs = nowMs;
       List.copyOf(watched).forEach(resident -> watch(resident, passedMs));
     }
+    startLoads();
+  }
+
+  void startLoads() {
     for (Lanes.Lane lane : lanes.all) {
       for (Resident next = lane.next(room()); next != null; next = lane.next(room())) {
-        start(next, lane);
+        if (tryCharge(next.object.charge())) {
+          start(next, lane);
+        } else {
+          lanes.add(next); // An open has just taken the room.
+        }
       }
     }
   }
 
-  private long room() {
-    return budgetBytes - total.residentBytes;
+  long room() {
+    return budgetBytes - charged.get();
   }
 
   /** Whether some load has had its turn, and did not fit. */
@@ -213,7 +262,7 @@ final class ResidentLedger {
 
   private void free(Resident resident) {
     move(resident, State.FREEING);
-    io.free(resident.object);
+    io.free(resident.object, parking.keeps(resident.object));
   }
 
   private Resident freeing(StoredObject object) {
@@ -235,6 +284,9 @@ final class ResidentLedger {
     }
     if (from == State.QUEUED) {
       lanes.remove(resident);
+    }
+    if (from.charged() && !to.charged()) {
+      refund(resident.object.charge());
     }
     count(resident, -1);
     resident.state = to;
@@ -260,11 +312,17 @@ final class ResidentLedger {
   private void rebook(Resident resident) {
     List<Account> claimants =
         resident.claims.stream()
+            .filter(claim -> claim.purpose != Purpose.PAGE)
             .map(claim -> Objects.requireNonNull(claim.account))
             .distinct()
             .toList();
-    Account owner =
-        claimants.isEmpty() || resident.load != null ? resident.account : claimants.getLast();
+    Account owner = resident.account;
+    if (resident.load == null && !resident.claims.isEmpty()) {
+      owner =
+          claimants.isEmpty()
+              ? Objects.requireNonNull(resident.claims.getLast().account)
+              : claimants.getLast();
+    }
     if (owner == resident.account && claimants.equals(resident.claimants)) {
       return;
     }

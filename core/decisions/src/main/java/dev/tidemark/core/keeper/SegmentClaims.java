@@ -64,6 +64,15 @@ final class SegmentClaims {
     return segments;
   }
 
+  /** Claims patched rows that are in the ledger, and gives their slots. */
+  BitSet claim(CollectionSpec spec, List<Piece> patched, Purpose purpose) {
+    var segments = new BitSet();
+    for (Piece piece : patched) {
+      segments.set(slotOf.computeIfAbsent(piece.segment(), added -> take(spec, added, purpose)));
+    }
+    return segments;
+  }
+
   private int take(CollectionSpec spec, Segment segment, Purpose purpose) {
     int slot = taken.nextClearBit(0);
     var claim = new Claim(purpose, () -> unloaded.clear(slot));
@@ -81,14 +90,25 @@ final class SegmentClaims {
   /**
    * Gives each segment the strongest purpose among the snapshots that read it, and releases those
    * that none reads.
+   *
+   * @param replicas each keeps the patched rows of the last snapshot that it opened, which the next
+   *     would otherwise build again. One that is behind might then never catch up.
    */
-  void keepFor(Collection<? extends PinnedSnapshot<?>> snapshots) {
+  void keepFor(
+      Collection<? extends PinnedSnapshot<?>> snapshots,
+      Collection<? extends Replica<?>> replicas) {
     var unread = (BitSet) taken.clone();
     for (Purpose purpose : Purpose.values()) {
       var read = new BitSet();
       for (PinnedSnapshot<?> snapshot : snapshots) {
         if (snapshot.purpose == purpose) {
           read.or(snapshot.segments);
+          read.or(snapshot.patchedSegments);
+        }
+      }
+      for (Replica<?> replica : replicas) {
+        if (purpose == Purpose.SUPERSEDED && replica.reached != null) {
+          read.or(replica.reached.patchedSegments);
         }
       }
       read.and(unread);

@@ -4,9 +4,11 @@ import dev.tidemark.core.keeper.PinnedSnapshot.State;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ final class Snapshots<S> {
   final SegmentClaims claims;
   private final ViewKeeper.Io<S> io;
   private final ResidentLedger ledger;
+  private final Parking<S> parking;
   private final Account account;
 
   private Map<SliceId, PinnedSnapshot<S>> assigned = new LinkedHashMap<>();
@@ -41,7 +44,12 @@ final class Snapshots<S> {
   private volatile List<PinnedSnapshot<S>> ready = List.of();
 
   Snapshots(
-      LocalCollection<S> collection, ViewKeeper.Io<S> io, ResidentLedger ledger, Account account) {
+      LocalCollection<S> collection,
+      ViewKeeper.Io<S> io,
+      ResidentLedger ledger,
+      Parking<S> parking,
+      Account account) {
+    this.parking = parking;
     this.collection = collection;
     this.io = io;
     this.ledger = ledger;
@@ -120,7 +128,11 @@ final class Snapshots<S> {
         drop(old);
       }
     }
-    claims.keepFor(live);
+    keepClaims();
+  }
+
+  private void keepClaims() {
+    claims.keepFor(live, replicas.values());
   }
 
   private void drop(PinnedSnapshot<S> snapshot) {
@@ -140,7 +152,10 @@ final class Snapshots<S> {
       }
       case FAILED -> live.remove(snapshot);
       case OPENING -> {}
-      case READY -> snapshot.release();
+      case READY -> {
+        parking.dropped(snapshot);
+        snapshot.release();
+      }
     }
   }
 
@@ -153,7 +168,7 @@ final class Snapshots<S> {
       io.close(snapshot);
     }
     live.remove(snapshot);
-    claims.keepFor(live);
+    keepClaims();
     collection.changed();
   }
 
@@ -208,6 +223,9 @@ final class Snapshots<S> {
     for (PinnedSnapshot<S> other : ready) {
       snapshot.base = later(snapshot, snapshot.base, other);
     }
+    if (snapshot.base != null) {
+      snapshot.patchedSegments.or(snapshot.base.patchedSegments);
+    }
     snapshot.state = State.OPENING;
     replica.opening = snapshot;
     io.open(snapshot);
@@ -226,8 +244,16 @@ final class Snapshots<S> {
         : best;
   }
 
-  void opened(PinnedSnapshot<S> snapshot, S opened, List<ReplicaReport.Waste> waste, long nowMs) {
-    snapshot.opened = opened;
+  void built(PinnedSnapshot<S> opening, Piece patched) {
+    patched.content().objects().forEach(object -> ledger.built(opening.spec, account, object));
+    opening.patchedSegments.or(claims.claim(opening.spec, List.of(patched), opening.purpose));
+  }
+
+  void opened(PinnedSnapshot<S> snapshot, Opened<S> opened, long nowMs) {
+    snapshot.opened = opened.slice();
+    snapshot.liveRows = opened.liveRows();
+    snapshot.patched = opened.patched();
+    snapshot.patchedSegments = claims.claim(snapshot.spec, opened.patched(), snapshot.purpose);
     Replica<S> replica = endOpen(snapshot);
     if (replica != null) {
       replica.opened(snapshot, nowMs);
@@ -237,19 +263,29 @@ final class Snapshots<S> {
     } else {
       snapshot.state = State.READY;
       snapshot.trouble = null;
-      snapshot.waste = waste;
+      snapshot.waste = opened.waste();
       publish();
+      keepPatched();
     }
   }
 
   void openFailed(PinnedSnapshot<S> snapshot, ReplicaReport.@Nullable Trouble trouble, long nowMs) {
     endOpen(snapshot);
+    snapshot.patchedSegments = new BitSet();
     if (snapshot.dropped) {
       dispose(snapshot);
     } else {
       snapshot.state = State.FAILED;
       snapshot.retryAtMs = nowMs + REOPEN_MS;
       snapshot.trouble = trouble;
+      keepPatched();
+    }
+  }
+
+  /** Lets go of the patched rows that an open has left behind. */
+  private void keepPatched() {
+    if (account.patchedBytes > 0) {
+      keepClaims();
     }
   }
 

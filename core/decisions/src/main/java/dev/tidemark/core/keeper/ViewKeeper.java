@@ -3,6 +3,7 @@ package dev.tidemark.core.keeper;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
@@ -43,8 +44,21 @@ public final class ViewKeeper<S> {
     /** Has a load end soon, in either way. */
     void cancel(Load load);
 
-    /** Starts a free, which must end in one call of {@link #freed} or {@link #freeFailed}. */
-    void free(StoredObject object);
+    /**
+     * Starts a free, which must end in one call of {@link #freed} or {@link #freeFailed}.
+     *
+     * @param keepFile whether its bytes are to stay on the disk, for loads until {@link #delete}
+     */
+    void free(StoredObject object, boolean keepFile);
+
+    /** Deletes the file that a free has kept, or is about to. */
+    void delete(StoredObject object);
+
+    /** Starts writing an open slice's marks to the disk, and says how many bytes they take. */
+    long park(ParkedSlice slice, S opened);
+
+    /** Deletes those marks. */
+    void unpark(ParkedSlice slice);
 
     /**
      * Starts opening a slice whose objects are all loaded, which must end in one call of {@link
@@ -64,7 +78,9 @@ public final class ViewKeeper<S> {
 
   final Io<S> io;
   final String id;
-  private final QueryRouter entry;
+  final QueryRouter entry;
+  final Parking<S> parking;
+  private final Pages pages;
   private final ResidentLedger ledger;
   private final Conversation conversation;
   private final HeatMeter heat;
@@ -88,13 +104,18 @@ public final class ViewKeeper<S> {
   private volatile boolean caughtUp;
 
   private volatile Memory memory = Memory.NONE;
+  private volatile long parkedBytes;
 
-  public ViewKeeper(NodeInfo self, long incarnation, QueryRouter entry, Io<S> io, long nowMs) {
+  /** {@code pinDiskBytes} is the quota for the versions that pinned cursors keep. */
+  public ViewKeeper(
+      NodeInfo self, long pinDiskBytes, long incarnation, QueryRouter entry, Io<S> io, long nowMs) {
     this.id = self.id();
     this.self = self;
     this.entry = entry;
     this.io = io;
-    this.ledger = new ResidentLedger(self.budgetBytes(), io, nowMs);
+    this.parking = new Parking<>(io, pinDiskBytes);
+    this.ledger = new ResidentLedger(self.budgetBytes(), io, parking, nowMs);
+    this.pages = new Pages(ledger, parking, io);
     this.conversation = new Conversation(incarnation);
     this.nowMs = nowMs;
     this.heat = new HeatMeter(self.cores(), nowMs);
@@ -128,6 +149,7 @@ public final class ViewKeeper<S> {
   private void obey(ToPeer.Command command) {
     if (command.directory() != null) {
       directory.apply(command.directory());
+      command.directory().dropped().forEach(entry::endCursors);
     }
     for (String name : command.released()) {
       LocalCollection<S> local = collections.get(name);
@@ -174,17 +196,32 @@ public final class ViewKeeper<S> {
     ledger.freeFailed(object);
   }
 
-  /** A slice is open. {@code waste} gives the hidden rows of its segments. */
-  public void opened(PinnedSnapshot<S> slice, S opened, List<ReplicaReport.Waste> waste) {
-    slice.owner.opened(slice, opened, waste, nowMs);
+  /** An open has built patched rows, in the room that {@link #tryCharge} gave it. */
+  public void built(PinnedSnapshot<S> opening, Piece patched) {
+    opening.owner.built(opening, patched);
+  }
+
+  public void opened(PinnedSnapshot<S> slice, Opened<S> opened) {
+    slice.owner.opened(slice, opened, nowMs);
     slice.owner.collection.reachedMilestone();
   }
 
-  /** The same, from an engine that counts the live rows of each of the slice's shards. */
-  public void opened(
-      PinnedSnapshot<S> slice, S opened, List<ReplicaReport.Waste> waste, List<Long> liveRows) {
-    slice.liveRows = liveRows;
-    opened(slice, opened, waste);
+  /** Takes, renews or ends a lease, for those of its views that this node has. */
+  public void lease(Lease lease) {
+    LocalCollection<S> local = collections.get(lease.collection());
+    parking.lease(lease, views -> local == null ? null : local.find(views), nowMs);
+  }
+
+  /** Starts a page of a pinned cursor, for views that {@link #acquire} has refused. */
+  public void readParked(Lease.Id lease, SliceId views, long timeoutMs, PageReader reader) {
+    ParkedSlice slice = parking.find(lease, views);
+    if (slice == null) {
+      reader.refused(
+          new TidemarkException(
+              ErrorCode.VIEW_NOT_HELD, "node " + id + " no longer keeps the pinned version"));
+    } else {
+      pages.add(slice, views.shards(), reader, nowMs + Timing.TICK_MS + timeoutMs);
+    }
   }
 
   /** A slice did not open. {@code culprit} is the object that is unfit for it, if one is. */
@@ -221,7 +258,9 @@ public final class ViewKeeper<S> {
   /** The first half of {@link #advance}. Work that ends at once can then go in the same report. */
   public void act(long time) {
     nowMs = time;
+    parking.advance(nowMs);
     ledger.advance(nowMs);
+    pages.advance(nowMs);
     for (LocalCollection<S> collection : List.copyOf(toOpen)) {
       if (!collection.advance(nowMs)) {
         toOpen.remove(collection);
@@ -232,6 +271,7 @@ public final class ViewKeeper<S> {
   /** The second half of {@link #advance}. */
   public void speak() {
     memory = ledger.memory();
+    parkedBytes = parking.bytes();
 
     if (!caughtUp && conversation.applied() >= 0) {
       caughtUp = collections.values().stream().noneMatch(LocalCollection::catchingUp);
@@ -307,6 +347,28 @@ public final class ViewKeeper<S> {
       held.add(slice);
     }
     return held;
+  }
+
+  /**
+   * Takes room for rows that an open has patched. It must be followed by {@link #built} or {@link
+   * #refund}. False if the budget has none.
+   */
+  public boolean tryCharge(long bytes) {
+    return ledger.tryCharge(bytes);
+  }
+
+  public void refund(long bytes) {
+    ledger.refund(bytes);
+  }
+
+  /** Has {@code event} run on the keeper's thread. */
+  public void post(Runnable event) {
+    io.post(event);
+  }
+
+  /** What pinned cursors keep on the disk, as of the last {@link #advance}. */
+  public long parkedBytes() {
+    return parkedBytes;
   }
 
   /** As {@link PinnedSnapshot#usualMicros}, or 0 if it holds nothing of the collection. */

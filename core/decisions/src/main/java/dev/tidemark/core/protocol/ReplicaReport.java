@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param stagedReady the staged changes whose objects are all resident
  * @param missingBytes what its assigned slices and staged changes still need loaded
  * @param supersededBytes resident bytes that neither current, next nor a staged change uses
- * @param failedFrees how many of those objects failed their last free
+ * @param patchedBytes resident bytes of the rows that it has built from patches. They go when a
+ *     compaction has settled those.
+ * @param failedFrees how many superseded objects failed their last free
  * @param troubles the wanted objects that it cannot load at present
  * @param admitting the route that it admits searches at as an entry, which acknowledges the offer
- * @param pins the older routes that its running searches and cursors use
- * @param waste the segments whose count of hidden rows has grown by a thirty-second of their rows
+ * @param pins the older routes that its running searches use
+ * @param waste the segments whose hidden rows have grown by a thirty-second of their rows or bytes
  *     since it was last given in this session. It is an estimate for one that is read in part.
  * @param rows the live rows of those of {@code ready} whose engine counts them
  */
@@ -29,6 +31,7 @@ public record ReplicaReport(
     List<Long> stagedReady,
     long missingBytes,
     long supersededBytes,
+    long patchedBytes,
     int failedFrees,
     List<Trouble> troubles,
     @Nullable Pin admitting,
@@ -37,8 +40,8 @@ public record ReplicaReport(
     List<SliceRows> rows) {
   public record Pin(long route, long version) {}
 
-  /** How many rows are hidden by later rows, in a segment that one slice reads whole. */
-  public record Waste(long segment, int hiddenRows) {}
+  /** The rows of a segment that later rows hide, and about how much of its objects' length. */
+  public record Waste(long segment, int hiddenRows, long hiddenBytes) {}
 
   /**
    * A load that is not progressing. The node keeps retrying it.

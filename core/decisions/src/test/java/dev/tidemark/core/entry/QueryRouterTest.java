@@ -3,6 +3,7 @@ package dev.tidemark.core.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.SliceId;
@@ -24,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +43,9 @@ class QueryRouterTest implements QueryRouter.Io {
   private final List<Consumer<Call.Confirmed>> confirmations = new ArrayList<>();
   private final QueryRouter entry = new QueryRouter("n1", 0, this, 0);
   private final RoutePins gate = entry.addGate("shop", () -> {});
+  private final Map<String, String> leases = new TreeMap<>();
+  private List<String> deaf = List.of();
+  private int leasesSent;
   private int backlog;
   private long nowMs;
   private long lastRoute;
@@ -48,6 +53,15 @@ class QueryRouterTest implements QueryRouter.Io {
   @Override
   public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {
     confirmations.add(reply);
+  }
+
+  @Override
+  public void lease(String node, Lease lease, Runnable taken) {
+    if (!deaf.contains(node)) {
+      leases.compute(node + lease.id(), (_, _) -> lease.views().isEmpty() ? null : node);
+      leasesSent++;
+      taken.run();
+    }
   }
 
   @Override
@@ -508,20 +522,60 @@ class QueryRouterTest implements QueryRouter.Io {
   }
 
   @Test
-  void aPinnedCursorFollowsItsVersionsCopiesAndOutlastsItForAWhile() {
+  void aPinnedCursorFollowsItsVersionsCopiesAndLastsAnHourIfItIsUsed() {
     Read.NextPage page = openCursor();
+    assertThat(leases.values()).containsExactly("n1", "n2", "n3", "n4");
     offer(1, List.of(copy("n5", "0-1")));
-    assertThat(gate.pins()).isEmpty();
-    pass(10_000);
+    assertThat(leases.values()).containsExactly("n5");
     offer(2, COPIES);
-    pass(Timing.CURSOR_MS - QueryRouter.TICK_MS);
-    Client next = search(page);
-    assertThat(next.asked()).containsExactly("n5");
-    assertThat(next.finish()).isEqualTo("v1 [0-1]");
-
-    pass(QueryRouter.TICK_MS);
-    assertThat(search(page).outcome).isEqualTo("cursor_expired");
     assertThat(gate.pins()).isEmpty();
+    entry.removeGate("shop");
+
+    leasesSent = 0;
+    while (nowMs < PinnedCursors.LONGEST_MS) {
+      Client next = search(page);
+      assertThat(next.asked()).containsExactly("n5");
+      assertThat(next.finish()).isEqualTo("v1 [0-1]");
+      pass(PinnedCursors.IDLE_MS / 2);
+    }
+    assertThat(leasesSent).isEqualTo(PinnedCursors.LONGEST_MS / PinnedRoute.RENEW_MS);
+    assertThat(search(page).outcome).isEqualTo("cursor_expired");
+    assertThat(leases).isEmpty();
+  }
+
+  @Test
+  void aCursorHoldsTheBarrierUntilEveryCopyHasItsLeaseOrForAsLongAsASearchMay() {
+    deaf = List.of("n4");
+    openCursor();
+    offer(2, COPIES);
+    pass(PinnedRoute.RETRY_MS);
+    assertThat(gate.pins()).hasSize(1);
+    deaf = List.of();
+    pass(PinnedRoute.RETRY_MS);
+    assertThat(gate.pins()).isEmpty();
+
+    deaf = List.of("n4");
+    openCursor();
+    offer(3, COPIES);
+    pass(Timing.MAX_DEADLINE_MS);
+    assertThat(gate.pins()).isEmpty();
+  }
+
+  @Test
+  void aCursorExpiresOnlyIfEveryCopyOfAShardHasLostItsVersion() {
+    offer(1, List.of(copy("n2", "0-1"), copy("n3", "0-1")));
+    Read.NextPage page = openCursor();
+    offer(2, COPIES);
+
+    Client oneIsDown = search(page);
+    refuse(oneIsDown.asks.remove(), ErrorCode.UNAVAILABLE);
+    refuse(oneIsDown.asks.remove(), ErrorCode.VIEW_NOT_HELD);
+    assertThat(oneIsDown.outcome).isEqualTo("unavailable");
+
+    Client lost = search(page);
+    refuse(lost.asks.remove(), ErrorCode.VIEW_NOT_HELD);
+    refuse(lost.asks.remove(), ErrorCode.VIEW_NOT_HELD);
+    assertThat(lost.outcome).isEqualTo("cursor_expired");
   }
 
   @Test
@@ -533,8 +587,9 @@ class QueryRouterTest implements QueryRouter.Io {
     pass(PinnedCursors.IDLE_MS);
     assertThat(entry.openCursors()).isZero();
     openCursor();
-    gate.shut(nowMs);
-    assertThat(gate.pins()).isEmpty();
+    entry.endCursors("shop");
+    assertThat(entry.openCursors()).isZero();
+    assertThat(leases).isEmpty();
   }
 
   @Test

@@ -191,11 +191,11 @@ class BarrierTest {
     node.serve(version(1, "a"));
     for (int hidden = 1; hidden <= 5; hidden++) {
       node.assign(version(1 + hidden, "a"), null);
-      node.opened(new ReplicaReport.Waste(segment, hidden));
+      node.opened(new ReplicaReport.Waste(segment, hidden, 0));
       node.holding().waste().forEach(waste -> reported.add(waste.hiddenRows()));
     }
     assertThat(reported).containsExactly(2, 4);
     node.openSession(new Session(2, 1));
-    assertThat(node.holding().waste()).containsExactly(new ReplicaReport.Waste(segment, 5));
+    assertThat(node.holding().waste()).containsExactly(new ReplicaReport.Waste(segment, 5, 0));
   }
 }

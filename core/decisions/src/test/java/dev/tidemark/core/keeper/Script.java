@@ -4,6 +4,7 @@ import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
@@ -55,14 +56,21 @@ final class Script implements ViewKeeper.Io<String> {
     public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {}
 
     @Override
+    public void lease(String node, Lease lease, Runnable taken) {}
+
+    @Override
     public int backlog(String collection) {
       return 0;
     }
   }
 
   Script(long budgetBytes) {
+    this(budgetBytes, Long.MAX_VALUE);
+  }
+
+  Script(long budgetBytes, long pinDiskBytes) {
     var self = new NodeInfo("n1", "", "", "m1", "z1", budgetBytes, 1);
-    keeper = new ViewKeeper<>(self, INCARNATION, entry, this, 0);
+    keeper = new ViewKeeper<>(self, pinDiskBytes, INCARNATION, entry, this, 0);
     openSession(new Session(1, 1));
   }
 
@@ -170,7 +178,22 @@ final class Script implements ViewKeeper.Io<String> {
 
   void opened(ReplicaReport.Waste... waste) {
     PinnedSnapshot<String> slice = opening.remove();
-    keeper.opened(slice, "" + slice.id().viewVersion(), List.of(waste));
+    keeper.opened(slice, new Opened<>("" + slice.id().viewVersion(), List.of(waste)));
+    settle();
+  }
+
+  /** The open that is under way builds a patched segment, if it gets the room. */
+  boolean patch(String name) {
+    boolean charged = keeper.tryCharge(object(name).charge());
+    if (charged) {
+      keeper.built(opening.element(), version(0, name).pieces().getFirst());
+    }
+    return charged;
+  }
+
+  void openedWithPatched(String... names) {
+    keeper.opened(
+        opening.remove(), new Opened<>("", List.of(), List.of(), version(0, names).pieces()));
     settle();
   }
 
@@ -255,8 +278,24 @@ final class Script implements ViewKeeper.Io<String> {
   }
 
   @Override
-  public void free(StoredObject object) {
-    decisions.add("free " + object.file());
+  public void free(StoredObject object, boolean keepFile) {
+    decisions.add((keepFile ? "file " : "free ") + object.file());
+  }
+
+  @Override
+  public void delete(StoredObject object) {
+    decisions.add("delete " + object.file());
+  }
+
+  @Override
+  public long park(ParkedSlice slice, String opened) {
+    decisions.add("park " + slice.id().viewVersion());
+    return 0;
+  }
+
+  @Override
+  public void unpark(ParkedSlice slice) {
+    decisions.add("unpark " + slice.id().viewVersion());
   }
 
   @Override

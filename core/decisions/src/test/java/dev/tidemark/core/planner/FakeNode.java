@@ -100,6 +100,7 @@ final class FakeNode {
                 0,
                 0,
                 0,
+                0,
                 held.staged().stream()
                     .flatMap(it -> it.objects().stream())
                     .filter(lost::contains)

@@ -153,6 +153,10 @@ final class Metrics {
             "The charge of objects whose last free failed.",
             memory.failedFreeBytes()),
         Gauges.of(
+            "tidemark_pin_disk_bytes",
+            "What pinned cursors keep on the disk.",
+            vitals.pinDiskBytes()),
+        Gauges.of(
             "tidemark_oldest_pin_seconds",
             "Time since the oldest version pinned here was replaced.",
             vitals.oldestPinMs() / 1e3));

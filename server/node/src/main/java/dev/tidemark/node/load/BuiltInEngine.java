@@ -1,9 +1,12 @@
 package dev.tidemark.node.load;
 
+import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.OpenObject;
+import dev.tidemark.engine.PatchStore;
+import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.Slice;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
@@ -52,34 +55,40 @@ final class BuiltInEngine implements ServingEngine {
   }
 
   @Override
-  public CompletableFuture<Opened> open(
+  public CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
-      Function<StoredObject, OpenObject> loaded) {
+      Function<StoredObject, OpenObject> loaded,
+      PatchStore patched) {
     Slice previous = base instanceof View.InProcess(Slice slice) ? slice : null;
     long rows = snapshot.newRows();
     // A single patch may have thousands of patched rows built again, as their segments are joined.
     boolean brief =
         rows <= INLINE_ROWS && (previous == null || previous.liveRows().patched().isEmpty());
     Executor lane = brief ? Runnable::run : rows <= SMALL_ROWS ? small : large;
-    return CompletableFuture.supplyAsync(() -> openNow(snapshot, previous, loaded), lane);
+    return CompletableFuture.supplyAsync(() -> openNow(snapshot, previous, loaded, patched), lane);
   }
 
-  private Opened openNow(
+  private Opened<View> openNow(
       PinnedSnapshot<View> snapshot,
       @Nullable Slice previous,
-      Function<StoredObject, OpenObject> loaded) {
+      Function<StoredObject, OpenObject> loaded,
+      PatchStore patched) {
     List<Piece> pieces = snapshot.pieces();
-    Slice slice = engine.slice(snapshot.spec(), snapshot.id().shards(), pieces, loaded, previous);
+    Slice slice =
+        engine.slice(snapshot.spec(), snapshot.id().shards(), pieces, loaded, previous, patched);
     var waste = new ArrayList<ReplicaReport.Waste>();
     for (Piece piece : pieces) {
       int hidden = slice.hiddenRows(piece.id());
       if (hidden > 0) {
-        waste.add(new ReplicaReport.Waste(piece.id(), hidden));
+        waste.add(new ReplicaReport.Waste(piece.id(), hidden, slice.hiddenBytes(piece)));
       }
     }
-    return new Opened(
-        new View.InProcess(slice), waste, slice.liveRows().counts(snapshot.id().shards()));
+    return new Opened<>(
+        new View.InProcess(slice),
+        waste,
+        slice.liveRows().counts(snapshot.id().shards()),
+        slice.liveRows().patched().stream().map(PatchedSegment::piece).toList());
   }
 
   /** A slice owns nothing. */

@@ -3,6 +3,7 @@ package dev.tidemark.node.load;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.ObjectMemory.Held;
@@ -14,7 +15,9 @@ import dev.tidemark.wire.Faults;
 import dev.tidemark.wire.NodeEvent.Kind;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,12 +55,13 @@ public final class Loader implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
 
-  /** An object that is loaded, and the engine that has it. */
-  private record Resident(ServingEngine engine, Held held) {}
+  /** An object that is loaded or was built from patches, and the engine that has it. */
+  private record Resident(ServingEngine engine, Held held, boolean patched) {}
 
   private final Engines engines;
   private final ObjectStore store;
   private final DiskCache cache;
+  private final PinnedFiles pinned;
   private final Faults faults;
   private final EventLog events;
   private final Deliveries deliveries;
@@ -81,6 +85,7 @@ public final class Loader implements AutoCloseable {
     this.engines = engines;
     this.store = store;
     this.cache = new DiskCache(cacheDir);
+    this.pinned = new PinnedFiles(cacheDir.resolveSibling("pinned"));
     this.deliveries = new Deliveries(cache);
     this.restorer = new Restorer(store, cache, chores);
     this.faults = faults;
@@ -92,21 +97,83 @@ public final class Loader implements AutoCloseable {
     StoredObject object = load.object();
     events.log(Kind.LOAD, object);
     running.put(load, new CompletableFuture<>());
-    CompletableFuture<Held> loaded = object.isSmall() ? loadSmall(load) : loadLarge(load);
+    CompletableFuture<Path> kept = pinned.find(object);
+    CompletableFuture<Held> loaded =
+        kept == null
+            ? loadAnew(load)
+            : kept.thenApplyAsync(file -> reopen(load, file), loads)
+                .exceptionallyCompose(_ -> loadAnew(load));
     var _ =
         loaded.whenComplete(
             (held, failure) -> {
               running.remove(load);
               Throwable cause = failure == null ? null : Failures.unwrap(failure);
               if (cause == null) {
-                resident.put(object, new Resident(engines.of(load.spec()), held));
-                chargedHeapBytes.addAndGet(heapCharge(object, held));
+                hold(object, new Resident(engines.of(load.spec()), held, false));
               } else if (!(cause instanceof CancellationException)) {
                 warn(object, cause);
               }
               events.log(cause == null ? Kind.LOADED : Kind.LOAD_FAILED, object);
               ended.accept(cause);
             });
+  }
+
+  private void hold(StoredObject object, Resident loaded) {
+    resident.put(object, loaded);
+    chargedHeapBytes.addAndGet(heapCharge(object, loaded.held()));
+  }
+
+  /** Opens a file that pinned cursors have kept. They may let go of it while it is open. */
+  private Held reopen(Load load, Path kept) {
+    StoredObject object = load.object();
+    ObjectMemory memory = engines.builtIn.memory;
+    load.fetched();
+    try {
+      return object.isSmall()
+          ? memory.open(object, Files.readAllBytes(kept))
+          : memory.open(object, Files.createLink(cache.fileOf(object), kept), true);
+    } catch (IOException | RuntimeException e) {
+      load.progress(0);
+      DiskCache.delete(cache.fileOf(object));
+      throw new CompletionException(e);
+    }
+  }
+
+  /**
+   * Makes all the objects of a patched segment resident, or none. They are freed like any other.
+   */
+  public List<OpenObject> keepPatched(Piece piece, List<byte[]> built) throws IOException {
+    List<StoredObject> objects = piece.content().objects();
+    var open = new ArrayList<OpenObject>();
+    try {
+      for (StoredObject object : objects) {
+        Held held = openPatched(object, built.get(open.size()));
+        hold(object, new Resident(engines.builtIn, held, true));
+        open.add(held.open());
+      }
+      return open;
+    } catch (IOException | RuntimeException e) {
+      objects.subList(0, open.size()).forEach(this::tryFree);
+      throw e;
+    }
+  }
+
+  private Held openPatched(StoredObject object, byte[] bytes) throws IOException {
+    if (object.isSmall()) {
+      return engines.builtIn.memory.open(object, bytes);
+    }
+    cache.adopt(object); // An earlier run may have left one of this name.
+    Path file = cache.fileOf(object);
+    try {
+      return engines.builtIn.memory.open(object, Files.write(file, bytes), true);
+    } catch (IOException | RuntimeException e) {
+      DiskCache.delete(file);
+      throw e;
+    }
+  }
+
+  private CompletableFuture<Held> loadAnew(Load load) {
+    return load.object().isSmall() ? loadSmall(load) : loadLarge(load);
   }
 
   private CompletableFuture<Held> loadSmall(Load load) {
@@ -243,27 +310,38 @@ public final class Loader implements AutoCloseable {
     return Objects.requireNonNull(resident.get(object), "an object in use is not loaded");
   }
 
-  /** Starts a free, and tells {@code ended} whether the memory is really gone. */
-  public void free(StoredObject object, Consumer<Boolean> ended) {
-    events.log(Kind.FREE, object);
+  /**
+   * Starts a free, and tells {@code ended} whether the memory is really gone.
+   *
+   * @param keepFile whether pinned cursors need its bytes on the disk
+   */
+  public void free(StoredObject object, boolean keepFile, Consumer<Boolean> ended) {
+    Resident loaded = resident(object);
+    Consumer<Kind> log = loaded.patched() ? _ -> {} : kind -> events.log(kind, object);
+    log.accept(Kind.FREE);
+    Runnable keep =
+        keepFile
+            ? pinned.keep(
+                object, object.isSmall() ? loaded.held().bytes() : null, cache.fileOf(object))
+            : null;
     Executor thread =
-        switch (resident(object).held().home()) {
-          case HEAP -> Runnable::run;
+        switch (loaded.held().home()) {
+          case HEAP -> keep == null ? Runnable::run : frees;
           case MAPPED, NATIVE -> frees;
           case ENGINE -> loads; // One that hangs must hold up no other engine's frees.
         };
     thread.execute(
         () -> {
-          boolean freed = tryFree(object);
-          events.log(freed ? Kind.FREED : Kind.FREE_FAILED, object);
+          if (keep != null) {
+            keep.run();
+          }
+          boolean freed = !faults.strikes(FREE_FAILURE) && tryFree(object);
+          log.accept(freed ? Kind.FREED : Kind.FREE_FAILED);
           ended.accept(freed);
         });
   }
 
   private boolean tryFree(StoredObject object) {
-    if (faults.strikes(FREE_FAILURE)) {
-      return false;
-    }
     Held held = resident(object).held();
     try {
       resident(object).engine().free(object, held);
@@ -283,6 +361,10 @@ public final class Loader implements AutoCloseable {
     return held.home() == Home.ENGINE
         ? 0
         : object.heapCharge() + (held.home() == Home.HEAP ? object.length() : 0);
+  }
+
+  public ParkedSlices parkedSlices() {
+    return new ParkedSlices(this, pinned, engines.builtIn);
   }
 
   /** Puts an object back into the store if this node has it. */
@@ -308,6 +390,7 @@ public final class Loader implements AutoCloseable {
       threads.shutdownNow();
       threads.close();
     }
+    pinned.close();
     engines.close();
     for (Map.Entry<StoredObject, Resident> each : resident.entrySet()) {
       each.getValue().engine().free(each.getKey(), each.getValue().held());

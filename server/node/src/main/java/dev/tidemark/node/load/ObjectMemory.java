@@ -75,6 +75,11 @@ final class ObjectMemory {
   }
 
   Held open(StoredObject object, Path file) throws IOException {
+    return open(object, file, false);
+  }
+
+  /** A file that has been {@code checked} already is not read through again. */
+  Held open(StoredObject object, Path file, boolean checked) throws IOException {
     if (!mappings.tryAcquire()) {
       try (Arena brief = Arena.ofConfined();
           FileChannel channel = FileChannel.open(file)) {
@@ -83,7 +88,11 @@ final class ObjectMemory {
       }
     }
     try {
-      return new Held(engine.open(file, object), Home.MAPPED, null, null);
+      return new Held(
+          checked ? engine.reopen(file, object) : engine.open(file, object),
+          Home.MAPPED,
+          null,
+          null);
     } catch (IOException | RuntimeException e) {
       mappings.release();
       throw e;

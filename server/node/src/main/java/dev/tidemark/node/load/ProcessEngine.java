@@ -2,8 +2,10 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
+import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.engine.OpenObject;
+import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.process.EngineCall;
 import dev.tidemark.engine.process.EngineException;
 import dev.tidemark.engine.process.SupervisedEngine;
@@ -64,17 +66,18 @@ public final class ProcessEngine implements ServingEngine {
   }
 
   @Override
-  public CompletableFuture<Opened> open(
+  public CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
-      Function<StoredObject, OpenObject> loaded) {
+      Function<StoredObject, OpenObject> loaded,
+      PatchStore patched) {
     String view = snapshot.spec().name() + "#" + views.incrementAndGet();
     List<EngineCall.Segment> segments =
         snapshot.pieces().stream().map(ProcessEngine::segment).toList();
     return named(
             engine.open(new EngineCall.Open(view, settingsOf(snapshot.spec()), segments)),
             ErrorCode.UNAVAILABLE)
-        .thenApply(_ -> new Opened(new View.Named(view), List.of(), List.of()));
+        .thenApply(_ -> new Opened<>(new View.Named(view), List.of()));
   }
 
   /** The view must stay open until this has ended. */

@@ -1,15 +1,15 @@
 package dev.tidemark.node.load;
 
+import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
-import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.engine.OpenObject;
+import dev.tidemark.engine.PatchStore;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Searching and merging are in {@code EngineSearch}.
  */
 public sealed interface ServingEngine extends Closeable permits BuiltInEngine, ProcessEngine {
-  /**
-   * An open view, with the hidden rows of its segments and the live ones of its shards, if known.
-   */
-  record Opened(View view, List<ReplicaReport.Waste> waste, List<Long> liveRows) {}
-
   /** Makes a file resident, and returns once it is. */
   Held load(CollectionSpec spec, StoredObject object, Path file) throws IOException;
 
@@ -32,11 +27,13 @@ public sealed interface ServingEngine extends Closeable permits BuiltInEngine, P
    * Joins loaded objects.
    *
    * @param base an earlier view of the same replica to build on, which may be closed
+   * @param patched takes the rows that it builds from patches
    */
-  CompletableFuture<Opened> open(
+  CompletableFuture<Opened<View>> open(
       PinnedSnapshot<View> snapshot,
       @Nullable View base,
-      Function<StoredObject, OpenObject> loaded);
+      Function<StoredObject, OpenObject> loaded,
+      PatchStore patched);
 
   void close(View view);
 

@@ -10,9 +10,7 @@ import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Queries;
 import dev.tidemark.engine.Slice;
-import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.View;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -40,16 +38,13 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
         queries.spec().name(),
         work.slices().getFirst().usualMicros(),
         !queries.hasVector(),
-        work.deadlineNanos(),
+        work.ask().deadlineNanos(),
         attempt -> searchNow(work, attempt));
   }
 
   private List<Part<ShardResult>> searchNow(Work work, SearchThreads.Attempt attempt) {
     long deadlineNanos = attempt.deadlineNanos();
-    if (System.nanoTime() - deadlineNanos >= 0 || work.unwanted().getAsBoolean()) {
-      throw new TidemarkException(
-          ErrorCode.TIMEOUT, "the search waited too long on " + work.node());
-    }
+    work.ask().requireWanted(deadlineNanos);
     long startNanos = CPU.getCurrentThreadCpuTime();
     try {
       var parts = new ArrayList<Part<ShardResult>>(work.views().size());
@@ -59,10 +54,7 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
         Slice slice = ((View.InProcess) held.opened()).slice();
         List<Partial> found = queries.search(slice, shards, deadlineNanos, attempt.heap());
         parts.add(
-            held.part(
-                work.node(),
-                shards,
-                work.forPeer() ? ShardResult.packed(found) : ShardResult.local(found)));
+            held.part(work.ask().node(), shards, ShardResult.of(found, work.ask().forPeer())));
       }
       return parts;
     } finally {

@@ -8,24 +8,13 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.node.load.View;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * A call that has been checked against its collection, as that collection's engine carries it out.
  */
 sealed interface EngineSearch permits BuiltInSearch, ProcessSearch {
-  /**
-   * Views to search on this node, each with the slice that is held for it.
-   *
-   * @param forPeer whether what is found goes to another node
-   */
-  record Work(
-      String node,
-      List<PinnedSnapshot<View>> slices,
-      List<SliceId> views,
-      boolean forPeer,
-      long deadlineNanos,
-      BooleanSupplier unwanted) {}
+  /** Views to search on this node, each with the slice that is held for it. */
+  record Work(ShardServer.Ask ask, List<PinnedSnapshot<View>> slices, List<SliceId> views) {}
 
   /** The shards that can have a match. */
   ShardSet shards();

@@ -26,7 +26,7 @@ record ProcessSearch(ProcessEngine engine, CollectionSpec spec, RawJson query)
   @Override
   public CompletableFuture<List<Part<ShardResult>>> search(Work work) {
     long leftMs =
-        Math.max(1, TimeUnit.NANOSECONDS.toMillis(work.deadlineNanos() - System.nanoTime()));
+        Math.max(1, TimeUnit.NANOSECONDS.toMillis(work.ask().deadlineNanos() - System.nanoTime()));
     var parts = new ArrayList<CompletableFuture<Part<ShardResult>>>();
     for (int i = 0; i < work.views().size(); i++) {
       PinnedSnapshot<View> slice = work.slices().get(i);
@@ -40,7 +40,9 @@ record ProcessSearch(ProcessEngine engine, CollectionSpec spec, RawJson query)
               .thenApply(
                   found ->
                       slice.part(
-                          work.node(), shards, ShardResult.fromBytes(List.of(found.bytes())))));
+                          work.ask().node(),
+                          shards,
+                          ShardResult.fromBytes(List.of(found.bytes())))));
     }
     // This waits for all of them even if one fails, since the slices are released when it ends.
     return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))

@@ -228,7 +228,10 @@ public final class SearchService {
         ShardRequest<ShardResult> ask, EngineSearch compiled) {
       if (ask.node().equals(wire.id())) {
         return shards.serve(
-            collection, ask.views(), _ -> compiled, false, deadlineNanos, result::isDone);
+            new ShardServer.Ask(
+                wire.id(), collection, _ -> compiled, false, deadlineNanos, result::isDone),
+            ask.views(),
+            ask.lease());
       }
       NodeInfo node = directory.node(ask.node());
       if (node == null) {
@@ -236,7 +239,7 @@ public final class SearchService {
             new TidemarkException(ErrorCode.UNAVAILABLE, "no address is known for " + ask.node()));
       }
       long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
-      var message = new ShardServer.Request(collection, ask.views(), request, leftMs);
+      var message = new ShardServer.Request(collection, ask.views(), ask.lease(), request, leftMs);
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 

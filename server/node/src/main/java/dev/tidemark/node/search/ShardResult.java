@@ -20,11 +20,11 @@ public final class ShardResult {
     this.packed = packed;
   }
 
-  static ShardResult local(List<Partial> partials) {
-    return new ShardResult(partials, null);
+  static ShardResult of(List<Partial> partials, boolean forPeer) {
+    return forPeer ? packed(partials) : new ShardResult(partials, null);
   }
 
-  static ShardResult packed(List<Partial> partials) {
+  private static ShardResult packed(List<Partial> partials) {
     return fromBytes(partials.stream().map(Partial::toBytes).toList());
   }
 

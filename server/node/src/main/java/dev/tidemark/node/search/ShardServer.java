@@ -7,11 +7,14 @@ import dev.tidemark.api.SearchCall;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.keeper.ViewKeeper;
+import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.engine.Queries;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
+import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
 import dev.tidemark.wire.Method;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Searches the views that an entry names, exactly those, under a reference to each one's slice. */
 public final class ShardServer implements Turns.Cores {
@@ -26,6 +30,7 @@ public final class ShardServer implements Turns.Cores {
   public record Request(
       String collection,
       List<SliceId> views,
+      Lease.@Nullable Id lease,
       @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
           SearchCall search,
       long timeoutMs) {}
@@ -35,12 +40,40 @@ public final class ShardServer implements Turns.Cores {
 
   public static final Method<Request, Reply> SEARCH = Method.cbor(40, Request.class, Reply.class);
 
+  public static final Method<Lease, Boolean> LEASE = Method.cbor(46, Lease.class, Boolean.class);
+
+  /**
+   * A search that has come to this node.
+   *
+   * @param forPeer whether what is found goes to another node
+   */
+  record Ask(
+      String node,
+      String collection,
+      Function<CollectionSpec, EngineSearch> compile,
+      boolean forPeer,
+      long deadlineNanos,
+      BooleanSupplier unwanted) {
+    void requireWanted(long untilNanos) {
+      if (System.nanoTime() - untilNanos >= 0 || unwanted.getAsBoolean()) {
+        throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + node);
+      }
+    }
+  }
+
   private final String self;
+  private final ParkedSlices parked;
   private final ViewKeeper<View> keeper;
   private final Engines engines;
   private final SearchThreads threads;
 
-  public ShardServer(String self, ViewKeeper<View> keeper, Engines engines, SearchThreads threads) {
+  public ShardServer(
+      String self,
+      ViewKeeper<View> keeper,
+      Engines engines,
+      ParkedSlices parked,
+      SearchThreads threads) {
+    this.parked = parked;
     this.self = self;
     this.keeper = keeper;
     this.engines = engines;
@@ -71,39 +104,69 @@ public final class ShardServer implements Turns.Cores {
         : new BuiltInSearch(call, Queries.compile(spec, call), threads);
   }
 
-  /** Serves another node. */
-  CompletableFuture<Reply> serve(Request request, long leftMs) {
-    return serve(
-        request.collection(),
-        request.views(),
-        spec -> compile(spec, request.search()),
-        true,
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMs),
-        () -> false);
+  /** Takes an entry's lease. Any command that follows the reply finds it in force. */
+  public CompletableFuture<Boolean> take(Lease lease) {
+    keeper.post(() -> keeper.lease(lease));
+    return CompletableFuture.completedFuture(true);
   }
 
-  CompletableFuture<Reply> serve(
-      String collection,
-      List<SliceId> views,
-      Function<CollectionSpec, EngineSearch> compile,
-      boolean forPeer,
-      long deadlineNanos,
-      BooleanSupplier unwanted) {
+  /** Serves another node. */
+  CompletableFuture<Reply> serve(Request request, long leftMs) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leftMs);
+    return serve(
+        new Ask(
+            self,
+            request.collection(),
+            spec -> compile(spec, request.search()),
+            true,
+            deadlineNanos,
+            () -> false),
+        request.views(),
+        request.lease());
+  }
+
+  /** With a lease, a view that is no longer open is read from the disk. */
+  CompletableFuture<Reply> serve(Ask ask, List<SliceId> views, Lease.@Nullable Id lease) {
+    CompletableFuture<List<Part<ShardResult>>> parts;
+    if (lease == null || views.size() == 1) {
+      parts = search(ask, views, lease);
+    } else {
+      List<CompletableFuture<List<Part<ShardResult>>>> each =
+          views.stream().map(one -> search(ask, List.of(one), lease)).toList();
+      parts =
+          CompletableFuture.allOf(each.toArray(CompletableFuture[]::new))
+              .thenApply(_ -> each.stream().map(one -> one.join().getFirst()).toList());
+    }
+    return parts.thenApply(found -> new Reply(found, threads.backlog(ask.collection())));
+  }
+
+  private CompletableFuture<List<Part<ShardResult>>> search(
+      Ask ask, List<SliceId> views, Lease.@Nullable Id lease) {
     List<PinnedSnapshot<View>> slices;
     try {
-      slices = keeper.acquire(collection, views);
+      slices = keeper.acquire(ask.collection(), views);
     } catch (TidemarkException notHeld) {
-      return CompletableFuture.failedFuture(notHeld);
+      return lease == null
+          ? CompletableFuture.failedFuture(notHeld)
+          : searchParked(ask, views.getFirst(), lease).thenApply(List::of);
     }
     CompletableFuture<List<Part<ShardResult>>> parts;
     try {
-      var work = new EngineSearch.Work(self, slices, views, forPeer, deadlineNanos, unwanted);
-      parts = compile.apply(slices.getFirst().spec()).search(work);
+      parts =
+          ask.compile()
+              .apply(slices.getFirst().spec())
+              .search(new EngineSearch.Work(ask, slices, views));
     } catch (RuntimeException e) {
       parts = CompletableFuture.failedFuture(e);
     }
-    return parts
-        .whenComplete((_, _) -> slices.forEach(PinnedSnapshot::release))
-        .thenApply(found -> new Reply(found, threads.backlog(collection)));
+    return parts.whenComplete((_, _) -> slices.forEach(PinnedSnapshot::release));
+  }
+
+  private CompletableFuture<Part<ShardResult>> searchParked(
+      Ask ask, SliceId views, Lease.Id lease) {
+    var page = new ParkedPage(ask, views.shards(), parked, threads);
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(ask.deadlineNanos() - System.nanoTime());
+    keeper.post(() -> keeper.readParked(lease, views, leftMs, page));
+    return page.result;
   }
 }

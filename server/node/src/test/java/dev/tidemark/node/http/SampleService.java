@@ -254,6 +254,6 @@ class SampleService implements HttpService {
 
   @Override
   public Vitals vitals() {
-    return new Vitals(99, MEMORY, 7, 2500);
+    return new Vitals(99, MEMORY, 7, 2500, 11);
   }
 }

@@ -94,7 +94,9 @@ final class ModelData {
       if ((before + more) / step > before / step) {
         unreported
             .computeIfAbsent(name, _ -> new ArrayList<>())
-            .add(new ReplicaReport.Waste(piece.id(), before + more));
+            .add(
+                new ReplicaReport.Waste(
+                    piece.id(), before + more, piece.content().lengthOf(before + more)));
       }
     }
   }

@@ -94,6 +94,7 @@ final class ModelNode {
               0,
               0,
               0,
+              0,
               List.of(),
               admitting.get(name),
               List.of(),

@@ -30,8 +30,8 @@ record BarrierWaits(CollectionRuntime runtime, Sessions sessions, Findings findi
       add(
           Cause.PIN,
           entry,
-          "searches or cursors on entry %s pin version %d".formatted(id, oldest),
-          "nothing: a cursor's pin lasts %d s at most".formatted(Timing.CURSOR_MS / 1000),
+          "searches on entry %s pin version %d".formatted(id, oldest),
+          "nothing: a search lasts %d s at most".formatted(Timing.MAX_DEADLINE_MS / 1000),
           0,
           runtime.barrier().supersededMs(oldest));
     } else if (oldest < current) {

@@ -1,0 +1,136 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads parked slices within the budget. A page takes a passing claim for some of its segments, has
+ * them read, and gives the claim back before it takes the next. A claim is granted whole, so no
+ * page holds room while it waits for more.
+ *
+ * <p>A claim is for what is in memory anyway, and as much more as fits in half of the free room, or
+ * else for one segment. Other loads come first. While one lacks room the pages take turns, so that
+ * all their room comes free between any two claims ({@code ParkingTest}).
+ */
+final class Pages {
+  private static final class Page {
+    final ParkedSlice slice;
+    final PageReader reader;
+    final long deadlineMs;
+    final List<Piece> summary;
+    final SequencedSet<Piece> unread = new LinkedHashSet<>();
+
+    /** Null while it waits for room. */
+    @Nullable Claim claim;
+
+    List<Piece> claimed = List.of();
+
+    Page(ParkedSlice slice, ShardSet shards, PageReader reader, long deadlineMs) {
+      this.slice = slice;
+      this.reader = reader;
+      this.deadlineMs = deadlineMs;
+      summary = slice.pieces.stream().filter(Piece::isSummary).toList();
+      slice.pieces.stream()
+          .filter(piece -> !piece.isSummary() && piece.shards().intersects(shards))
+          .forEach(unread::add);
+    }
+  }
+
+  private final ResidentLedger ledger;
+  private final Parking<?> parking;
+  private final ViewKeeper.Io<?> io;
+  private final Account account = new Account(() -> {});
+
+  /** Those that are not being read. One that has begun goes before those that have not. */
+  private final SequencedSet<Page> waiting = new LinkedHashSet<>();
+
+  Pages(ResidentLedger ledger, Parking<?> parking, ViewKeeper.Io<?> io) {
+    this.ledger = ledger;
+    this.parking = parking;
+    this.io = io;
+  }
+
+  void add(ParkedSlice slice, ShardSet shards, PageReader reader, long deadlineMs) {
+    slice.pages++;
+    waiting.add(new Page(slice, shards, reader, deadlineMs));
+  }
+
+  void advance(long nowMs) {
+    for (Page page : waiting.isEmpty() ? List.<Page>of() : List.copyOf(waiting)) {
+      if (page.claim == null && nowMs < page.deadlineMs) {
+        tryClaim(page);
+      }
+      Claim claim = page.claim;
+      if (claim != null && claim.missing == 0) {
+        waiting.remove(page);
+        page.claimed.forEach(page.unread::remove);
+        page.reader.read(
+            page.slice,
+            page.claimed,
+            page.unread.isEmpty(),
+            goOn -> io.post(() -> wasRead(page, goOn)));
+      } else if (claim != null && claim.hasFailedLoad()) {
+        refuse(page, ErrorCode.VIEW_NOT_HELD, "the pinned version cannot be read from the disk");
+      } else if (nowMs >= page.deadlineMs) {
+        refuse(page, ErrorCode.TIMEOUT, "the pinned version was not read from the disk in time");
+      }
+    }
+  }
+
+  private void tryClaim(Page page) {
+    long room = ledger.lacksRoom() && account.residentBytes > 0 ? 0 : ledger.room();
+    var pieces = new ArrayList<>(page.summary);
+    long bytes = ledger.bytesToLoad(page.summary);
+    long least = bytes;
+    for (Piece piece : page.unread) {
+      long more = ledger.bytesToLoad(List.of(piece));
+      if (more == 0
+          || bytes + more <= (bytes == least ? room : room / 2)
+          || !page.reader.readsInParts()) {
+        pieces.add(piece);
+        bytes += more;
+      }
+    }
+    if (bytes <= room && (pieces.size() > page.summary.size() || page.unread.isEmpty())) {
+      page.claim = new Claim(Purpose.PAGE, () -> {});
+      page.claimed = pieces;
+      ledger.take(page.claim, page.slice.spec(), account, Piece.objectsOf(pieces));
+      ledger.startLoads();
+    }
+  }
+
+  private void wasRead(Page page, boolean goOn) {
+    if (goOn && !page.unread.isEmpty()) {
+      giveBack(page);
+      waiting.addFirst(page);
+    } else {
+      end(page);
+    }
+  }
+
+  private void refuse(Page page, ErrorCode code, String why) {
+    waiting.remove(page);
+    end(page);
+    page.reader.refused(new TidemarkException(code, why));
+  }
+
+  /** Objects that only this slice kept must leave no file behind, so it is let go of first. */
+  private void end(Page page) {
+    parking.pageEnded(page.slice);
+    giveBack(page);
+  }
+
+  private void giveBack(Page page) {
+    if (page.claim != null) {
+      ledger.release(page.claim);
+      page.claim = null;
+    }
+  }
+}

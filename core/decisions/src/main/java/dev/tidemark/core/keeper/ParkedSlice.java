@@ -1,0 +1,101 @@
+package dev.tidemark.core.keeper;
+
+import dev.tidemark.core.entry.Digests;
+import dev.tidemark.core.entry.Part;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.Version;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a node keeps of a slice for pinned cursors: the names of its segments, and none of their
+ * bytes. It is made with the slice's first lease, and parked when the planner lets go of the slice.
+ */
+public final class ParkedSlice {
+  enum State {
+    /** Its slice is still assigned, and serves its pages. */
+    WAITING,
+    PARKED,
+    /** It takes no more pages, and goes when the last has ended. */
+    ENDING,
+    GONE
+  }
+
+  /** Its stored segments, its summary, and its patched rows. */
+  final List<Piece> pieces;
+
+  private final CollectionSpec spec;
+  private final SliceId id;
+  private final Version views;
+  private final Digests digests;
+
+  State state = State.WAITING;
+  int leases;
+  int pages;
+  long marksBytes;
+
+  ParkedSlice(PinnedSnapshot<?> snapshot) {
+    spec = snapshot.spec;
+    id = snapshot.id();
+    views = snapshot.version.withoutPieces();
+    digests = snapshot.digests;
+    pieces =
+        Stream.concat(snapshot.pieces().stream(), snapshot.patched.stream())
+            .map(ParkedSlice::withoutBytes)
+            .toList();
+  }
+
+  /** A logged object carries its bytes, which a pin would otherwise keep on the heap. */
+  private static Piece withoutBytes(Piece piece) {
+    Segment segment = piece.segment();
+    Content had = segment.content();
+    if (!had.rows().inLog()) {
+      return piece;
+    }
+    List<Index> indexes =
+        had.indexes().stream()
+            .map(
+                index ->
+                    new Index(index.field(), index.settings(), index.object().withLogged(null)))
+            .toList();
+    var content =
+        new Content(
+            had.shards(),
+            had.rowCount(),
+            had.deleteCount(),
+            had.rows().withLogged(null),
+            indexes,
+            had.editCount(),
+            had.summarizes());
+    return new Piece(
+        new Segment(segment.id(), segment.change(), segment.origin(), content), piece.shards());
+  }
+
+  public CollectionSpec spec() {
+    return spec;
+  }
+
+  public SliceId id() {
+    return id;
+  }
+
+  /** As {@link PinnedSnapshot#part}. */
+  public <P> Part<P> part(String node, ShardSet shards, P found) {
+    return new Part<>(node, SliceId.of(views, shards), digests.of(shards), found);
+  }
+
+  boolean serves(SliceId wanted) {
+    return id.shards().containsAll(wanted.shards()) && wanted.isOf(views);
+  }
+
+  List<StoredObject> objects() {
+    return Piece.objectsOf(pieces);
+  }
+}

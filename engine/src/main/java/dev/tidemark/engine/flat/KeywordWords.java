@@ -1,0 +1,93 @@
+package dev.tidemark.engine.flat;
+
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Limits;
+import dev.tidemark.engine.HeapAllowance;
+import dev.tidemark.engine.Query;
+import dev.tidemark.engine.flat.SearchedFields.Searched;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes of the words in keywords' values. No segment stores one: each is built when a query
+ * first looks in that field. They share a fixed part of a node's allowance, and the one that has
+ * gone unused for longest makes room for the next.
+ */
+final class KeywordWords {
+  private static final long ROOM_BYTES = 48 << 20;
+
+  /** Larger values are indexed one segment at a time, where a search may take much heap. */
+  private static final int SMALL_BYTES = 32 << 10;
+
+  private static final int ENTRY_BYTES = 512;
+
+  private record Key(StoredObject rows, int place) {}
+
+  private final SequencedMap<Key, TextIndex> built = new LinkedHashMap<>(16, 0.75f, true);
+  private final Object largeBuild = new Object();
+  private long heldBytes;
+
+  /** Refuses a query whose indexes would take seconds to build, judging all shards by these. */
+  static void checkLimit(Query query, ShardSet shards, List<OpenSegment> segments) {
+    long bytes = 0;
+    for (Searched searched : SearchedFields.of(query)) {
+      if (searched.field().type() != FieldType.KEYWORD) {
+        continue;
+      }
+      for (OpenSegment segment : segments) {
+        long values = segment.rows.column(searched.place()).values().totalLength();
+        bytes += values * segment.piece.shards().size() / segment.piece.content().shards().size();
+      }
+      if (bytes * query.spec().shards()
+          > (long) Limits.MAX_SEARCHED_KEYWORD_BYTES * shards.size()) {
+        throw Checks.bad(
+            ("words are looked for in at most %d bytes of different keyword values, and %s passes"
+                    + " that: leave it out of weights, or make it a text field in a draft")
+                .formatted(
+                    Limits.MAX_SEARCHED_KEYWORD_BYTES, Checks.quote(searched.field().name())));
+      }
+    }
+  }
+
+  /** An index of a keyword's values, whose row 0 is ordinal 1. */
+  TextIndex of(OpenSegment segment, int place, HeapAllowance heap) {
+    var key = new Key(segment.piece.content().rows(), place);
+    TextIndex known = find(key);
+    if (known != null) {
+      return known;
+    }
+    Column column = segment.rows.column(place);
+    if (column.values().totalLength() <= SMALL_BYTES) {
+      return build(key, column);
+    }
+    heap.requireUnlimited();
+    synchronized (largeBuild) {
+      known = find(key);
+      return known != null ? known : build(key, column);
+    }
+  }
+
+  private TextIndex build(Key key, Column column) {
+    TextIndex index = TextIndexWriter.ofValues(column);
+    keep(key, index);
+    return index;
+  }
+
+  private synchronized @Nullable TextIndex find(Key key) {
+    return built.get(key);
+  }
+
+  private synchronized void keep(Key key, TextIndex index) {
+    if (built.putIfAbsent(key, index) == null) {
+      heldBytes += ENTRY_BYTES + index.byteSize();
+    }
+    while (heldBytes > ROOM_BYTES) {
+      heldBytes -= ENTRY_BYTES + built.pollFirstEntry().getValue().byteSize();
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tidemark.engine.flat;
+
+import dev.tidemark.engine.analysis.Synonyms;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a version knows of words, beside its segments' text indexes. */
+final class Vocabulary {
+  final TermCounts table;
+  final KeywordWords keywords;
+  private final List<List<String>> groups;
+
+  /** Made for the first query, since a long list would hold up the thread that opens a seal. */
+  private volatile @Nullable Synonyms synonyms;
+
+  Vocabulary(
+      TermCounts table,
+      List<List<String>> groups,
+      KeywordWords keywords,
+      @Nullable Vocabulary earlier) {
+    this.table = table;
+    this.groups = groups;
+    this.keywords = keywords;
+    synonyms = earlier != null && earlier.groups.equals(groups) ? earlier.synonyms : null;
+  }
+
+  Synonyms synonyms() {
+    Synonyms made = synonyms;
+    if (made == null) {
+      made = new Synonyms(groups);
+      synonyms = made;
+    }
+    return made;
+  }
+}
