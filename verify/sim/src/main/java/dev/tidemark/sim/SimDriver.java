@@ -13,6 +13,7 @@ import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.sim.reference.Action;
 import dev.tidemark.sim.reference.Reply;
 import dev.tidemark.sim.reference.Request;
@@ -109,9 +110,8 @@ final class SimDriver {
 
     private Call.Write identity() {
       Action.Position at = request.action() instanceof Action.Edit edit ? edit.position() : null;
-      long digest = request.action() instanceof Action.Write w ? w.lines().getFirst().write() : 0;
       return new Call.Write(
-          key, digest, token, at == null ? null : SourcePosition.parse(at.toString()));
+          key, digest(), token, at == null ? null : SourcePosition.parse(at.toString()));
     }
 
     private void buildAndSubmit() {
@@ -144,17 +144,18 @@ final class SimDriver {
     private void createDraft(Action.CreateDraft draft) {
       boolean redefines =
           draft.shards() != null || draft.fields() != null || draft.analyzer() != null;
-      Consumer<CollectionSpec> create =
-          spec ->
-              guarded(
-                  new Call.CreateDraft(
-                      owner,
-                      name,
-                      redefines ? layout(draft, spec) : null,
-                      draft.copy(),
-                      draft.follow()));
-      this.<BuildRules>repeat(
-          outcome -> call(new Call.Describe(owner), outcome), rules -> create.accept(rules.spec()));
+      this.<CollectionStatus>repeat(
+          outcome ->
+              sim.client.call(
+                  new Call.Describe(owner),
+                  rules -> {
+                    CollectionSpec layout = redefines ? layout(draft, rules.spec()) : null;
+                    guarded(
+                        new Call.CreateDraft(owner, name, layout, draft.copy(), draft.follow()),
+                        outcome);
+                  },
+                  outcome.refused()),
+          this::done);
     }
 
     private CollectionSpec layout(Action.CreateDraft draft, CollectionSpec old) {
@@ -183,7 +184,15 @@ final class SimDriver {
     }
 
     private <R> void guarded(Call<R> call) {
-      this.<R>repeat(outcome -> call(new Call.Guarded<>(call, key, token), outcome), this::done);
+      this.<R>repeat(outcome -> guarded(call, outcome), this::done);
+    }
+
+    private <R> void guarded(Call<R> call, Outcome<R> outcome) {
+      call(new Call.Guarded<>(call, key, digest(), token), outcome);
+    }
+
+    private long digest() {
+      return request.action().toString().hashCode();
     }
 
     private <R> void call(Call<R> call, Outcome<R> outcome) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * that starts from that state, which a second checker looks for.
  */
 final class Checker {
+  private static final String ALLOWS = "the model allows ";
+
   /** One moment at which a call acts. */
   private record Step(Event event, Part part) {
     boolean changesNothing() {
@@ -72,10 +74,13 @@ final class Checker {
       if (event.action() instanceof Action.DeleteWhere) {
         steps.add(new Step(event, Part.SELECT));
       }
-      if (calls.stream().anyMatch(other -> mayForget(other, event))) {
+      boolean forgotten = calls.stream().anyMatch(other -> mayForget(other, event));
+      if (forgotten) {
         steps.add(new Step(event, Part.FORGOTTEN));
       }
-      steps.add(new Step(event, Part.WHOLE));
+      if (!(forgotten && creates(event) && event.reply().code() == Code.NOT_FOUND)) {
+        steps.add(new Step(event, Part.WHOLE));
+      }
     }
     steps.sort(Comparator.comparingInt(step -> step.event.ended()));
     for (Step step : steps) {
@@ -105,7 +110,7 @@ final class Checker {
   /** What a call was about may go before the call is repeated, and take the call's key along. */
   private static boolean mayForget(Event other, Event event) {
     boolean sameDraft = other.request().draft().equals(event.request().draft());
-    return event.repeated()
+    return (event.repeated() || creates(event))
         && !(event.action() instanceof Action.Read)
         && other.overlaps(event)
         && switch (other.action()) {
@@ -113,6 +118,11 @@ final class Checker {
           case Action.Publish _ -> sameDraft && !(event.action() instanceof Action.Publish);
           default -> false;
         };
+  }
+
+  /** It answers only once what it has made is served, and that may have gone by then. */
+  private static boolean creates(Event event) {
+    return event.action() instanceof Action.Create || event.action() instanceof Action.CreateDraft;
   }
 
   private static boolean precedes(Step a, Step b) {
@@ -237,7 +247,9 @@ final class Checker {
           ends.stream()
               .filter(end -> isDue(blamed, end.taken) && !(event.action() instanceof Action.Backup))
               .map(end -> explain(event, end.state))
-              .min(Comparator.comparingInt(String::length))
+              .min(
+                  Comparator.comparing((String it) -> it.startsWith(ALLOWS))
+                      .thenComparing(String::length))
               .orElse(null);
       if (why != null && event.sent() < steps.get(stuck).event.ended()) {
         failure = failure == null ? new Failure(event, why) : failure.alongWith(event, why);
@@ -252,6 +264,6 @@ final class Checker {
     List<Code> allowed = outcomes(event, state).stream().map(Outcome::code).distinct().toList();
     return allowed.contains(event.reply().code())
         ? String.join("\n     ", differences(event, state))
-        : allowed.isEmpty() ? "a repeat must name the same change" : "the model allows " + allowed;
+        : allowed.isEmpty() ? "a repeat must name the same change" : ALLOWS + allowed;
   }
 }

@@ -28,6 +28,10 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
       return new Entry(false, action, List.of());
     }
 
+    boolean isWrite() {
+      return action instanceof Action.Write || action instanceof Action.DeleteWhere;
+    }
+
     boolean defines() {
       return action instanceof Action.AddField || action instanceof Action.SetAnalyzer;
     }
@@ -54,26 +58,37 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   }
 
   /**
-   * What a search of it may show: all its own changes, and some first part of the collection's.
+   * What a search of it may show: all its own changes, and some first part of the collection's. It
+   * may stop following at any change but a write, since it may be unable to carry that over.
    *
    * @param tried whether a publish of it may have been tried
    */
   List<Table> views(boolean tried) {
     var views = new ArrayList<Table>();
     for (Table start : starts()) {
-      var tables = new ArrayList<>(List.of(start));
-      for (Entry entry : log) {
-        if (entry.own || ((made.follow() || tried) && entry.action instanceof Action.Edit)) {
-          Table next = Objects.requireNonNullElse(after(tables.getLast(), entry), tables.getLast());
-          if (entry.own) {
-            tables.clear();
-          }
-          tables.add(next);
+      views.addAll(views(start, made.follow() || tried ? log.size() : 0));
+      for (int stop = 0; stop < log.size() && isCopyThatFollows(); stop++) {
+        if (!log.get(stop).own && !log.get(stop).isWrite()) {
+          views.addAll(views(start, stop));
         }
       }
-      views.addAll(tables);
     }
-    return views.reversed();
+    return views.stream().distinct().toList().reversed();
+  }
+
+  private List<Table> views(Table start, int stop) {
+    var tables = new ArrayList<>(List.of(start));
+    for (int at = 0; at < log.size(); at++) {
+      Entry entry = log.get(at);
+      if (entry.own || (at < stop && !entry.defines())) {
+        Table next = Objects.requireNonNullElse(after(tables.getLast(), entry), tables.getLast());
+        if (entry.own) {
+          tables.clear();
+        }
+        tables.add(next);
+      }
+    }
+    return tables;
   }
 
   /** What it began with, and that with each of the collection's later definitions in turn. */
@@ -153,11 +168,14 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return table;
   }
 
-  private static @Nullable Table after(Table table, Entry entry) {
+  private @Nullable Table after(Table table, Entry entry) {
+    boolean movesSource = entry.own || isCopyThatFollows();
     return switch (entry.action) {
-      case Action.Write write -> table.after(entry.lines).at(write.position());
+      case Action.Write write -> table.after(entry.lines).at(movesSource ? write.position() : null);
       case Action.DeleteWhere(Line.Condition filter, Action.Position position) ->
-          table.after(entry.own ? entry.lines : table.deletesOf(filter)).at(position);
+          table
+              .after(entry.own ? entry.lines : table.deletesOf(filter))
+              .at(movesSource ? position : null);
       case Action.Merge merge -> table.after(merge);
       case Action.Swap swap -> table.after(swap);
       case Action.AddField(String name, String type) ->
@@ -166,6 +184,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
               : null;
       case Action.SetAnalyzer(String field, String analyzer) ->
           table.analyzers().containsKey(field) ? table.withAnalyzer(field, analyzer) : table;
+      case Action.Rewrite _ -> table;
       default -> null; // Another publish, or a rollback.
     };
   }

@@ -97,7 +97,9 @@ final class Reference {
         outcomes.add(done(each.next.withKey(event)));
       }
     }
-    if (isFromPipeline(request.action()) || !earlier.isEmpty()) {
+    if (isFromPipeline(request.action())
+        || !earlier.isEmpty()
+        || (request.reusesKey() && !(request.action() instanceof Action.Write))) {
       outcomes.add(unchanged(CONFLICT));
     }
     return outcomes;
@@ -119,7 +121,8 @@ final class Reference {
           List.of(new Outcome(DONE, request.isLive() ? null : saved.withoutDraft(request.draft())));
       case Action.Edit edit ->
           saved.views(request).stream().flatMap(view -> edit(edit, view).stream()).toList();
-      case Action.Rewrite _ -> List.of(done(saved.touched()));
+      case Action.Rewrite rewrite ->
+          List.of(done(isFromPipeline(rewrite) ? rewritten() : saved.touched()));
       case Action.AddField(String name, String type) -> addField(name, type);
       case Action.SetAnalyzer(String field, String analyzer) ->
           live.analyzers().containsKey(field)
@@ -141,6 +144,11 @@ final class Reference {
       case Action.AwaitLost _ -> only(CONFLICT);
       case Action.Read _, Action.Backup _, Action.Restore _, Action.CreateDraft _ -> only(DONE);
     };
+  }
+
+  /** After a pipeline's change that no answer shows. */
+  private Saved rewritten() {
+    return saved.changed(live, Entry.of(Action.Rewrite.PIPELINE_SWAP));
   }
 
   private Saved setting(Table table) {
@@ -176,7 +184,7 @@ final class Reference {
         };
     if (next == null && edit instanceof Action.Swap) {
       // Its file is in current until what replaces it is served, and the index then goes with it.
-      return List.of(done(saved.touched()));
+      return List.of(done(request.isLive() ? rewritten() : saved));
     } else if (next == null || !refusals.isEmpty()) {
       return refusals;
     }
