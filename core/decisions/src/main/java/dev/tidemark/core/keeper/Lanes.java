@@ -1,5 +1,7 @@
 package dev.tidemark.core.keeper;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,10 +19,22 @@ import org.jspecify.annotations.Nullable;
  * load and staged loads always have a share of the link. Within a lane, collections take turns, and
  * one with no load running may use a spare slot, so that another's slow or hung loads do not hold
  * it up.
+ *
+ * <p>While a lane's loads are slow, it is bounded by their bytes instead. If each request to the
+ * store was slow, 64 shards otherwise took five rounds where one would do ({@code
+ * ResidentLedgerTest}).
  */
 final class Lanes {
   /** Up to this size a load is mostly the store's time to first byte, so many run at once. */
   static final long SMALL_BYTES = 8 << 20;
+
+  /** A load that is still getting bytes after this long is slow. */
+  static final long SLOW_MS = 1_000;
+
+  static final long SLOW_LANE_BYTES = 256 << 20;
+
+  /** Each has a thread. */
+  static final int SLOW_LANE_LOADS = 128;
 
   private static final long MINOR_BYTES = 512 << 10;
   private static final long TINY_BYTES = 64 << 10;
@@ -29,7 +43,9 @@ final class Lanes {
     private final int slots;
     private final SequencedMap<Account, SequencedSet<Resident>> queues = new LinkedHashMap<>();
     private final Map<Account, Integer> runningOf = new HashMap<>();
-    private int running;
+    private final Set<Load> running = new HashSet<>();
+    private long runningBytes;
+    private boolean slow;
 
     /** Those that did not fit when their turn came. A free looks only at the smallest. */
     private final NavigableSet<Resident> awaitingRoom =
@@ -45,7 +61,7 @@ final class Lanes {
     @Nullable Resident next(long room) {
       if (awaitsRoom()
           && awaitingRoom.first().object.charge() <= room
-          && hasSlotFor(awaitingRoom.first().account)) {
+          && hasSlotFor(awaitingRoom.first())) {
         return awaitingRoom.removeFirst();
       }
       Resident next = poll();
@@ -59,14 +75,23 @@ final class Lanes {
       return !awaitingRoom.isEmpty();
     }
 
-    private boolean hasSlotFor(Account account) {
-      return running < (runningOf.containsKey(account) ? slots : 2 * slots);
+    private boolean hasSlotFor(Resident next) {
+      return running.size() < (runningOf.containsKey(next.account) ? slots : 2 * slots)
+          || (slow
+              && running.size() < SLOW_LANE_LOADS
+              && runningBytes + next.object.length() <= SLOW_LANE_BYTES);
+    }
+
+    void noteSpeed(long nowMs) {
+      slow = running.stream().anyMatch(load -> load.isArriving() && nowMs - load.startedAtMs >= SLOW_MS);
     }
 
     private @Nullable Resident poll() {
-      for (Account account : queues.keySet()) {
-        if (hasSlotFor(account)) {
-          SequencedSet<Resident> queue = queues.remove(account);
+      for (Map.Entry<Account, SequencedSet<Resident>> each : queues.entrySet()) {
+        Account account = each.getKey();
+        SequencedSet<Resident> queue = each.getValue();
+        if (hasSlotFor(queue.getFirst())) {
+          queues.remove(account);
           Resident next = queue.removeFirst();
           if (!queue.isEmpty()) {
             queues.putLast(account, queue);
@@ -77,14 +102,16 @@ final class Lanes {
       return null;
     }
 
-    void started(Resident resident) {
-      running++;
-      runningOf.merge(resident.account, 1, Integer::sum);
+    void started(Load load) {
+      running.add(load);
+      runningBytes += load.object().length();
+      runningOf.merge(load.resident.account, 1, Integer::sum);
     }
 
-    void ended(Resident resident) {
-      running--;
-      runningOf.computeIfPresent(resident.account, (_, count) -> count == 1 ? null : count - 1);
+    void ended(Load load) {
+      running.remove(load);
+      runningBytes -= load.object().length();
+      runningOf.computeIfPresent(load.resident.account, (_, count) -> count == 1 ? null : count - 1);
     }
   }
 

@@ -44,6 +44,10 @@ public final class Load {
     bytes = FETCHED;
   }
 
+  boolean isArriving() {
+    return bytes > 0 && bytes != FETCHED;
+  }
+
   long bytes() {
     return bytes;
   }

@@ -188,6 +188,7 @@ final class ResidentLedger {
       long passedMs = nowMs - watchedAtMs;
       watchedAtMs = nowMs;
       List.copyOf(watched).forEach(resident -> watch(resident, passedMs));
+      lanes.all.forEach(lane -> lane.noteSpeed(nowMs));
     }
     startLoads();
   }
@@ -215,7 +216,7 @@ final class ResidentLedger {
 
   private void start(Resident resident, Lanes.Lane lane) {
     var load = new Load(resident, lane, nowMs);
-    lane.started(resident);
+    lane.started(load);
     resident.load = load;
     resident.progress.started(resident.failures, resident.account.silentMs, nowMs);
     move(resident, State.LOADING);
@@ -226,7 +227,7 @@ final class ResidentLedger {
     if (load.resident.load != load) {
       throw new IllegalStateException("the load of " + load.object().id() + " ended twice");
     }
-    load.lane.ended(load.resident);
+    load.lane.ended(load);
     load.resident.load = null;
     rebook(load.resident);
     return load.resident;

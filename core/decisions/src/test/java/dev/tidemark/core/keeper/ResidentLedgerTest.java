@@ -99,6 +99,19 @@ class ResidentLedgerTest {
   }
 
   @Test
+  void slowLoadsWidenTheirLaneUpToItsBytesAndHungOnesDoNot() {
+    node.serve(version(1));
+    node.assign(version(1), null, staged(8, names("s", 200)), staged(9, names("L", 10)));
+    node.pass(Lanes.SLOW_MS);
+    assertThat(node.loads).hasSize(8 + 2);
+
+    node.loads.values().forEach(load -> load.progress(1));
+    node.pass(Timing.TICK_MS);
+    long large = Lanes.SLOW_LANE_BYTES / object("L").length();
+    assertThat(node.loads).hasSize(Lanes.SLOW_LANE_LOADS + (int) large);
+  }
+
+  @Test
   void aStagedSealChangesLaneWhenNextNeedsIt() {
     node.serve(version(1));
     Assignment.Staged rebuild = staged(8, names("index", 100));
