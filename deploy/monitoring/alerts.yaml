@@ -75,7 +75,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} pins a version that was replaced over a minute ago."
-          description: No search or cursor should last so long. Restarting the node frees the data.
+          description: No search should last so long. Restarting the node frees the data.
 
       - alert: TidemarkFreesFailing
         expr: tidemark_failed_frees > 0

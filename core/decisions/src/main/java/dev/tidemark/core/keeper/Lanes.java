@@ -1,9 +1,8 @@
 package dev.tidemark.core.keeper;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,9 @@ final class Lanes {
     }
 
     void noteSpeed(long nowMs) {
-      slow = running.stream().anyMatch(load -> load.isArriving() && nowMs - load.startedAtMs >= SLOW_MS);
+      slow =
+          running.stream()
+              .anyMatch(load -> load.isArriving() && nowMs - load.startedAtMs >= SLOW_MS);
     }
 
     private @Nullable Resident poll() {
@@ -111,7 +113,8 @@ final class Lanes {
     void ended(Load load) {
       running.remove(load);
       runningBytes -= load.object().length();
-      runningOf.computeIfPresent(load.resident.account, (_, count) -> count == 1 ? null : count - 1);
+      runningOf.computeIfPresent(
+          load.resident.account, (_, count) -> count == 1 ? null : count - 1);
     }
   }
 

@@ -1,0 +1,33 @@
+# Pinned versions go to the disk
+
+## The problem
+
+A pinned cursor held its version through the barrier, in memory that the planner counted. So a compaction on a full node had to end cursors, by rules with four times in them ([before](cursors-and-room.md)). Of 300 people who paged beside a compaction at 86% memory, none finished, and no export outlasted 30 s on a busy collection. The marks of pinned versions were counted nowhere: pins on a collection of six million rows killed a node with `OutOfMemoryError`.
+
+## The choice
+
+The planner knows nothing of cursors. An entry leases the route's slices from their nodes, and holds the barrier only for that round trip. A node parks a leased slice when it is told to drop it. A page takes ordinary claims in the node's ledger, so the budget, the event log and the simulator's checks cover it with no special case.
+
+| option | why not |
+| --- | --- |
+| The planner relays which slices to keep | Each report and assignment would list up to 1,024 pinned versions, on the thread that promotes. |
+| A lease only on the nodes that gave the first page | It needs no message, but any of those nodes' deaths would end the cursor. Until now only its entry's did. |
+| Keep a pinned version open until its memory is wanted | A seal would wait for an eviction, status would say `freeing` for as long as anyone read, and the marks would need a charge of their own. |
+| Map all of a version, and `madvise` each segment away once it is visited | One pass and no adding up of parts. But the hits are read at the end from any segment, outside every claim, and the event log could not say truly when an object takes room. |
+| Work the marks out again for each page | That merges the ids of all segments, which needs them all in memory, and takes seconds for millions of rows. |
+
+With the marks kept, segments are independent, so a page can search a few at a time and add the parts up. The sum is the same code that joins shards. A file that was checked when it was first loaded is not read through again, so a page costs what it touches and not what the version holds.
+
+A claim is granted whole or not at all, and the summary is part of each, so no page holds room while it waits for more. While another load lacks room, pages go one at a time, and loads are started first. Without that, overlapping pages could keep a compaction's room in use for ever.
+
+## Patched rows
+
+They were mapped from temporary files and left to the garbage collector, which has no reason to run for memory that it cannot see: a node with a budget of 128 MiB grew to 1,260. They are now objects in the ledger, charged 2 MiB at a time as the open builds them. That also lets a pin keep them like any other segment, with no copy for each version.
+
+A replica keeps those of the last version that it opened, even once that is closed. Without them a copy that is behind would build every patched row again for each version.
+
+## Indexes of keywords
+
+A `query` of a keyword builds an index of its values. For two million product names that took seconds and hundreds of MiB, on every thread that asked.
+
+Charging it to the budget would not have mended the timeouts. Building it when a segment is loaded would tax every collection that has only keywords and is never queried so. So there is a limit of 32 MiB of values, judged for the whole collection so that every copy says the same, and under it the indexes share 48 MiB of the allowance and are built one at a time.
