@@ -34,6 +34,7 @@ public final class ModelRun {
           EnumSet.complementOf(EnumSet.of(Faults.Kind.LOST_OBJECT, Faults.Kind.CLOCK_JUMP)));
 
   private static final long MB = 1 << 20;
+  private static final long STARTED_AT_UNIX_MS = 1_800_000_000_000L;
   private static final long FAULTY_MS = 20_000;
   private static final long ROUND_LIMIT_MS = 600_000;
 
@@ -142,7 +143,7 @@ public final class ModelRun {
     backup.collections().stream()
         .flatMap(state -> Restore.essence(state).files().stream())
         .forEach(sim.store::restoreFile);
-    long base = Restore.base(sim.clock.nowMs());
+    long base = Restore.base(STARTED_AT_UNIX_MS + sim.clock.nowMs());
     sim.log.catalog = new Catalog(Restore.into(new Catalog().image(), backup, base));
     sim.servers().forEach(SimProcess::start);
     driver.sealer.start();
