@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
@@ -20,7 +21,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * What waits for the planner's thread. Calls and messages are bounded apart, so that a flood of
- * calls cannot crowd out the nodes' reports.
+ * calls cannot crowd out the nodes' reports, and each collection has a share of the calls' room.
  *
  * <p>Seals wait in a line of their own and get only what room a burst has left. A planner that is
  * behind thus finishes the seals it has taken before it takes more, and keeps its throughput.
@@ -53,9 +54,10 @@ final class Inbox implements PeerServer.Events {
   record Wake() implements Event {}
 
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
-  private final BlockingQueue<Event> seals = new LinkedBlockingQueue<>(MAX_SEALS);
+  private final BlockingQueue<Event> seals = new LinkedBlockingQueue<>();
+  private final Shares sealPlaces = new Shares(MAX_SEALS);
 
-  private final Semaphore calls = new Semaphore(MAX_CALLS);
+  private final Shares callPlaces = new Shares(MAX_CALLS);
   private final Semaphore messages = new Semaphore(MAX_MESSAGES);
 
   /** The latest state of each link that has an event in the queue, which bounds those too. */
@@ -103,12 +105,20 @@ final class Inbox implements PeerServer.Events {
   public <R> CompletableFuture<R> call(Call<R> call) {
     var called = new Called<>(call, new CompletableFuture<R>());
 
-    boolean seal = isSeal(call);
-    if (!(seal ? seals.offer(called) : calls.tryAcquire())) {
+    if (!placesFor(call).tryTake(Call.collectionOf(call), 1)) {
       return overloaded();
     }
-    events.add(seal ? new Wake() : called);
+    if (isSeal(call)) {
+      seals.add(called);
+      wake();
+    } else {
+      events.add(called);
+    }
     return called.answer();
+  }
+
+  private Shares placesFor(Call<?> call) {
+    return isSeal(call) ? sealPlaces : callPlaces;
   }
 
   private static <R> CompletableFuture<R> overloaded() {
@@ -136,15 +146,16 @@ final class Inbox implements PeerServer.Events {
       burst.add(first);
       events.drainTo(burst, BURST - 1);
       burst.removeIf(Wake.class::isInstance);
-      burst.replaceAll(this::release);
     }
     seals.drainTo(burst, (BURST - burst.size()) / REPORTS_PER_SEAL);
+    burst.replaceAll(this::release);
     return burst;
   }
 
   private Event release(Event event) {
     switch (event) {
-      case Called<?> _ -> calls.release();
+      case Called<?> called ->
+          placesFor(called.call()).release(Call.collectionOf(called.call()), 1);
       case Received received -> messages.release(placesOf(received.message()));
       case Linked(String peer, boolean _) -> {
         return new Linked(peer, Objects.requireNonNull(links.remove(peer)));

@@ -50,11 +50,12 @@ class InboxTest {
   }
 
   @Test
-  void aFullLineOfSealsRefusesSealsAndNothingElse() throws InterruptedException {
-    for (int i = 0; i < Inbox.MAX_SEALS; i++) {
+  void aCollectionPastItsShareOfTheLineIsRefusedSealsAndNothingElse() throws InterruptedException {
+    for (int i = 0; i < Inbox.MAX_SEALS / 2; i++) {
       assertThat(inbox.call(SEAL)).isNotDone();
     }
     assertThat(inbox.call(SEAL)).isCompletedExceptionally();
+    assertThat(inbox.call(new Call.Submit("shed", 2, List.of(), SEAL.change(), false))).isNotDone();
     assertThat(inbox.call(new Call.Confirm(List.of("shop")))).isNotDone();
 
     inbox.takeBurst(0);

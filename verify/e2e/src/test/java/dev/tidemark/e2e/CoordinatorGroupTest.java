@@ -133,6 +133,7 @@ class CoordinatorGroupTest {
 
   @Test
   void anEmptyDiskInAGroupThatRestartedWaitsForForce() throws Exception {
+    long termBefore = writer.client.admin().cluster().term();
     LocalProcess emptied = cluster.process("c3");
     cluster.processes(Role.COORDINATOR).forEach(LocalProcess::kill);
     emptied.wipe();
@@ -144,6 +145,8 @@ class CoordinatorGroupTest {
     cluster.giveUpDisk(emptied);
     writer.writeAndFindAll();
     emptied.awaitReady();
+    // The lost disk may have held any number of later terms.
+    assertThat(writer.client.admin().cluster().term()).isGreaterThan(termBefore + 1_000_000);
   }
 
   @Test

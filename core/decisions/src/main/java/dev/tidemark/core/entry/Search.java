@@ -229,7 +229,7 @@ final class Search<P> {
             ErrorCode.CONFLICT,
             "change "
                 + minChange
-                + " is not in this collection's history: it was lost, as when a backup from before it is restored");
+                + " is lost: it is from before a restore or a forced restart, and this collection never had it");
       }
       boolean behind = at.version.number() < minVersion;
       behindSinceMs = behind ? Math.min(behindSinceMs, entry.nowMs()) : Long.MAX_VALUE;

@@ -1,0 +1,124 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.Headers;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Role;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Nothing takes effect that its caller was told, or had reason to think, would not. */
+class FinalRepliesTest {
+  private static final String FIELDS = "{\"fields\": {\"n\": \"long\"}}";
+
+  private static LocalCluster cluster;
+  private static Http healthy;
+
+  @BeforeAll
+  static void start() {
+    cluster = Clusters.named("final-replies").nodes(2).workers(2).start();
+    healthy = new Http(cluster.process("n1").url());
+  }
+
+  @AfterEach
+  void wakeAll() {
+    cluster.processes().forEach(LocalProcess::resume);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private static String create(String name) {
+    String path = "/v1/collections/" + name;
+    Eventually.holds(() -> healthy.put(path, FIELDS).ok());
+    write(healthy, path, "{\"id\": \"a\", \"n\": 0}");
+    return path;
+  }
+
+  private static void write(Http node, String path, String line) {
+    Eventually.holds(() -> node.post(path + "/rows", line).ok());
+  }
+
+  /** Row a, once all that has been saved is served. */
+  private static long valueIn(String path) {
+    long saved = healthy.get(path).ok().get("saved").asLong();
+    String search = "{\"ids\": [\"a\"], \"min_change\": " + saved + "}";
+    return healthy.post(path + "/search", search).ok().at("/hits/0/row/n").asLong();
+  }
+
+  /** Small writes go to one worker first, so each has a turn at being the paused one. */
+  @Test
+  void aRefusedWriteIsNotSavedByItsTwinOnceItHasBecomeValid() {
+    String path = create("refused");
+    for (LocalProcess worker : cluster.processes(Role.WORKER)) {
+      String line = "{\"id\": \"a\", \"n\": 1, \"%s\": 1}".formatted(worker.id());
+      worker.pause();
+      Eventually.holds(
+          () -> assertThat(healthy.post(path + "/rows", line).status()).isEqualTo(400));
+      healthy.put(path + "/fields/" + worker.id(), "{\"type\": \"long\"}").ok();
+      worker.resume();
+
+      Eventually.holds(
+          () -> assertThat(healthy.get("/v1/cluster").ok().get("workers").asInt()).isEqualTo(2));
+      write(healthy, path, "{\"id\": \"b\"}");
+      assertThat(valueIn(path)).isZero();
+    }
+  }
+
+  @Test
+  void callsWhoseCallersHungUpOnAPausedNodeUndoNothing() throws IOException {
+    String path = create("abandoned");
+    LocalProcess paused = cluster.process("n2");
+    var woken = new Http(paused.url());
+    paused.pause();
+    woken.sendAndHangUp("POST", path + "/rows", "{\"id\": \"a\", \"n\": 1}");
+    woken.sendAndHangUp("DELETE", path, "");
+    write(healthy, path, "{\"id\": \"a\", \"n\": 2}");
+    paused.resume();
+
+    write(woken, path, "{\"id\": \"b\"}");
+    assertThat(valueIn(path)).isEqualTo(2);
+  }
+
+  @Test
+  void aFenceStopsAnAttemptWhoseConnectionStaysOpenButNotItsKey() {
+    String path = create("fenced");
+    String rows = path + "/rows";
+    String line = "{\"id\": \"a\", \"n\": 1}";
+    String token = freshToken(healthy.post(rows, line, bearing("none")));
+
+    healthy.post(path + "/fence", "{\"keys\": [\"k\"]}").ok();
+
+    String fresh = freshToken(healthy.post(rows, line, bearing(token)));
+    assertThat(valueIn(path)).isZero();
+    healthy.post(rows, line, bearing(fresh)).ok();
+    assertThat(valueIn(path)).isEqualTo(1);
+  }
+
+  @Test
+  void aKeyThatWasUsedForAnotherCallIsRefused() {
+    String copies = create("reused") + "/copies";
+    String token = freshToken(healthy.call("PUT", copies, "{\"copies\": 1}", bearing("none")));
+
+    assertThat(List.of(1, 1, 2))
+        .map(n -> healthy.call("PUT", copies, "{\"copies\": " + n + "}", bearing(token)).status())
+        .containsExactly(202, 202, 409);
+  }
+
+  private static String[] bearing(String token) {
+    return new String[] {Headers.IDEMPOTENCY_KEY, "k", Headers.WRITE_TOKEN, token};
+  }
+
+  private static String freshToken(Http.Reply refusal) {
+    assertThat(refusal.status()).as(refusal.body()).isEqualTo(412);
+    return refusal.json().at("/error/write_token").asString();
+  }
+}
