@@ -97,6 +97,7 @@ final class Variants {
   private static boolean mayHaveTypos(String term) {
     return term.codePoints().filter(c -> c < '.' || c > '9').count() >= ONE_TYPO_LETTERS - 1
         && term.codePointCount(0, term.length()) >= ONE_TYPO_LETTERS
+        && term.length() <= Typos.MAX_LETTERS
         && !SIZE.matcher(term).lookingAt();
   }
 
