@@ -174,7 +174,7 @@ public final class Catalog {
       case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);
       case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));
       case CatalogRecord.NextAbandoned r -> edit(r, CollectionEdit::abandonNext);
-      case CatalogRecord.Promoted r -> edit(r, CollectionEdit::promote);
+      case CatalogRecord.Promoted r -> edit(r, edit -> edit.promote(r.leaders()));
       case CatalogRecord.Retired r -> edit(r, edit -> edit.retire(r.versions()));
     }
   }

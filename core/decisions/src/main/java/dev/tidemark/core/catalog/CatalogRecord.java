@@ -1,4 +1,5 @@
 package dev.tidemark.core.catalog;
+import dev.tidemark.model.Copy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -154,7 +155,14 @@ public sealed interface CatalogRecord {
 
   record NextAbandoned(String collection) implements OfCollection {}
 
-  record Promoted(String collection) implements OfCollection {}
+  /** Makes next current. {@code leaders} are the shards' new leaders, if any have changed. */
+  record Promoted(
+      String collection, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Copy> leaders)
+      implements OfCollection {
+    public Promoted(String collection) {
+      this(collection, null);
+    }
+  }
 
   /** Forgets superseded versions that no entry retains. */
   record Retired(String collection, List<Long> versions) implements OfCollection {}

@@ -1,4 +1,5 @@
 package dev.tidemark.core.catalog;
+import dev.tidemark.model.Copy;
 
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -286,7 +287,10 @@ final class CollectionEdit {
     next = null;
   }
 
-  void promote() {
+  void promote(@Nullable List<Copy> leaders) {
+    if (leaders != null) {
+      placement = new Placement(placement.serving(), placement.moving(), placement.leaving(), leaders);
+    }
     Step step = Objects.requireNonNull(next, "there is no next to promote");
     superseded.add(current.naming(null)); // No node is given it again.
     current = step.version();

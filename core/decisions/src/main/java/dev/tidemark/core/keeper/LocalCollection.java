@@ -226,12 +226,11 @@ final class LocalCollection<S> {
   ReplicaReport report(long nowMs) {
     milestone = false;
     var open = new ArrayList<SliceId>();
+ var unready = new ArrayList<SliceId>(0);
 
     var troubles = new ArrayList<>(account.troubles.values());
     for (PinnedSnapshot<S> slice : snapshots.assigned()) {
-      if (slice.state == PinnedSnapshot.State.READY) {
-        open.add(slice.id());
-      }
+      (slice.state == PinnedSnapshot.State.READY ? open : unready).add(slice.id());
       if (slice.trouble != null) {
         troubles.add(slice.trouble);
       } else if (slice.spec().opaque()
@@ -252,8 +251,7 @@ final class LocalCollection<S> {
     reportedTrouble = !troubles.isEmpty();
     Memory memory = account.memory();
     return new ReplicaReport(
-        name,
-        open,
+        name, open, unready,
         snapshots.closeBehind(nowMs),
         stagedReady,
         account.missingBytes,

@@ -27,7 +27,7 @@ final class Replica<S> {
     closeUntilMs = quick ? nowMs + Timing.LAG_MS : Long.MIN_VALUE;
   }
 
-  /** Whether it has just shown that it can take a step in the time that a promotion waits. */
+  /** Whether it has just shown that it can take a step in the time that a route waits for it. */
   boolean isClose(long nowMs) {
     return nowMs < closeUntilMs;
   }

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * All that one node holds of one collection.
  *
  * @param ready the assigned slices that are open and verified
+ * @param unready the other assigned slices
  * @param closeBehind the copies that have just loaded and opened a version within {@link
- *     Timing#LAG_MS}. One that lacks current gets in sync if one promotion waits for it.
+ *     Timing#LAG_MS}. One that lacks current is put in the next route all the same.
  * @param stagedReady the staged changes whose objects are all resident
  * @param missingBytes what its assigned slices and staged changes still need loaded
  * @param supersededBytes resident bytes that neither current, next nor a staged change uses
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaReport(
     String collection,
-    List<SliceId> ready,
+    List<SliceId> ready, List<SliceId> unready,
     List<ShardSet> closeBehind,
     List<Long> stagedReady,
     long missingBytes,

@@ -11,7 +11,7 @@ public final class Timing {
   /** A peer that is quiet for this long is taken to be down. */
   public static final long SILENCE_MS = 1_500;
 
-  /** The longest that promotion waits for an in-sync copy once every shard has a ready one. */
+  /** The longest that a follower which lacks current stays in the route. */
   public static final long LAG_MS = 1_000;
 
   /** How long a load may go without a byte before it counts as stalled. */

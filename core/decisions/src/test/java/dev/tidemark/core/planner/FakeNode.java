@@ -1,4 +1,5 @@
 package dev.tidemark.core.planner;
+import dev.tidemark.core.protocol.Route;
 
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
@@ -23,7 +24,8 @@ final class FakeNode {
   final String id;
   final Map<String, Assignment> assigned = new HashMap<>();
   final Map<String, Pin> admitting = new HashMap<>();
-  final Map<String, List<Pin>> pins = new HashMap<>();
+  final Map<String, Route> routes = new HashMap<>();
+ final Map<String, List<Pin>> pins = new HashMap<>();
 
   /** Slices of this version and later ones stay loading. */
   long loadsBefore = Long.MAX_VALUE;
@@ -59,7 +61,8 @@ final class FakeNode {
         if (!each.entry()) {
           admitting.remove(each.collection());
         } else if (each.offer() != null) {
-          admitting.put(each.collection(), new Pin(each.offer().id(), each.offer().version()));
+          routes.put(each.collection(), each.offer());
+ admitting.put(each.collection(), new Pin(each.offer().id(), each.offer().version()));
         }
       }
       return true;
@@ -91,7 +94,7 @@ final class FakeNode {
         reported.add(
             new ReplicaReport(
                 name,
-                held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(),
+                held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(), held.slices().stream().filter(slice -> slice.viewVersion() >= loadsBefore).toList(),
                 List.of(),
                 held.staged().stream()
                     .filter(it -> Collections.disjoint(it.objects(), lost))

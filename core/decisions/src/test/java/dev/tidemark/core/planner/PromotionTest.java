@@ -48,23 +48,23 @@ class PromotionTest {
   }
 
   @Test
-  void aLeaderThatLagsHandsItsShardsOverWithinHalfASecond() {
+  void aLeaderThatIsBehindAReadyCopyHandsItsShardsOverAtOnce() {
     holdUp(leader);
     rig.write("shop", MB);
-    assertThat(through()).isZero();
-    rig.pass(300);
     assertThat(through()).isOne();
     assertThat(leader()).isEqualTo(follower.id);
   }
 
   @Test
-  void aFollowerThatLagsIsLeftBehindAndNotWaitedForAgain() {
+  void aFollowerIsNotWaitedForAndLeavesTheRouteOnlyIfItStaysBehind() {
     holdUp(follower);
     rig.write("shop", MB);
-    rig.pass(300);
-    rig.write("shop", MB);
-    assertThat(through()).isEqualTo(2);
+    assertThat(through()).isOne();
     assertThat(leader()).isEqualTo(leader.id);
+    assertThat(leader.routes.get("shop").copies()).hasSize(2);
+
+    rig.pass(Timing.LAG_MS + Timing.TICK_MS);
+    assertThat(leader.routes.get("shop").copies()).extracting(Copy::node).containsExactly(leader.id);
   }
 
   @Test

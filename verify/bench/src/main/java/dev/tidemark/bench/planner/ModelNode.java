@@ -88,8 +88,7 @@ final class ModelNode {
       holdings.add(
           new ReplicaReport(
               name,
-              held.slices(),
-              List.of(),
+              held.slices(), List.of(), List.of(),
               held.staged().stream().map(Assignment.Staged::change).toList(),
               0,
               0,

@@ -70,6 +70,10 @@ public final class Barrier {
   private final Map<Long, Long> supersededAt = new HashMap<>();
 
   private @Nullable Route latest;
+  private boolean latestIsOfThisPass;
+
+  /** Whether every shard had an in-sync copy when {@link #latest} was last worked out. */
+  private boolean complete;
 
   /** After a failover, an entry counts as pinning every version until it reports or expires. */
   public Barrier(ReplicaSet collection, RouteIds ids) {
@@ -101,7 +105,7 @@ public final class Barrier {
   }
 
   /**
-   * The route to offer an entry now, if it needs one: current with its in-sync copies. An entry has
+   * The route to offer an entry now, if it needs one: current with its routable copies. An entry has
    * one offer open at most, however slow it is. The route is retained from this moment.
    *
    * @param evenIfIncomplete whether the old route may be pinning the very room that would make the
@@ -113,19 +117,30 @@ public final class Barrier {
       return null;
     }
     long current = collection.state().current().number();
-    List<Copy> copies = collection.inSync();
-    if (latest == null || latest.version() != current || !latest.copies().equals(copies)) {
-      latest = new Route(ids.next(), current, copies);
-    }
+    Route route = latest();
     Pin has = reader.admitting;
     // A node that the planner cannot hear may still serve the entry, so keep a route to it.
-    boolean usable = evenIfIncomplete || collection.isCoveredBy(copies);
-    if (has != null && has.version() >= current && (!usable || has.route() == latest.id())) {
+    boolean usable = evenIfIncomplete || complete;
+    if (has != null && has.version() >= current && (!usable || has.route() == route.id())) {
       return null;
     }
-    reader.offered = new Pin(latest.id(), current);
+    reader.offered = new Pin(route.id(), current);
     reader.offeredIn = Long.MAX_VALUE;
-    routes.put(latest.id(), latest);
+    routes.put(route.id(), route);
+    return route;
+  }
+
+  /** It is worked out once in each pass, however many entries ask. */
+  private Route latest() {
+    long current = collection.state().current().number();
+    if (latest == null || !latestIsOfThisPass || latest.version() != current) {
+      List<Copy> copies = collection.routable();
+      if (latest == null || latest.version() != current || !latest.copies().equals(copies)) {
+        latest = new Route(ids.next(), current, copies);
+      }
+      complete = collection.isCoveredBy(collection.inSync());
+      latestIsOfThisPass = true;
+    }
     return latest;
   }
 
@@ -138,6 +153,7 @@ public final class Barrier {
    * Has each node hold exactly what is retained or staged, and retires the versions that are not.
    */
   public void retain(List<Waiting> staged) {
+ latestIsOfThisPass = false;
     var pins = new HashSet<Pin>();
     readers.values().forEach(reader -> reader.addTo(pins));
     routes.values().removeIf(route -> !pins.contains(new Pin(route.id(), route.version())));

@@ -24,7 +24,7 @@ import java.util.function.LongConsumer;
  * <ul>
  *   <li>no next, to a next made of reserved changes and the newest definition ({@link #choose});
  *   <li>next to current, once every shard's leader has reported exactly that next ({@link
- *       #promote}). A leader that lags behind another copy hands its shards to that one;
+ *       #promote}). A leader that is behind a ready copy hands its shards to that one at once;
  *   <li>next to no next ({@link #abandon}), when it cannot be loaded. Never because of its age, or
  *       because newer changes wait.
  * </ul>
@@ -36,13 +36,7 @@ public final class Promotion {
   /** How long a replacement that every shard has waits for the other in-sync copies to load it. */
   private static final long STAGING_PATIENCE_MS = 30_000;
 
-  /** A lagging copy is waited for a quarter as long as the load took, and at least this long. */
-  private static final long MIN_LAG_MS = 100;
-
-  /** A copy that was left behind is not waited for again this soon, so a slow node costs little. */
-  private static final long EXCUSED_MS = 1_000;
-
-  private static final long NEVER = -1;
+  
 
   /** What a waiting change has been through, if anything. */
   private sealed interface Mark {}
@@ -61,14 +55,12 @@ public final class Promotion {
   private final ShardLeaders leaders;
   private final Map<Long, Mark> marks = new HashMap<>();
 
-  /** By node, until when its copy is not waited for. */
-  private final Map<String, Long> excused = new HashMap<>();
+  
 
   private long chosenAt;
   private long promotedAt;
 
-  /** Since when every shard has had some copy that is ready for next. */
-  private long coveredAt = NEVER;
+  
 
   public Promotion(ReplicaSet collection, Reservations reservations) {
     this.collection = collection;
@@ -102,62 +94,72 @@ public final class Promotion {
         || (collection.state().opening() == null && collection.state().awaitsDefinition())) {
       collection.record(new CatalogRecord.NextChosen(collection.name(), step));
       chosenAt = collection.now();
-      coveredAt = NEVER;
     }
   }
 
   /**
-   * Makes next current if it is time. A copy that is still behind thereby leaves the in-sync set,
-   * and a leader that is behind has first handed its shards to a copy that is ready.
-   *
+   * Makes next current once every shard has a copy that is ready, which leads it from then on. No
+ * follower is waited for. One that keeps up is in the route all the same, since it is nearly always
+ * open by the time that a search arrives.
+ *
    * @param served is told how long each seal that this puts in service has waited
    */
   public void promote(LongConsumer served) {
     Step next = collection.state().next();
     if (next == null) {
       leaders.review();
+ awaitFollowers();
       return;
     }
     BiPredicate<ReplicaState, Copy> isReady =
         (replica, copy) -> replica.canServe(next.version(), copy);
     List<Copy> ready = collection.active(isReady);
     if (!collection.isCoveredBy(ready)) {
-      coveredAt = NEVER;
+      awaitFollowers();
       return;
     }
     long now = collection.now();
-    coveredAt = coveredAt == NEVER ? now : coveredAt;
-    excused.values().removeIf(until -> until <= now);
-    List<Copy> awaited = collection.active(isReady.negate().and(this::isWorthWaitingFor));
-    if (!awaited.isEmpty()
-        && now < coveredAt + Math.clamp((coveredAt - chosenAt) / 4, MIN_LAG_MS, Timing.LAG_MS)) {
-      collection.wakeAtNextTick();
-      return;
+    for (ReplicaState replica : collection.replicas()) {
+      var keepingUp = new ArrayList<Copy>(1);
+      for (Copy copy : replica.active()) {
+        if (keepsUp(replica, copy)) {
+          keepingUp.add(copy);
+        }
+      }
+      replica.expect(keepingUp, now + Timing.LAG_MS);
     }
-    awaited.forEach(copy -> excused.put(copy.node(), now + EXCUSED_MS));
-    leaders.handOverTo(ready);
-    Invariant.check(leaders.areAmong(ready), "every shard's leader has next before it is current");
     for (Waiting change : collection.backlog().inNext()) {
       if (change instanceof Waiting.Seal) {
         served.accept(collection.waitedMs(change));
       }
     }
-    collection.record(new CatalogRecord.Promoted(collection.name()));
+    collection.record(new CatalogRecord.Promoted(collection.name(), leaders.handedTo(ready)));
     promotedAt = now;
+ awaitFollowers();
     if (!marks.isEmpty()) {
       marks.keySet().retainAll(collection.waitingNumbers());
     }
   }
 
+  /** A follower that never reports must leave the route when its time is up. */
+  private void awaitFollowers() {
+    for (ReplicaState replica : collection.replicas()) {
+      if (replica.isExpected()) {
+        collection.wakeAtNextTick();
+        return;
+      }
+    }
+  }
+
   /**
-   * Besides leaders and in-sync copies, promotion waits for a copy that is close behind. One that
-   * is a little slower than the leader would otherwise never join while writes go on (LoadedRun).
+   * Whether a copy has current, or has just shown that its steps are quick. One that is a little
+   * slower than the leader would otherwise never serve while writes go on (LoadedRun).
    */
-  private boolean isWorthWaitingFor(ReplicaState replica, Copy copy) {
+  private boolean keepsUp(ReplicaState replica, Copy copy) {
     ReplicaReport report = replica.report();
     return report != null
         && report.troubles().isEmpty()
-        && !excused.containsKey(copy.node())
+        
         && (replica.canServe(collection.state().current(), copy)
             || report.closeBehind().contains(copy.shards()));
   }
@@ -202,7 +204,7 @@ public final class Promotion {
             && !collection
                 .active(
                     (replica, copy) ->
-                        !replica.hasResident(change) && isWorthWaitingFor(replica, copy))
+                        !replica.hasResident(change) && keepsUp(replica, copy))
                 .isEmpty();
     if (awaits) {
       collection.wakeAtNextTick();

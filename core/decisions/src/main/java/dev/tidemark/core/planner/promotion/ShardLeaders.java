@@ -1,4 +1,5 @@
 package dev.tidemark.core.planner.promotion;
+import org.jspecify.annotations.Nullable;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Placement;
@@ -11,7 +12,7 @@ import java.util.List;
 
 /**
  * Keeps one leader for each shard in the catalog: the copy whose report promotion waits for. A
- * leader stays one until it lags or falls out of sync, and another copy can take over.
+ * leader stays one until another copy is ready before it, or it falls out of sync.
  */
 record ShardLeaders(ReplicaSet collection) {
 
@@ -29,11 +30,18 @@ record ShardLeaders(ReplicaSet collection) {
     if (early) {
       collection.wakeAtNextTick();
     } else {
-      handOverTo(inSync);
+      List<Copy> leaders = handedTo(inSync);
+      if (leaders != null) {
+        Placement old = collection.placement();
+        collection.record(
+            new CatalogRecord.Placed(
+                collection.name(),
+                new Placement(old.serving(), old.moving(), old.leaving(), leaders)));
+      }
     }
   }
 
-  boolean areAmong(List<Copy> copies) {
+  private boolean areAmong(List<Copy> copies) {
     return ledBy(copies).equals(collection.allShards());
   }
 
@@ -51,19 +59,21 @@ record ShardLeaders(ReplicaSet collection) {
     return led;
   }
 
-  /** Gives each shard whose leader is not among {@code able} to one that is, if one has it. */
-  void handOverTo(List<Copy> able) {
+  /**
+   * The leaders once each shard whose leader is not among {@code able} has gone to one that is, or
+   * null if none would.
+   */
+  @Nullable List<Copy> handedTo(List<Copy> able) {
     ShardSet vacant = Copy.shardsOf(able).minus(ledBy(able));
     Placement placement = collection.placement();
-    if (vacant.isEmpty()) {
-      return;
-    }
-    List<Copy> serving = placement.serving();
+    if (vacant.isEmpty()) { return null; } List<Copy> serving = placement.serving();
     for (Copy copy :
         able.stream().sorted(Comparator.comparing(copy -> !serving.contains(copy))).toList()) {
-      placement = placement.lead(copy.node(), copy.shards().intersection(vacant));
-      vacant = vacant.minus(copy.shards());
+      if (copy.shards().intersects(vacant)) {
+        placement = placement.lead(copy.node(), copy.shards().intersection(vacant));
+        vacant = vacant.minus(copy.shards());
+      }
     }
-    collection.record(new CatalogRecord.Placed(collection.name(), placement));
+    return placement.leaders();
   }
 }

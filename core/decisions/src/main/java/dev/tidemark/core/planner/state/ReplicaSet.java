@@ -212,6 +212,11 @@ public final class ReplicaSet {
     return active((replica, copy) -> replica.canServe(state.current(), copy));
   }
 
+  /** The in-sync set, and the followers that are about to join it. */
+  public List<Copy> routable() {
+    return active(ReplicaState::isRoutable);
+  }
+
   public List<Copy> active() {
     return active((_, _) -> true);
   }

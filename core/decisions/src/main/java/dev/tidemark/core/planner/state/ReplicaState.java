@@ -1,4 +1,5 @@
 package dev.tidemark.core.planner.state;
+import java.util.stream.Stream;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
@@ -33,6 +34,8 @@ public final class ReplicaState {
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
   private @Nullable Role role;
+ private List<Copy> expected = List.of();
+ private long expectedUntil;
   private @Nullable ReplicaReport report;
   private long stalledSince;
   private long lastStalledAt = -SPELL_MS;
@@ -148,9 +151,15 @@ public final class ReplicaState {
     collection.wake();
   }
 
-  /** Counts the slices that the node brought into its session, before their room is given away. */
+  /**
+   * Counts the slices that the node brought into its session, before their room is given away. One
+   * that it is still opening counts too, since a route may name a follower ahead of its report.
+   */
   public void inherit() {
-    for (SliceId id : report == null ? List.<SliceId>of() : report.ready()) {
+    if (report == null) {
+      return;
+    }
+    for (SliceId id : Stream.concat(report.ready().stream(), report.unready().stream()).toList()) {
       collection.state().versions().stream()
           .filter(id::isOf)
           .findFirst()
@@ -159,6 +168,7 @@ public final class ReplicaState {
   }
 
   public void holdNothing() {
+ expected = List.of();
     setActive(List.of());
     held = new HeldObjects();
   }
@@ -191,6 +201,35 @@ public final class ReplicaState {
         && slice.askedIn() <= node.applied()
         && report != null
         && report.ready().contains(slice.id());
+  }
+
+  /** Takes it on trust, for a while, that these copies are about to open a new current. */
+  public void expect(List<Copy> copies, long until) {
+    expected = copies;
+    expectedUntil = until;
+  }
+
+  /** Whether some copy that was expected to open current has yet to, and still may. */
+  public boolean isExpected() {
+    if (!expected.isEmpty() && (collection.now() >= expectedUntil || hasCurrent(expected))) {
+      expected = List.of();
+    }
+    return !expected.isEmpty();
+  }
+
+  private boolean hasCurrent(List<Copy> copies) {
+    for (Copy copy : copies) {
+      if (!canServe(collection.state().current(), copy)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether searches of current should try a copy: it is in sync, or about to be. */
+  public boolean isRoutable(Copy copy) {
+    return canServe(collection.state().current(), copy)
+        || (collection.now() < expectedUntil && expected.contains(copy) && troubles().isEmpty());
   }
 
   /** Whether it has loaded all that it needs of a staged change. */
