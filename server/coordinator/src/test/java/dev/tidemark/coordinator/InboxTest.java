@@ -37,8 +37,8 @@ class InboxTest {
     var troubles = Collections.nCopies(1_023 * Inbox.PARTS_PER_PLACE, stalled);
     var holding =
         new ReplicaReport(
-            "shop", List.of(), List.of(), List.of(), List.of(), 0, 0, 0, 0, troubles, null, List.of(),
-            List.of(), List.of());
+            "shop", List.of(), List.of(), List.of(), List.of(), 0, 0, 0, 0, troubles, null,
+            List.of(), List.of(), List.of());
     var report =
         new FromPeer.Report(Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null);
     for (int round = 0; round < 2; round++) {

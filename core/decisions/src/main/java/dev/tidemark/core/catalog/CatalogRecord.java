@@ -1,11 +1,11 @@
 package dev.tidemark.core.catalog;
-import dev.tidemark.model.Copy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

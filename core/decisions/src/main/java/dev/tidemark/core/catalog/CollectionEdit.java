@@ -1,9 +1,9 @@
 package dev.tidemark.core.catalog;
-import dev.tidemark.model.Copy;
 
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -289,7 +289,8 @@ final class CollectionEdit {
 
   void promote(@Nullable List<Copy> leaders) {
     if (leaders != null) {
-      placement = new Placement(placement.serving(), placement.moving(), placement.leaving(), leaders);
+      placement =
+          new Placement(placement.serving(), placement.moving(), placement.leaving(), leaders);
     }
     Step step = Objects.requireNonNull(next, "there is no next to promote");
     superseded.add(current.naming(null)); // No node is given it again.

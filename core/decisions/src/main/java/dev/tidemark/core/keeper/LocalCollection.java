@@ -202,6 +202,10 @@ final class LocalCollection<S> {
     return null;
   }
 
+  boolean awaitOpen(List<SliceId> views, Runnable then) {
+    return snapshots.awaitOpen(views, then);
+  }
+
   /** Whether it is still loading current, and getting somewhere. */
   boolean catchingUp() {
     return account.troubles.isEmpty()
@@ -226,7 +230,7 @@ final class LocalCollection<S> {
   ReplicaReport report(long nowMs) {
     milestone = false;
     var open = new ArrayList<SliceId>();
- var unready = new ArrayList<SliceId>(0);
+    var unready = new ArrayList<SliceId>(0);
 
     var troubles = new ArrayList<>(account.troubles.values());
     for (PinnedSnapshot<S> slice : snapshots.assigned()) {
@@ -251,7 +255,9 @@ final class LocalCollection<S> {
     reportedTrouble = !troubles.isEmpty();
     Memory memory = account.memory();
     return new ReplicaReport(
-        name, open, unready,
+        name,
+        open,
+        unready,
         snapshots.closeBehind(nowMs),
         stagedReady,
         account.missingBytes,

@@ -11,6 +11,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.VersionDiff;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +69,9 @@ public final class PinnedSnapshot<S> {
 
   /** Of each of its shards, or none if its engine does not count them. */
   List<Long> liveRows = List.of();
+
+  /** The searches that wait for its open to end. */
+  final List<Runnable> waiters = new ArrayList<>(0);
 
   /** What its open builds on, and only while that runs. */
   @Nullable PinnedSnapshot<S> base;

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ final class Snapshots<S> {
 
   /** The assigned ones that are open. It is all that searches see. */
   private volatile List<PinnedSnapshot<S>> ready = List.of();
+
+  /** Those that are opening, which a search may wait for. */
+  private volatile List<PinnedSnapshot<S>> opening = List.of();
 
   Snapshots(
       LocalCollection<S> collection,
@@ -228,6 +232,7 @@ final class Snapshots<S> {
     }
     snapshot.state = State.OPENING;
     replica.opening = snapshot;
+    opening = Stream.concat(opening.stream(), Stream.of(snapshot)).toList();
     io.open(snapshot);
   }
 
@@ -292,6 +297,10 @@ final class Snapshots<S> {
   /** The replica that was opening it, unless that has left the node meanwhile. */
   private @Nullable Replica<S> endOpen(PinnedSnapshot<S> snapshot) {
     snapshot.base = null;
+    opening = opening.stream().filter(other -> other != snapshot).toList();
+    // By then it has been published.
+    snapshot.waiters.forEach(io::post);
+    snapshot.waiters.clear();
     Replica<S> replica = replicas.get(snapshot.id().shards());
     if (replica == null || replica.opening != snapshot) {
       return null;
@@ -324,6 +333,24 @@ final class Snapshots<S> {
   /** Any thread may call it. */
   List<PinnedSnapshot<S>> ready() {
     return ready;
+  }
+
+  /** See {@link ViewKeeper#awaitOpen}. */
+  boolean awaitOpen(List<SliceId> views, Runnable then) {
+    for (PinnedSnapshot<S> snapshot : opening) {
+      if (views.stream().anyMatch(snapshot::serves)) {
+        io.post(
+            () -> {
+              if (opening.contains(snapshot)) {
+                snapshot.waiters.add(then);
+              } else {
+                then.run();
+              }
+            });
+        return true;
+      }
+    }
+    return false;
   }
 
   Collection<PinnedSnapshot<S>> assigned() {

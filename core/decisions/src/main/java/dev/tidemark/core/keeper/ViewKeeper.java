@@ -371,6 +371,15 @@ public final class ViewKeeper<S> {
     return parkedBytes;
   }
 
+  /**
+   * Whether a slice with some of {@code views} is opening. If so, {@code then} is run on the
+   * keeper's thread once that has ended.
+   */
+  public boolean awaitOpen(String collection, List<SliceId> views, Runnable then) {
+    LocalCollection<S> local = published.get(collection);
+    return local != null && local.awaitOpen(views, then);
+  }
+
   /** As {@link PinnedSnapshot#usualMicros}, or 0 if it holds nothing of the collection. */
   public long usualMicros(String collection) {
     LocalCollection<S> local = published.get(collection);

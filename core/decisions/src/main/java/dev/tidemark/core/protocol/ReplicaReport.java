@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaReport(
     String collection,
-    List<SliceId> ready, List<SliceId> unready,
+    List<SliceId> ready,
+    List<SliceId> unready,
     List<ShardSet> closeBehind,
     List<Long> stagedReady,
     long missingBytes,

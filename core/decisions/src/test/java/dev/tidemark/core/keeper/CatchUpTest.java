@@ -6,8 +6,10 @@ import static dev.tidemark.core.keeper.Script.slice;
 import static dev.tidemark.core.keeper.Script.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Version;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -88,5 +90,25 @@ class CatchUpTest {
     node.opened();
     node.assign(version(1, "a"), new Version(6, 2, List.of(6L, 6L), version(1, "a").pieces()));
     assertThat(node.predecessor()).isEqualTo("1");
+  }
+
+  @Test
+  void aSearchCanWaitForAnOpenButNotForALoad() {
+    var woken = new ArrayList<String>();
+    var follower = new Script(100 * Script.UNIT);
+    follower.serve(version(1, "a"));
+    follower.assign(version(2, "a", "b"), null);
+    List<SliceId> views = List.of(Script.slice(2));
+    assertThat(follower.keeper.awaitOpen("shop", views, () -> woken.add("loading"))).isFalse();
+
+    follower.loaded("b");
+    follower.pass(Timing.HEARTBEAT_MS);
+    assertThat(follower.holding().unready()).isEqualTo(views);
+    Runnable search = () -> woken.add(follower.search(2).opened());
+    assertThat(follower.keeper.awaitOpen("shop", views, search)).isTrue();
+    follower.settle();
+    assertThat(woken).isEmpty();
+    follower.opened();
+    assertThat(woken).containsExactly("2");
   }
 }

@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner;
-import dev.tidemark.core.protocol.Route;
 
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.ReplicaReport.Pin;
+import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.ToPeer;
@@ -25,7 +25,7 @@ final class FakeNode {
   final Map<String, Assignment> assigned = new HashMap<>();
   final Map<String, Pin> admitting = new HashMap<>();
   final Map<String, Route> routes = new HashMap<>();
- final Map<String, List<Pin>> pins = new HashMap<>();
+  final Map<String, List<Pin>> pins = new HashMap<>();
 
   /** Slices of this version and later ones stay loading. */
   long loadsBefore = Long.MAX_VALUE;
@@ -62,7 +62,7 @@ final class FakeNode {
           admitting.remove(each.collection());
         } else if (each.offer() != null) {
           routes.put(each.collection(), each.offer());
- admitting.put(each.collection(), new Pin(each.offer().id(), each.offer().version()));
+          admitting.put(each.collection(), new Pin(each.offer().id(), each.offer().version()));
         }
       }
       return true;
@@ -94,7 +94,8 @@ final class FakeNode {
         reported.add(
             new ReplicaReport(
                 name,
-                held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(), held.slices().stream().filter(slice -> slice.viewVersion() >= loadsBefore).toList(),
+                held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(),
+                held.slices().stream().filter(slice -> slice.viewVersion() >= loadsBefore).toList(),
                 List.of(),
                 held.staged().stream()
                     .filter(it -> Collections.disjoint(it.objects(), lost))

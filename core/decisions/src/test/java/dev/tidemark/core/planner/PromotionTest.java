@@ -64,7 +64,9 @@ class PromotionTest {
     assertThat(leader.routes.get("shop").copies()).hasSize(2);
 
     rig.pass(Timing.LAG_MS + Timing.TICK_MS);
-    assertThat(leader.routes.get("shop").copies()).extracting(Copy::node).containsExactly(leader.id);
+    assertThat(leader.routes.get("shop").copies())
+        .extracting(Copy::node)
+        .containsExactly(leader.id);
   }
 
   @Test

@@ -61,6 +61,11 @@ public final class ShardServer implements Turns.Cores {
     }
   }
 
+  /**
+   * How long a follower that is still opening holds a search, before the entry asks another copy.
+   */
+  private static final long HOLD_MS = 10;
+
   private final String self;
   private final ParkedSlices parked;
   private final ViewKeeper<View> keeper;
@@ -147,9 +152,26 @@ public final class ShardServer implements Turns.Cores {
       slices = keeper.acquire(ask.collection(), views);
     } catch (TidemarkException notHeld) {
       return lease == null
-          ? CompletableFuture.failedFuture(notHeld)
+          ? searchOnceOpen(ask, views, notHeld)
           : searchParked(ask, views.getFirst(), lease).thenApply(List::of);
     }
+    return searchHeld(ask, views, slices);
+  }
+
+  /** A route names a follower ahead of its report, so it may be a moment short of ready. */
+  private CompletableFuture<List<Part<ShardResult>>> searchOnceOpen(
+      Ask ask, List<SliceId> views, TidemarkException notHeld) {
+    var opened = new CompletableFuture<Boolean>();
+    if (!keeper.awaitOpen(ask.collection(), views, () -> opened.complete(true))) {
+      return CompletableFuture.failedFuture(notHeld);
+    }
+    return opened
+        .completeOnTimeout(false, HOLD_MS, TimeUnit.MILLISECONDS)
+        .thenComposeAsync(_ -> searchHeld(ask, views, keeper.acquire(ask.collection(), views)));
+  }
+
+  private CompletableFuture<List<Part<ShardResult>>> searchHeld(
+      Ask ask, List<SliceId> views, List<PinnedSnapshot<View>> slices) {
     CompletableFuture<List<Part<ShardResult>>> parts;
     try {
       parts =

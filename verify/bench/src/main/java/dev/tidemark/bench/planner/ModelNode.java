@@ -88,7 +88,9 @@ final class ModelNode {
       holdings.add(
           new ReplicaReport(
               name,
-              held.slices(), List.of(), List.of(),
+              held.slices(),
+              List.of(),
+              List.of(),
               held.staged().stream().map(Assignment.Staged::change).toList(),
               0,
               0,

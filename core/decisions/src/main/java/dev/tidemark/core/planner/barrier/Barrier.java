@@ -105,8 +105,8 @@ public final class Barrier {
   }
 
   /**
-   * The route to offer an entry now, if it needs one: current with its routable copies. An entry has
-   * one offer open at most, however slow it is. The route is retained from this moment.
+   * The route to offer an entry now, if it needs one: current with its routable copies. An entry
+   * has one offer open at most, however slow it is. The route is retained from this moment.
    *
    * @param evenIfIncomplete whether the old route may be pinning the very room that would make the
    *     new one complete
@@ -153,7 +153,7 @@ public final class Barrier {
    * Has each node hold exactly what is retained or staged, and retires the versions that are not.
    */
   public void retain(List<Waiting> staged) {
- latestIsOfThisPass = false;
+    latestIsOfThisPass = false;
     var pins = new HashSet<Pin>();
     readers.values().forEach(reader -> reader.addTo(pins));
     routes.values().removeIf(route -> !pins.contains(new Pin(route.id(), route.version())));

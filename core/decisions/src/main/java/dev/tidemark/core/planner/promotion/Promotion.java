@@ -36,8 +36,6 @@ public final class Promotion {
   /** How long a replacement that every shard has waits for the other in-sync copies to load it. */
   private static final long STAGING_PATIENCE_MS = 30_000;
 
-  
-
   /** What a waiting change has been through, if anything. */
   private sealed interface Mark {}
 
@@ -55,12 +53,8 @@ public final class Promotion {
   private final ShardLeaders leaders;
   private final Map<Long, Mark> marks = new HashMap<>();
 
-  
-
   private long chosenAt;
   private long promotedAt;
-
-  
 
   public Promotion(ReplicaSet collection, Reservations reservations) {
     this.collection = collection;
@@ -99,16 +93,16 @@ public final class Promotion {
 
   /**
    * Makes next current once every shard has a copy that is ready, which leads it from then on. No
- * follower is waited for. One that keeps up is in the route all the same, since it is nearly always
- * open by the time that a search arrives.
- *
+   * follower is waited for. One that keeps up is in the route all the same, since it is nearly
+   * always open by the time that a search arrives.
+   *
    * @param served is told how long each seal that this puts in service has waited
    */
   public void promote(LongConsumer served) {
     Step next = collection.state().next();
     if (next == null) {
       leaders.review();
- awaitFollowers();
+      awaitFollowers();
       return;
     }
     BiPredicate<ReplicaState, Copy> isReady =
@@ -135,7 +129,7 @@ public final class Promotion {
     }
     collection.record(new CatalogRecord.Promoted(collection.name(), leaders.handedTo(ready)));
     promotedAt = now;
- awaitFollowers();
+    awaitFollowers();
     if (!marks.isEmpty()) {
       marks.keySet().retainAll(collection.waitingNumbers());
     }
@@ -159,7 +153,6 @@ public final class Promotion {
     ReplicaReport report = replica.report();
     return report != null
         && report.troubles().isEmpty()
-        
         && (replica.canServe(collection.state().current(), copy)
             || report.closeBehind().contains(copy.shards()));
   }
@@ -202,9 +195,7 @@ public final class Promotion {
     boolean awaits =
         collection.now() < since + STAGING_PATIENCE_MS
             && !collection
-                .active(
-                    (replica, copy) ->
-                        !replica.hasResident(change) && keepsUp(replica, copy))
+                .active((replica, copy) -> !replica.hasResident(change) && keepsUp(replica, copy))
                 .isEmpty();
     if (awaits) {
       collection.wakeAtNextTick();

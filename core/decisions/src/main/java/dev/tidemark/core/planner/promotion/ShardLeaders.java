@@ -1,5 +1,4 @@
 package dev.tidemark.core.planner.promotion;
-import org.jspecify.annotations.Nullable;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Placement;
@@ -9,6 +8,7 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one leader for each shard in the catalog: the copy whose report promotion waits for. A
@@ -66,7 +66,10 @@ record ShardLeaders(ReplicaSet collection) {
   @Nullable List<Copy> handedTo(List<Copy> able) {
     ShardSet vacant = Copy.shardsOf(able).minus(ledBy(able));
     Placement placement = collection.placement();
-    if (vacant.isEmpty()) { return null; } List<Copy> serving = placement.serving();
+    if (vacant.isEmpty()) {
+      return null;
+    }
+    List<Copy> serving = placement.serving();
     for (Copy copy :
         able.stream().sorted(Comparator.comparing(copy -> !serving.contains(copy))).toList()) {
       if (copy.shards().intersects(vacant)) {

@@ -1,5 +1,4 @@
 package dev.tidemark.core.planner.state;
-import java.util.stream.Stream;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Placement;
@@ -12,6 +11,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in one collection: what it is to hold, and what it reports. */
@@ -34,8 +34,8 @@ public final class ReplicaState {
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
   private @Nullable Role role;
- private List<Copy> expected = List.of();
- private long expectedUntil;
+  private List<Copy> expected = List.of();
+  private long expectedUntil;
   private @Nullable ReplicaReport report;
   private long stalledSince;
   private long lastStalledAt = -SPELL_MS;
@@ -168,7 +168,7 @@ public final class ReplicaState {
   }
 
   public void holdNothing() {
- expected = List.of();
+    expected = List.of();
     setActive(List.of());
     held = new HeldObjects();
   }
