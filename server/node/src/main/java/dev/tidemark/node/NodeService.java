@@ -12,6 +12,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
 import dev.tidemark.node.load.Loader;
+import dev.tidemark.node.relay.BodyRelay;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.ClientSearch;
@@ -60,6 +61,11 @@ record NodeService(
               + "=COMMAND");
     }
     return HttpService.super.create(create, cell, arrival);
+  }
+
+  @Override
+  public @Nullable BodyRelay relayAhead(String collection, long length) {
+    return writes.relayAhead(collection, length);
   }
 
   @Override

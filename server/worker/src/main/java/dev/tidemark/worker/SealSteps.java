@@ -9,14 +9,18 @@ import dev.tidemark.core.write.Sealer;
 import dev.tidemark.core.write.Write;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.status.Stage;
+import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.Requester;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the {@link Sealer}'s steps. A hand-off costs more than a few rows do, so a step stays
@@ -27,9 +31,14 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   private static final int LIGHT_BYTES = 16 << 10;
 
   /** A node's request, on its way through the stages. */
-  record Request(WorkerProtocol.Seal seal, Call.Write identity, Requester caller, Laps laps)
+  record Request(
+      WorkerProtocol.Seal seal,
+      Call.Write identity,
+      Requester caller,
+      Laps laps,
+      @Nullable Early early)
       implements Write {
-    Request(WorkerProtocol.Seal seal, Requester caller, Laps laps) {
+    Request(WorkerProtocol.Seal seal, Requester caller, Laps laps, @Nullable Early early) {
       this(
           seal,
           new Call.Write(
@@ -39,7 +48,8 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
               seal.lines().source(),
               seal.lines().request() != null),
           caller,
-          laps);
+          laps,
+          early);
     }
 
     @Override
@@ -57,6 +67,9 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
       return caller.hasGone();
     }
   }
+
+  /** A parse that began before the catalog had given its rules. */
+  record Early(CollectionSpec spec, CompletableFuture<List<Row>> rows) {}
 
   record Parsed(Request request, List<Row> rows) implements Write.Rows {
     @Override
@@ -85,6 +98,18 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
     this.threads = threads;
   }
 
+  /** Finds out what a large write will need, while its body arrives. */
+  CompletableFuture<BuildRules> prepare(String collection) {
+    courier.prepare(collection);
+    return catalog.ask(new Call.Describe(collection));
+  }
+
+  Early parseEarly(BuildRules likely, WorkerProtocol.Seal seal) {
+    return new Early(
+        likely.spec(),
+        CompletableFuture.supplyAsync(() -> builder.parse(likely, seal.lines().body()), threads));
+  }
+
   @Override
   public void admit(Call.Admit call, Outcome<Call.Admitted> outcome) {
     Outcomes.report(() -> catalog.ask(call), outcome);
@@ -96,7 +121,13 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
         write.bytes() > LIGHT_BYTES,
         () -> {
           write.laps().ended(Stage.RULES);
-          var parsed = new Parsed(write, builder.parse(rules, write.seal().lines().body()));
+          Early early = write.early();
+          var parsed =
+              new Parsed(
+                  write,
+                  early != null && early.spec().equals(rules.spec())
+                      ? Failures.await(early.rows())
+                      : builder.parse(rules, write.seal().lines().body()));
           write.laps().ended(Stage.PARSE);
           return parsed;
         },

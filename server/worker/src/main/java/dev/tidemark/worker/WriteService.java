@@ -12,8 +12,11 @@ import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What query nodes ask of a worker. Large writes have their own lane, so small ones never wait. */
 final class WriteService implements AutoCloseable {
@@ -26,7 +29,9 @@ final class WriteService implements AutoCloseable {
   private final Sealer<SealSteps.Request, SealSteps.Parsed> sealer;
   private final CatalogClient catalog;
   private final ExternalChanges external;
-  private final String id;
+  private final Wire wire;
+  private final SealSteps steps;
+  private final ArrivingBodies bodies;
   private final WorkerMetrics metrics;
   private final WriteLane small;
   private final WriteLane large;
@@ -38,11 +43,12 @@ final class WriteService implements AutoCloseable {
       ChangeBuilder builder,
       WorkerMetrics metrics,
       long heapBytes) {
-    var steps = new SealSteps(wire, catalog, courier, builder, threads.executor());
+    this.steps = new SealSteps(wire, catalog, courier, builder, threads.executor());
     this.sealer = new Sealer<>(steps, steps);
     this.external = new ExternalChanges(catalog, builder, heapBytes / 8);
     this.catalog = catalog;
-    this.id = wire.id();
+    this.wire = wire;
+    this.bodies = new ArrivingBodies(heapBytes / 8, steps::prepare);
     this.metrics = metrics;
     this.small = new WriteLane("seal", MAX_SMALL_WRITES, heapBytes / 4);
     this.large = new WriteLane("large-seal", MAX_LARGE_WRITES, heapBytes - heapBytes / 4);
@@ -56,7 +62,9 @@ final class WriteService implements AutoCloseable {
         .serve(
             WorkerProtocol.STALLED_MS,
             (_, _) -> CompletableFuture.completedFuture(catalog.stalledMs()))
-        .serveWhileWanted(WorkerProtocol.SEAL, this::seal)
+        .serveWhileWanted(WorkerProtocol.SEAL, (caller, seal) -> seal(caller, seal, null))
+        .receive(WorkerProtocol.PART, (caller, part) -> bodies.add(caller, part, wire.nowMs()))
+        .serveWhileWanted(WorkerProtocol.SEAL_PARTS, this::sealParts)
         .serve(WorkerProtocol.SUBMIT, (_, request) -> submit(request));
   }
 
@@ -66,16 +74,28 @@ final class WriteService implements AutoCloseable {
 
   void epochIs(long epoch) {
     sealer.epochIs(epoch);
+    bodies.forgetAbandoned(wire.nowMs());
   }
 
-  private CompletableFuture<WorkerProtocol.Sealed> seal(
+  private CompletableFuture<WorkerProtocol.Sealed> sealParts(
       Requester caller, WorkerProtocol.Seal seal) {
+    ArrivingBodies.Whole body =
+        bodies.take(caller.connection(), Objects.requireNonNull(seal.lines().ahead()).body());
+    boolean known = body.rules().state() == Future.State.SUCCESS;
+    return seal(caller, seal.withBody(body.bytes()), known ? body.rules().resultNow() : null);
+  }
+
+  /** With {@code likely} rules, it is parsed while the catalog is asked whether to build it. */
+  private CompletableFuture<WorkerProtocol.Sealed> seal(
+      Requester caller, WorkerProtocol.Seal seal, @Nullable BuildRules likely) {
     int bytes = seal.lines().body().length;
     var laps = new Laps();
     Supplier<CompletableFuture<Call.Saved>> save =
         () -> {
           laps.ended(Stage.WAIT);
-          var request = new SealSteps.Request(seal, caller, laps);
+          var request =
+              new SealSteps.Request(
+                  seal, caller, laps, likely == null ? null : steps.parseEarly(likely, seal));
           return Outcomes.<Call.Saved>future(outcome -> sealer.seal(request, outcome));
         };
     return timed(
@@ -106,7 +126,7 @@ final class WriteService implements AutoCloseable {
         .whenComplete((_, failure) -> metrics.writeEnded(failure, start))
         .thenApply(
             saved -> {
-              TraceNotes.Held held = laps.saved(id);
+              TraceNotes.Held held = laps.saved(wire.id());
               if (held != null) {
                 metrics.sealed(bytes, held);
               }

@@ -14,6 +14,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
+import dev.tidemark.node.relay.BodyRelay;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.search.ClientSearch;
 import dev.tidemark.node.search.Waiter;
@@ -69,6 +70,11 @@ public final class CellRouter implements HttpService {
                     () -> others.search(home, collection, search.request(), search.waitedMs()),
                     CellProtocol.Searched::home)
                 .thenApply(CellProtocol.Searched::response));
+  }
+
+  @Override
+  public @Nullable BodyRelay relayAhead(String collection, long length) {
+    return local.relayAhead(collection, length);
   }
 
   @Override

@@ -3,9 +3,12 @@ package dev.tidemark.node.http;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.relay.BodyRelay;
+import dev.tidemark.wire.Lines;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A request's body as it arrives, within its limit and the room taken for it. */
 final class Body {
@@ -22,6 +25,7 @@ final class Body {
   private byte[] bytes = EMPTY;
   private int length;
   private Runnable releaseShare = () -> {};
+  private @Nullable BodyRelay relay;
 
   /**
    * Takes room for all that is declared at once, so half-read bodies cannot block each other. A
@@ -42,6 +46,18 @@ final class Body {
     }
     chunk.readBytes(bytes, length, needed - length);
     length = needed;
+    if (relay != null) {
+      relay.arrived(bytes, length);
+    }
+  }
+
+  /** Has a body of declared length passed on as it arrives. */
+  void relayTo(@Nullable BodyRelay worker) {
+    relay = worker;
+  }
+
+  Lines.@Nullable Ahead ahead() {
+    return relay == null ? null : relay.ahead();
   }
 
   private void grow(long needed, long capacity) {

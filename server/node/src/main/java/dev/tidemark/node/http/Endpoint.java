@@ -86,6 +86,10 @@ record Endpoint(
     return access == Access.WRITE && method.equals(HttpMethod.POST);
   }
 
+  boolean takesRows() {
+    return saves() && path.getLast().equals("rows");
+  }
+
   private boolean isVariable(int index) {
     return path.get(index).startsWith("{");
   }

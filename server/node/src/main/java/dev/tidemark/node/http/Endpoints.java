@@ -180,7 +180,12 @@ final class Endpoints {
         request,
         service.write(
             request.collection(),
-            new Lines(request.body(), null, request.source(), request.ageMicros()),
+            new Lines(
+                request.body(),
+                null,
+                request.source(),
+                request.ageMicros(),
+                request.origin().ahead()),
             request.writeArrival()));
   }
 

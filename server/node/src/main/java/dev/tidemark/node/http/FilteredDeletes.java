@@ -53,11 +53,12 @@ final class FilteredDeletes {
             try {
               findLines(request.collection(), delete, lines);
             } catch (CompletionException | TidemarkException e) {
-              var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source, 0);
+              var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source);
               return refuse(request.collection(), any, arrival, Failures.refusal(e));
             }
             var write =
-                new Lines(lines.toByteArray(), Json.write(delete), source, request.ageMicros());
+                new Lines(
+                    lines.toByteArray(), Json.write(delete), source, request.ageMicros(), null);
             return service.write(request.collection(), write, arrival).join();
           } finally {
             room.release(lines.size());

@@ -89,6 +89,9 @@ final class HttpAdmission {
             ? new Body(writes, Limits.MAX_WRITE_BYTES, length)
             : new Body(
                 others, endpoint.access() == Access.OPEN ? 0 : Limits.MAX_REQUEST_BYTES, length);
+    if (endpoint.takesRows() && !HttpUtil.isTransferEncodingChunked(head)) {
+      body.relayTo(service.relayAhead(variables.getFirst(), length));
+    }
     return new Admitted(endpoint, variables, grant, body);
   }
 

@@ -314,7 +314,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 connectedMs,
                 current.readMs,
                 current.startNanos,
-                new ChannelCaller(context.channel(), () -> current.keepAlive = false)),
+                new ChannelCaller(context.channel(), () -> current.keepAlive = false),
+                admitted.body().ahead()),
             waitedMs);
     CompletableFuture<Reply> outcome;
     try {

@@ -7,6 +7,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.node.relay.BodyRelay;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.search.ClientSearch;
 import dev.tidemark.node.search.Waiter;
@@ -27,6 +28,11 @@ public interface HttpService {
 
   /** Answers a search with the JSON that its client gets, so that no relay has to parse it. */
   CompletableFuture<byte[]> search(ClientSearch search);
+
+  /** What takes a write's body while it arrives, if that is worth it. */
+  default @Nullable BodyRelay relayAhead(String collection, long length) {
+    return null;
+  }
 
   /** Has a worker seal a body of JSON Lines, and gives the change's number. */
   CompletableFuture<Long> write(String collection, Lines rows, Arrival arrival);

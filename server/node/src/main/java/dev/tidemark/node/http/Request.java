@@ -7,6 +7,7 @@ import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.wire.Lines;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.UUID;
@@ -28,8 +29,13 @@ record Request(
     byte[] body,
     Origin origin,
     long waitedMs) {
-  /** Where and when it came in, as in {@link Arrival}. */
-  record Origin(long connectedMs, long readMs, long readNanos, ChannelCaller caller) {}
+  /** Where and when it came in, as in {@link Arrival}, and where its body has been sent on to. */
+  record Origin(
+      long connectedMs,
+      long readMs,
+      long readNanos,
+      ChannelCaller caller,
+      Lines.@Nullable Ahead ahead) {}
 
   /** How long ago its head was read. */
   long ageMicros() {

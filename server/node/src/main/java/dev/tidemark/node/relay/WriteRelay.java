@@ -9,18 +9,22 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Lines;
-import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands writes to workers. One goes to a second worker only if the first has failed or is stuck,
@@ -46,11 +50,29 @@ public final class WriteRelay {
   private final Directory directory;
   private final TraceNotebook traces;
   private final Peers workers = new Peers();
+  private final AtomicLong bodies = new AtomicLong();
 
   public WriteRelay(Wire wire, Directory directory, TraceNotebook traces) {
     this.wire = wire;
     this.directory = directory;
     this.traces = traces;
+  }
+
+  /**
+   * Chooses a worker for a large write to one of this cell's collections, once its length is known.
+   */
+  public @Nullable BodyRelay relayAhead(String collection, long length) {
+    if (length <= BodyRelay.PART_BYTES || directory.entries(collection).isEmpty()) {
+      return null;
+    }
+    List<String> responsive =
+        directory.workers().stream().filter(id -> !workers.get(id).avoided(wire.nowMs())).toList();
+    if (responsive.isEmpty()) {
+      return null;
+    }
+    String worker = responsive.get(ThreadLocalRandom.current().nextInt(responsive.size()));
+    return new BodyRelay(
+        wire.bulkConnection(worker), collection, new Lines.Ahead(worker, bodies.incrementAndGet()));
   }
 
   public CompletableFuture<Long> seal(String collection, String key, Lines rows, WriteToken token) {
@@ -59,13 +81,29 @@ public final class WriteRelay {
     int turn =
         rows.body().length <= Sealer.SMALL_BYTES
             ? collection.hashCode()
-            : ThreadLocalRandom.current().nextInt();
+            : rows.ahead() != null
+                ? -directory.workers().indexOf(rows.ahead().worker())
+                : ThreadLocalRandom.current().nextInt();
     return save(
-        WorkerProtocol.SEAL,
-        seal,
+        worker -> send(worker, seal),
         new Received(collection, rows.body().length, rows.receiveMicros()),
         turn,
         HEDGE_MS + rows.body().length / BYTES_PER_MS);
+  }
+
+  private CompletableFuture<WorkerProtocol.Sealed> send(String worker, WorkerProtocol.Seal seal) {
+    if (seal.lines().body().length <= BodyRelay.PART_BYTES) {
+      return wire.call(worker, WorkerProtocol.SEAL, seal, TIMEOUT_MS);
+    }
+    Connection bulk = wire.bulkConnection(worker);
+    Lines.Ahead ahead = seal.lines().ahead();
+    if (ahead == null || !ahead.worker().equals(worker)) {
+      return bulk.call(WorkerProtocol.SEAL, seal, TIMEOUT_MS);
+    }
+    return Outcomes.orElse(
+        bulk.call(WorkerProtocol.SEAL_PARTS, seal.withBody(new byte[0]), TIMEOUT_MS),
+        ErrorCode.BEHIND,
+        () -> bulk.call(WorkerProtocol.SEAL, seal, TIMEOUT_MS));
   }
 
   public CompletableFuture<Long> submit(String collection, Submission change, WriteToken token) {
@@ -80,16 +118,14 @@ public final class WriteRelay {
             change.source());
     long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
     return save(
-        WorkerProtocol.SUBMIT,
-        external,
+        worker -> wire.call(worker, WorkerProtocol.SUBMIT, external, TIMEOUT_MS),
         new Received(collection, 0, 0),
         ThreadLocalRandom.current().nextInt(),
         HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
   }
 
-  private <Q> CompletableFuture<Long> save(
-      Method<Q, WorkerProtocol.Sealed> method,
-      Q request,
+  private CompletableFuture<Long> save(
+      Function<String, CompletableFuture<WorkerProtocol.Sealed>> call,
       Received received,
       int turn,
       long hedgeMs) {
@@ -105,8 +141,7 @@ public final class WriteRelay {
             worker -> {
               long sentAt = TraceNotes.nowMicros();
               return Outcomes.map(
-                  wire.call(worker, method, request, TIMEOUT_MS),
-                  reply -> note(received, firstAt, sentAt, reply));
+                  call.apply(worker), reply -> note(received, firstAt, sentAt, reply));
             },
             new Patience(hedgeMs, BUSY_PATIENCE * hedgeMs),
             ErrorCode::leavesDoubt);

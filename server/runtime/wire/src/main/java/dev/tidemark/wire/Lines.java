@@ -11,17 +11,29 @@ import org.jspecify.annotations.Nullable;
  * @param request what the client sent, if a node worked the lines out from that. Another attempt
  *     may then have other lines, and is still the same write.
  * @param receiveMicros how long the node that it came to took to have them, for the trace
+ * @param ahead where the body has been sent already, if anywhere
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
 public record Lines(
-    byte[] body, byte @Nullable [] request, @Nullable SourcePosition source, long receiveMicros) {
+    byte[] body,
+    byte @Nullable [] request,
+    @Nullable SourcePosition source,
+    long receiveMicros,
+    @Nullable Ahead ahead) {
+  /** Names the {@link WorkerProtocol.Part parts} that a worker has been sent of one body. */
+  public record Ahead(String worker, long body) {}
+
   public Lines(byte[] body, byte @Nullable [] request, @Nullable SourcePosition source) {
-    this(body, request, source, 0);
+    this(body, request, source, 0, null);
   }
 
   /** Lines as the client sent them. */
   public static Lines of(byte[] body) {
     return new Lines(body, null, null);
+  }
+
+  public Lines withBody(byte[] other) {
+    return new Lines(other, request, source, receiveMicros, ahead);
   }
 
   /** What all attempts with one key must have in common. */

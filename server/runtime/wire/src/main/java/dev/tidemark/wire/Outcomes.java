@@ -1,6 +1,8 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.core.write.Outcome;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -20,6 +22,31 @@ public final class Outcomes {
   /** Like {@code thenApply}, but whoever fails the result has failed {@code call} too. */
   public static <T, R> CompletableFuture<R> map(CompletableFuture<T> call, Function<T, R> mapping) {
     CompletableFuture<R> result = call.thenApply(mapping);
+    failTogether(result, call);
+    return result;
+  }
+
+  /**
+   * Makes a second call if the first is refused with {@code code}. Either fails with the result.
+   */
+  public static <T> CompletableFuture<T> orElse(
+      CompletableFuture<T> call, ErrorCode code, Supplier<CompletableFuture<T>> second) {
+    var result = new CompletableFuture<T>();
+    var outcome = new Outcome<T>(result::complete, result::completeExceptionally);
+    Consumer<TidemarkException> refused =
+        why -> {
+          if (why.code() == code) {
+            report(() -> failTogether(result, second.get()), outcome);
+          } else {
+            result.completeExceptionally(why);
+          }
+        };
+    report(() -> failTogether(result, call), new Outcome<>(outcome.done(), refused));
+    return result;
+  }
+
+  private static <T> CompletableFuture<T> failTogether(
+      CompletableFuture<?> result, CompletableFuture<T> call) {
     var _ =
         result.whenComplete(
             (_, failure) -> {
@@ -27,7 +54,7 @@ public final class Outcomes {
                 call.completeExceptionally(failure);
               }
             });
-    return result;
+    return call;
   }
 
   /** Gives the core the result of a step, whether it throws or fails. */

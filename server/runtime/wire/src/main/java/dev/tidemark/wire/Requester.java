@@ -16,7 +16,7 @@ public final class Requester {
     this.connection = connection;
   }
 
-  Connection connection() {
+  public Connection connection() {
     return connection;
   }
 

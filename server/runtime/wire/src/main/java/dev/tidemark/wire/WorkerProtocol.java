@@ -12,6 +12,16 @@ public final class WorkerProtocol {
   public static final Method<Seal, Sealed> SEAL =
       new Method<>(20, WriteCodecs.SEAL, WriteCodecs.SEALED).asWatched();
 
+  /** A large body goes to its worker while it still arrives at the node. */
+  public static final Topic<Part> PART = Topic.cbor(23, Part.class);
+
+  /**
+   * Like {@link #SEAL}, with an empty body in place of the one that this connection has sent {@link
+   * Lines#ahead}. A worker that has not kept all of that refuses with BEHIND, and does nothing.
+   */
+  public static final Method<Seal, Sealed> SEAL_PARTS =
+      Method.cbor(24, Seal.class, Sealed.class).asWatched();
+
   /** Verifies the objects that a user's pipeline built, and submits its change. */
   public static final Method<External, Sealed> SUBMIT =
       Method.cbor(21, External.class, Sealed.class).asWatched();
@@ -28,7 +38,15 @@ public final class WorkerProtocol {
    * @param key makes a repeat, to any worker, the same change. A node that retries a request that
    *     came without one must make one up first.
    */
-  public record Seal(String collection, String key, WriteToken token, Lines lines) {}
+  public record Seal(String collection, String key, WriteToken token, Lines lines) {
+    public Seal withBody(byte[] body) {
+      return new Seal(collection, key, token, lines.withBody(body));
+    }
+  }
+
+  /** The bytes from {@code offset} on, of a body that has {@code length} in all. */
+  @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
+  public record Part(String collection, long body, int length, int offset, byte[] bytes) {}
 
   /**
    * A change whose objects are already in the store.
