@@ -1,14 +1,17 @@
 package dev.tidemark.node.http;
 
+import dev.tidemark.api.Json;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.relay.BodyRelay;
 import dev.tidemark.wire.Lines;
 import io.netty.buffer.ByteBuf;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** A request's body as it arrives, within its limit and the room taken for it. */
 final class Body {
@@ -94,10 +97,22 @@ final class Body {
     return taken;
   }
 
-  /** Whether some ASCII is in it, if it is small enough for that to cost next to nothing. */
-  boolean mentions(String text) {
-    return length <= OVERHEAD
-        && new String(bytes, 0, length, StandardCharsets.ISO_8859_1).contains(text);
+  /** Whether a search asks for a change, if it is small enough to skim for next to nothing. */
+  boolean hasMinChange() {
+    if (length > OVERHEAD) {
+      return false;
+    }
+    try (JsonParser json = Json.MAPPER.createParser(bytes, 0, length)) {
+      json.nextToken();
+      for (String key; (key = json.nextName()) != null; json.skipChildren()) {
+        if (json.nextToken() == JsonToken.VALUE_NUMBER_INT && key.equals("min_change")) {
+          return json.getLongValue() > 0;
+        }
+      }
+      return false;
+    } catch (JacksonException _) {
+      return false; // It is refused when its turn comes.
+    }
   }
 
   /** Counts a write against its collection's share, until {@link #release}, if there is any. */

@@ -279,7 +279,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new Waiter() {
           @Override
           public boolean followsWrite() {
-            return admitted.body().mentions("\"min_change\"");
+            return admitted.body().hasMinChange();
           }
 
           @Override

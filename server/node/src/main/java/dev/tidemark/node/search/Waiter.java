@@ -14,7 +14,7 @@ import java.util.function.LongFunction;
  * collections, and whatever it then points to is promoted after it, dead or alive.
  */
 public interface Waiter {
-  /** Whether it seems to have a {@code min_change}. That only decides where it waits. */
+  /** Whether it has a {@code min_change}. That only decides where it waits. */
   boolean followsWrite();
 
   void start(long waitedMs);

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 /** Measures another JVM's heap. */
 final class Heaps {
   /** The serial collector has one such line for each generation. */
-  private static final Pattern USED = Pattern.compile("(?:total|committed) \\d+K, used (\\d+)K");
+  private static final Pattern USED =
+      Pattern.compile("(?:(?:total|committed) \\d+K,|ZHeap) +used (\\d+)([KM])");
 
   private Heaps() {}
 
@@ -40,7 +41,7 @@ final class Heaps {
   static long bytesIn(String reply) {
     return USED.matcher(reply)
         .results()
-        .map(used -> Long.parseLong(used.group(1)) << 10)
+        .map(used -> Long.parseLong(used.group(1)) << (used.group(2).equals("K") ? 10 : 20))
         .reduce(Long::sum)
         .orElseThrow(() -> new IllegalStateException("jcmd did not describe a heap: " + reply));
   }

@@ -74,7 +74,8 @@ public final class ProcessWatch {
         1,
         now.minus(before).toNanos() / 1e9,
         resident,
-        bytesOf(status, "RssAnon:"),
+        // ZGC keeps its heap in shared memory.
+        bytesOf(status, "RssAnon:") + bytesOf(status, "RssShmem:"),
         maps.size(),
         mapped,
         resident,

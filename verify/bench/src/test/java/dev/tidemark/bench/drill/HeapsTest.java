@@ -17,6 +17,8 @@ class HeapsTest {
     String g1 = "garbage-first heap   total reserved 1048576K, committed 65536K, used 20000K";
     assertThat(Heaps.bytesIn(serial)).isEqualTo(14_525 << 10);
     assertThat(Heaps.bytesIn(g1)).isEqualTo(20_000 << 10);
+    assertThat(Heaps.bytesIn("ZHeap            used 26M, capacity 64M, max capacity 1024M"))
+        .isEqualTo(26 << 20);
   }
 
   @Test
