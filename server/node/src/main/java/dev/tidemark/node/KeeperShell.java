@@ -181,6 +181,11 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   }
 
   @Override
+  public void probe(StoredObject object) {
+    var _ = loader.isMissing(object).thenAccept(gone -> post(() -> keeper.probed(object, gone)));
+  }
+
+  @Override
   public void cancel(Load load) {
     loader.cancel(load);
   }

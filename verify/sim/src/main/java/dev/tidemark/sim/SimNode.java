@@ -147,6 +147,11 @@ final class SimNode extends Peer {
       }
     }
 
+    @Override
+    public void probe(StoredObject object) {
+      after(sim.store.firstByteMs(), () -> keeper.probed(object, !sim.store.has(object)));
+    }
+
     private void fetch(Load load) {
       if (sim.dice.chance(sim.store.errors)) {
         fail(load, sim.dice.chance(0.05)); // Bad bytes twice in a row look like a loss.

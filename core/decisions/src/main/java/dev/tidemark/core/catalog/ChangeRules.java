@@ -25,13 +25,12 @@ public final class ChangeRules {
   /** Throws a {@link TidemarkException} that says why, if the change is not valid now. */
   public static void check(Catalog catalog, CollectionState state, Change change) {
     Waiting.Seal opening = state.opening();
-    if (opening != null
-        && change instanceof Change.Swap swap
-        && state.next() == null
-        && opening.segments().stream().anyMatch(segment -> segment.id() == swap.segment())) {
+    if (change instanceof Change.Swap swap
+        && !state.spec().opaque()
+        && state.mendable(swap.segment()).isPresent()) {
       checkFile(catalog, state.spec(), swap.index().object());
       checkSettings(state.newestSpec(), swap.index());
-      return; // It mends an edition that cannot be loaded for a lost index.
+      return; // It mends a seal that cannot be loaded for a lost index.
     }
     if (change instanceof Change.Fold fold
         && !fold.outputs().isEmpty()
@@ -74,20 +73,20 @@ public final class ChangeRules {
     check(catalog, without, change);
   }
 
-  /** Whether both replace the same rows, or the same index. */
-  public static boolean collide(Change change, Waiting earlier) {
+  /** Whether a change replaces all the rows, or the index, that an earlier one does. */
+  public static boolean replacesAllOf(Change change, Waiting earlier) {
     if (change instanceof Change.Swap swap && earlier instanceof Waiting.Swap other) {
       return other.segment() == swap.segment()
           && other.index().field().equals(swap.index().field());
     }
     return change instanceof Change.Compact compact
         && earlier instanceof Waiting.Compaction other
-        && compact.inputs().stream().anyMatch(input -> isAmong(input, other.inputs()));
+        && other.inputs().stream().allMatch(input -> isAmong(input, compact.inputs()));
   }
 
   private static boolean isAmong(Change.Input input, List<Change.Input> others) {
     return others.stream()
-        .anyMatch(it -> it.segment() == input.segment() && it.shards().intersects(input.shards()));
+        .anyMatch(it -> it.segment() == input.segment() && it.shards().containsAll(input.shards()));
   }
 
   /** For each segment of current, the shards that a waiting compaction has taken from it. */
@@ -241,7 +240,7 @@ public final class ChangeRules {
       throw conflict("segment " + swap.segment() + " is not in current");
     }
     for (Waiting change : state.waiting()) {
-      if (collide(swap, change)) {
+      if (replacesAllOf(swap, change)) {
         throw conflict("that index of segment " + swap.segment() + " is being replaced already");
       }
     }

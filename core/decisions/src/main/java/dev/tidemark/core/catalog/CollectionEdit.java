@@ -110,7 +110,7 @@ final class CollectionEdit {
             new Waiting.Compaction(
                 number, compact.inputs(), admit(compact.outputs(), origin), external));
       }
-      case Change.Swap swap when current.piece(swap.segment()).isEmpty() -> mendEdition(swap);
+      case Change.Swap swap when current.piece(swap.segment()).isEmpty() -> mend(swap);
       case Change.Swap swap -> {
         ShardSet shards = current.piece(swap.segment()).orElseThrow().shards();
         waiting.add(new Waiting.Swap(number, swap.segment(), shards, swap.index()));
@@ -120,13 +120,19 @@ final class CollectionEdit {
     return number;
   }
 
-  private void mendEdition(Change.Swap swap) {
-    var edition = (Waiting.Seal) waiting.getFirst();
-    List<Segment> mended =
-        edition.segments().stream()
-            .map(each -> each.id() == swap.segment() ? each.with(swap.index()) : each)
-            .toList();
-    waiting.set(0, new Waiting.Seal(edition.number(), mended, edition.transfer()));
+  /** Gives a waiting seal another index in place of one that is lost. */
+  private void mend(Change.Swap swap) {
+    waiting.replaceAll(
+        change ->
+            change instanceof Waiting.Seal seal
+                    && seal.segments().stream().anyMatch(each -> each.id() == swap.segment())
+                ? new Waiting.Seal(
+                    seal.number(),
+                    seal.segments().stream()
+                        .map(each -> each.id() == swap.segment() ? each.with(swap.index()) : each)
+                        .toList(),
+                    seal.transfer())
+                : change);
   }
 
   private void sealed() {

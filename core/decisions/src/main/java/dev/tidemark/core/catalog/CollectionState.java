@@ -120,6 +120,14 @@ public record CollectionState(
     return next == null ? current : next.version();
   }
 
+  /** The seal behind next that has this segment, if nodes are to load it as it is. */
+  public Optional<Waiting.Seal> mendable(long segment) {
+    return sealsBehindNext().stream()
+        .filter(seal -> !seal.needsConverting())
+        .filter(seal -> seal.segments().stream().anyMatch(each -> each.id() == segment))
+        .findFirst();
+  }
+
   public boolean inNext(Waiting change) {
     return next != null && next.changes().contains(change.number());
   }

@@ -33,6 +33,7 @@ final class ResidentLedger {
   private final Account total = new Account(() -> {});
   private final Lanes lanes = new Lanes();
   private final Stalls stalls = new Stalls();
+  private final Probes probes = new Probes();
 
   /** The objects that time matters to: loads under way, and whatever has failed. */
   private final Set<Resident> watched = new LinkedHashSet<>();
@@ -191,6 +192,24 @@ final class ResidentLedger {
       lanes.all.forEach(lane -> lane.noteSpeed(nowMs));
     }
     startLoads();
+    Resident doubtful = probes.next(nowMs);
+    if (doubtful != null) {
+      io.probe(doubtful.object);
+    }
+  }
+
+  /** A file that is missing is looked for again, so that its return is noticed too. */
+  void probed(StoredObject object, boolean missing) {
+    probes.ended();
+    Resident resident = residents.get(object);
+    if (resident != null && resident.state == State.QUEUED && resident.failures == 0) {
+      setTrouble(
+          resident,
+          missing ? new ReplicaReport.Trouble(object, true, "is not in the store") : null);
+      if (missing) {
+        probes.queued(resident, nowMs);
+      }
+    }
   }
 
   void startLoads() {
@@ -285,6 +304,7 @@ final class ResidentLedger {
     }
     if (from == State.QUEUED) {
       lanes.remove(resident);
+      probes.left(resident);
     }
     if (from.charged() && !to.charged()) {
       refund(resident.object.charge());
@@ -300,6 +320,7 @@ final class ResidentLedger {
     }
     if (to == State.QUEUED) {
       lanes.add(resident);
+      probes.queued(resident, nowMs);
     } else if (to == State.GONE) {
       residents.remove(resident.object);
     }

@@ -41,6 +41,9 @@ public final class ViewKeeper<S> {
     /** Starts a load, which must end in one call of {@link #loaded} or {@link #loadFailed}. */
     void load(Load load);
 
+    /** Asks the store whether it has an object, which must end in one call of {@link #probed}. */
+    void probe(StoredObject object);
+
     /** Has a load end soon, in either way. */
     void cancel(Load load);
 
@@ -186,6 +189,11 @@ public final class ViewKeeper<S> {
   /** A load failed or was cancelled. It is {@code lost} if missing or corrupt in the store. */
   public void loadFailed(Load load, boolean lost, String detail) {
     ledger.loadFailed(load, lost, detail);
+  }
+
+  /** A store that does not answer is not missing anything. */
+  public void probed(StoredObject object, boolean missing) {
+    ledger.probed(object, missing);
   }
 
   public void freed(StoredObject object) {

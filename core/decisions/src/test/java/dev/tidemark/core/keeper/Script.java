@@ -41,6 +41,7 @@ final class Script implements ViewKeeper.Io<String> {
   final QueryRouter entry = new QueryRouter("n1", INCARNATION, new NoCoordinator(), 0);
   final ViewKeeper<String> keeper;
   final Map<String, Load> loads = new LinkedHashMap<>();
+  final ArrayDeque<StoredObject> probes = new ArrayDeque<>();
   final List<FromPeer> sent = new ArrayList<>();
   private final List<String> decisions = new ArrayList<>();
   private final ArrayDeque<PinnedSnapshot<String>> opening = new ArrayDeque<>();
@@ -270,6 +271,11 @@ final class Script implements ViewKeeper.Io<String> {
   public void load(Load load) {
     loads.put(load.object().file(), load);
     decisions.add("load " + load.object().file());
+  }
+
+  @Override
+  public void probe(StoredObject object) {
+    probes.add(object);
   }
 
   @Override

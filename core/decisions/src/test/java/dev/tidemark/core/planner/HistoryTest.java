@@ -79,8 +79,10 @@ class HistoryTest {
   }
 
   @Test
-  void aPipelineCanReplaceAChangeWhoseFileIsLost() {
+  void aPipelineCanReplaceAChangeOnlyOnceItIsBlockedForALostFile() {
     compact(true, true);
+    assertThatThrownBy(() -> compact(true, false)).hasMessageContaining("is being replaced");
+    rig.pass(3_000);
     Content second = compact(true, false);
     assertThat(served("shop")).containsExactly(second);
     assertThat(rig.state("shop").waiting()).isEmpty();

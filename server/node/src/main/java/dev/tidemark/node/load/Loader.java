@@ -1,6 +1,7 @@
 package dev.tidemark.node.load;
 
 import dev.tidemark.core.keeper.Load;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
@@ -292,6 +293,20 @@ public final class Loader implements AutoCloseable {
   /** Says how much of the budget is free, which is all that deliveries may use. */
   public void trimDeliveries(long freeBytes, long nowMs) {
     deliveries.trim(freeBytes, nowMs, chores);
+  }
+
+  /** Whether the store says that it lacks an object. */
+  public CompletableFuture<Boolean> isMissing(StoredObject object) {
+    var probe = new Download<>(() -> store.isMissing(object), _ -> {});
+    return probe
+        .start(loads)
+        .copy()
+        .orTimeout(Timing.STALL_MS, TimeUnit.MILLISECONDS)
+        .exceptionally(
+            _ -> {
+              probe.cancel();
+              return false;
+            });
   }
 
   public void cancel(Load load) {

@@ -218,7 +218,16 @@ public final class ObjectStore implements Closeable {
 
   /** Whether the object has been put back, which is cheaper to tell than to read it. */
   public boolean isRestored(StoredObject object) throws IOException {
-    Optional<InputStream> first = backend.open(restoredKey(object), 0, 1);
+    return hasByte(restoredKey(object), 0);
+  }
+
+  /** Whether neither the object's file nor a copy that was put back exists. */
+  public boolean isMissing(StoredObject object) throws IOException {
+    return !hasByte(checked(object), object.offset()) && !isRestored(object);
+  }
+
+  private boolean hasByte(String key, long offset) throws IOException {
+    Optional<InputStream> first = backend.open(key, offset, 1);
     if (first.isPresent()) {
       first.get().close();
     }

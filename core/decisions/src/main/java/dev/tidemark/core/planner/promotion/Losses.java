@@ -12,8 +12,11 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -105,14 +108,18 @@ public final class Losses {
   }
 
   /**
-   * The waiting replacements that a pipeline's new change takes the place of: those of the same
-   * input, whose files are lost. Otherwise nothing could ever replace that input again.
+   * The waiting replacements that a pipeline's new change takes the place of: those whose whole
+   * input it has, and that are blocked for a lost file. Nothing could ever replace that input
+   * otherwise. One node's bad reads must not be enough, or two changes that race are both
+   * acknowledged and one is gone (HistoryTest).
    */
   public List<Waiting> supersededBy(Change fresh) {
     return lost.isEmpty()
         ? List.of()
         : collection.state().waiting().stream()
-            .filter(change -> ChangeRules.collide(fresh, change) && lacksAnObject(change))
+            .filter(change -> ChangeRules.replacesAllOf(fresh, change))
+            .filter(change -> change.objects().stream().anyMatch(this::isGone))
+            .filter(change -> stallsShard(change::objectsFor))
             .toList();
   }
 
@@ -249,6 +256,27 @@ public final class Losses {
     return toRestore.isEmpty()
         ? List.of()
         : Objects.requireNonNullElse(toRestore.remove(replica), List.of());
+  }
+
+  /** An index to build again, for a segment that no version has yet. */
+  public record Mend(Segment segment, String field) {}
+
+  /** The lost indexes of the seals behind next. Each is built from its own segment's rows alone. */
+  public List<Mend> toMend() {
+    var mends = new ArrayList<Mend>();
+    if (lost.isEmpty() || collection.state().spec().opaque()) {
+      return mends;
+    }
+    for (Waiting.Seal seal : collection.backlog().seals()) {
+      for (Segment segment : seal.needsConverting() ? List.<Segment>of() : seal.segments()) {
+        for (Index index : segment.content().indexes()) {
+          if (isGone(index.object())) {
+            mends.add(new Mend(segment, index.field()));
+          }
+        }
+      }
+    }
+    return mends;
   }
 
   /** The objects that the store has lost, and since when. */
