@@ -12,13 +12,23 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** This member's copy of the committed catalog. */
 final class CatalogReplica implements Replica {
+  @SuppressWarnings("ArrayRecordComponent") // Its bytes are compared by hand.
+  private record Encoded(LogEntry entry, byte[] bytes) {}
+
   private final Consumer<Cells> announce;
+
+  /** The entries that this member has appended and not yet applied, which need no decoding. */
+  private final Queue<Encoded> own = new ConcurrentLinkedQueue<>();
+
   private Catalog catalog = new Catalog();
   private final AtomicLong restores = new AtomicLong();
   private Optional<Cells> announced = Optional.empty();
@@ -28,9 +38,25 @@ final class CatalogReplica implements Replica {
     this.announce = announce;
   }
 
+  /** Encodes an entry that this member is about to append. */
+  byte[] encode(LogEntry entry) {
+    byte[] bytes = Format.encode(entry);
+    own.add(new Encoded(entry, bytes));
+    return bytes;
+  }
+
+  private LogEntry decode(byte[] bytes) {
+    Encoded next = own.poll();
+    if (next != null && Arrays.equals(next.bytes(), bytes)) {
+      return next.entry();
+    }
+    own.clear();
+    return Format.decode(bytes, LogEntry.class);
+  }
+
   @Override
   public boolean apply(byte[] entry) {
-    LogEntry decoded = Format.decode(entry, LogEntry.class);
+    LogEntry decoded = decode(entry);
     synchronized (this) {
       boolean accepted = apply(decoded, Format.of(entry));
       announceCells();

@@ -286,7 +286,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public CompletableFuture<Boolean> append(Batch batch) {
       long started = System.nanoTime();
-      CompletableFuture<Boolean> accepted = log.append(Format.encode(new LogEntry.Planned(batch)));
+      CompletableFuture<Boolean> accepted = log.append(replica.encode(new LogEntry.Planned(batch)));
       tracer.appended(batch, accepted);
       var _ =
           accepted.whenComplete(

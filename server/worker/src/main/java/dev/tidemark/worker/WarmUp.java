@@ -16,7 +16,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.WriteToken;
-import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.WorkerProtocol;
 import java.util.List;
@@ -42,24 +42,25 @@ final class WarmUp {
             Field.of("price", FieldType.DOUBLE),
             new Field("shape", FieldType.VECTOR, 2));
     CollectionSpec spec = CreateRequest.of(1, 1, fields).toSpec("warm-up");
-    var rules = Cbor.read(Cbor.write(new BuildRules(spec, 0, Long.MAX_VALUE, 0)), BuildRules.class);
-    byte[] body =
-        Cbor.read(
-                Cbor.write(
-                    new WorkerProtocol.Seal(
-                        spec.name(), "", WriteToken.FIRST, Lines.of(ROWS.getBytes(UTF_8)))),
-                WorkerProtocol.Seal.class)
-            .lines()
-            .body();
+    BuildRules rules = sent(new BuildRules(spec, 0, Long.MAX_VALUE, 0), BuildRules.class);
+    var seal =
+        new WorkerProtocol.Seal(spec.name(), "", WriteToken.FIRST, Lines.of(ROWS.getBytes(UTF_8)));
+    byte[] body = sent(seal, WorkerProtocol.Seal.class).lines().body();
     List<BuiltSegment> built =
         new SegmentBuilder(Engine.configured(), rules).seal(new RowParser(spec).parseLines(body));
     var change = new Change.Seal(SegmentFile.of("", built).contents());
-    Cbor.write(
+    sent(
         new Call.Submit(
             spec.name(),
             0,
             List.of(new Call.Write("", Sha256.first64Bits(body), WriteToken.FIRST)),
             change,
-            false));
+            false),
+        Call.class);
+  }
+
+  private static <T> T sent(T value, Class<? super T> type) {
+    Codec<T> codec = Codec.positional(type);
+    return codec.fromBytes(codec.toBytes(value));
   }
 }

@@ -1,12 +1,19 @@
 package dev.tidemark.coordinator.group;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidemark.wire.Codec;
 import java.util.List;
 import java.util.Set;
 
 /** What members, and an operator's commands, ask of a member. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
 public sealed interface GroupRequest {
+  static GroupRequest decode(byte[] bytes) {
+    return Codec.positional(GroupRequest.class).fromBytes(bytes);
+  }
+
+  default byte[] encode() {
+    return Codec.positional(GroupRequest.class).toBytes(this);
+  }
+
   /**
    * Asks for the member's {@link MemberStatus}, once it has merged {@code roster} into its own.
    *

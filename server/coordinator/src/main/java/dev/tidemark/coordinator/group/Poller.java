@@ -52,7 +52,7 @@ public final class Poller {
 
   static Map<String, MemberStatus> poll(
       Network network, List<String> addresses, GroupRequest.Poll poll) {
-    byte[] request = Format.encode(poll);
+    byte[] request = poll.encode();
     List<CompletableFuture<Optional<MemberStatus>>> answers = new ArrayList<>();
     for (String address : addresses) {
       answers.add(

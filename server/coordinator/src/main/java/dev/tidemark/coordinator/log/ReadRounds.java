@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
@@ -112,7 +111,7 @@ final class ReadRounds {
   }
 
   private void ask(Asked member, long term, long through) {
-    byte[] request = Format.encode(new GroupRequest.Confirm(roster.self(), term));
+    byte[] request = new GroupRequest.Confirm(roster.self(), term).encode();
     Runnable answered =
         () -> {
           member.busy = false;

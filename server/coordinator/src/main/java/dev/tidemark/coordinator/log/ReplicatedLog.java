@@ -195,7 +195,7 @@ public final class ReplicatedLog implements Closeable {
   /** Answers {@link Network#METHOD}, on an event loop. */
   public CompletableFuture<byte[]> serve(byte[] request) {
     try {
-      return switch (Format.decode(request, GroupRequest.class)) {
+      return switch (GroupRequest.decode(request)) {
         case GroupRequest.Raft raft -> receiver.receive(raft);
         case GroupRequest.Confirm confirm -> receiver.confirm(confirm);
         case GroupRequest.Poll poll -> blocking.run(() -> answer(poll));

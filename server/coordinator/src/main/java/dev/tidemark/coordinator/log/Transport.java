@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.log;
 
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
@@ -173,7 +172,7 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private CompletableFuture<byte[]> send(
       RaftRpcRequestProto header, GroupRequest.Kind kind, MessageLite request, long timeoutMs) {
     Member to = roster.seat(header.getReplyId().toStringUtf8());
-    byte[] bytes = Format.encode(new GroupRequest.Raft(roster.self(), kind, request.toByteArray()));
+    byte[] bytes = new GroupRequest.Raft(roster.self(), kind, request.toByteArray()).encode();
     return network.ask(to.address(), bytes, timeoutMs);
   }
 

@@ -2,7 +2,6 @@ package dev.tidemark.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
@@ -84,7 +83,7 @@ class ReadRoundsTest {
     try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
       String old = group.leader();
       long oldTerm = group.get(old).log.leadingTerm();
-      byte[] heartbeat = Format.encode(new GroupRequest.Confirm(group.members.get(old), oldTerm));
+      byte[] heartbeat = new GroupRequest.Confirm(group.members.get(old), oldTerm).encode();
       String forgetful = group.others(old).getFirst();
       group.stop(forgetful);
       group.saveDisk(forgetful);

@@ -7,12 +7,15 @@ import dev.tidemark.core.protocol.ToPeer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** How the core protocol travels. A call's reply is the CBOR of its {@link Call#replyType}. */
+/**
+ * How the core protocol travels. A call's reply is a {@link Positional} value of its {@link
+ * Call#replyType}.
+ */
 final class CoordinatorProtocol {
-  static final Topic<ToPeer> TO_PEER = Topic.cbor(1, ToPeer.class);
-  static final Topic<FromPeer> FROM_PEER = Topic.cbor(2, FromPeer.class);
+  static final Topic<ToPeer> TO_PEER = Topic.positional(1, ToPeer.class);
+  static final Topic<FromPeer> FROM_PEER = Topic.positional(2, FromPeer.class);
   static final Method<Call<?>, byte[]> CALL =
-      new Method<Call<?>, byte[]>(3, Codec.cbor(Call.class), Codec.BYTES).asWatched();
+      new Method<Call<?>, byte[]>(3, Codec.positional(Call.class), Codec.BYTES).asWatched();
 
   static final Topic<Members> MEMBERS = Topic.cbor(4, Members.class);
 

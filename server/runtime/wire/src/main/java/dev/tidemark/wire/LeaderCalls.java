@@ -138,7 +138,7 @@ final class LeaderCalls {
       latest = known.call(CoordinatorProtocol.CALL, call, timeoutMs);
       var _ =
           latest
-              .thenApply(reply -> Cbor.read(reply, call.replyType()))
+              .thenApply(reply -> Codec.<R>positional(call.replyType()).fromBytes(reply))
               .whenComplete(
                   (reply, failure) -> {
                     if (failure != null) {

@@ -70,16 +70,16 @@ public final class PeerServer {
                 events.received(from.peer(), message);
               }
             })
-        .serve(
-            CoordinatorProtocol.CALL,
-            (from, call) -> call(from, call).thenApplyAsync(Cbor::write, from.eventLoop()));
+        .serve(CoordinatorProtocol.CALL, this::call);
   }
 
-  private CompletableFuture<?> call(Connection from, Call<?> call) {
+  private <R> CompletableFuture<byte[]> call(Connection from, Call<R> call) {
     if (!seats.isSeated(from)) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, taken(from));
     }
-    return events.call(call);
+    return events
+        .call(call)
+        .thenApplyAsync(Codec.<R>positional(call.replyType())::toBytes, from.eventLoop());
   }
 
   /** Completes if the peer answers, which it does only to its own cluster. */

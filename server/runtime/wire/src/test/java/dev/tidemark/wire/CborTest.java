@@ -1,6 +1,7 @@
 package dev.tidemark.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -42,16 +43,19 @@ class CborTest {
   }
 
   @Test
-  void aWriteAndItsReplySurviveTheirOwnCodecs() {
+  void aWriteAndItsReplySurvive() {
     var source = new SourcePosition("feed", 7, 3L);
     for (Lines lines :
         List.of(Lines.of(new byte[0]), new Lines(new byte[2], new byte[1], source))) {
       assertSurvives(
-          new WorkerProtocol.Seal("shop", "clé", new WriteToken(1, 2), lines), WriteCodecs.SEAL);
+          new WorkerProtocol.Seal("shop", "clé", new WriteToken(1, 2), lines),
+          WorkerProtocol.SEAL.request());
     }
     var held = new TraceNotes.Held("w1", List.of(new TraceNotes.Lap(Stage.BUILD, 7)), 9);
-    assertSurvives(new WorkerProtocol.Sealed(new Call.Saved(5, true), null), WriteCodecs.SEALED);
-    assertSurvives(new WorkerProtocol.Sealed(new Call.Saved(5, false), held), WriteCodecs.SEALED);
+    assertSurvives(
+        new WorkerProtocol.Sealed(new Call.Saved(5, true), null), WorkerProtocol.SEAL.reply());
+    assertSurvives(
+        new WorkerProtocol.Sealed(new Call.Saved(5, false), held), WorkerProtocol.SEAL.reply());
   }
 
   private static <T> void assertSurvives(T value, Codec<T> codec) {
@@ -75,11 +79,22 @@ class CborTest {
   }
 
   @Test
+  void aPositionalRecordOfAnotherShapeIsRefused() {
+    byte[] sent = Codec.positional(New.class).toBytes(new New(1, 2));
+    assertThatThrownBy(() -> Codec.positional(Old.class).fromBytes(sent))
+        .hasMessageContaining("another release");
+  }
+
+  @Test
   void derivedGettersAreNotWritten() {
     assertThat(Cbor.read(Cbor.write(new Old(10)), Object.class)).isEqualTo(Map.of("a", 10));
   }
 
   private static void assertSurvives(Object value, Class<?> type) {
     assertThat((Object) Cbor.read(Cbor.write(value), type)).isEqualTo(value);
+    ByteBuf bytes = Unpooled.buffer();
+    Positional.write(type, value, bytes);
+    assertThat(Positional.read(type, bytes)).isEqualTo(value);
+    assertThat(bytes.isReadable()).isFalse();
   }
 }

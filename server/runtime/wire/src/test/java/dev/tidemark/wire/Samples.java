@@ -48,7 +48,7 @@ final class Samples {
       case "String" -> "é" + n;
       case "long", "Long" -> (Object) ((1L << 40) + n);
       case "int", "Integer" -> (Object) n;
-      case "double", "java.lang.Double" -> (Object) (n + 0.1);
+      case "double", "Double" -> (Object) (n + 0.1);
       case "boolean" -> true;
       case "Object" -> Map.of("any", List.of(n, "JSON"));
       case "byte[]" -> new byte[] {(byte) n};
