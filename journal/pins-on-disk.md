@@ -31,3 +31,14 @@ A replica keeps those of the last version that it opened, even once that is clos
 A `query` of a keyword builds an index of its values. For two million product names that took seconds and hundreds of MiB, on every thread that asked.
 
 Charging it to the budget would not have mended the timeouts. Building it when a segment is loaded would tax every collection that has only keywords and is never queried so. So there is a limit of 32 MiB of values, judged for the whole collection so that every copy says the same, and under it the indexes share 48 MiB of the allowance and are built one at a time.
+
+## Floods of large searches
+
+Two hundred clients that asked for 8 MB pages or facets of 240,000 values took a node past its allowance of 650 MiB. The guess was Netty's direct buffers, but native memory tracking showed those under 40 MiB, and the live heap near 100. The rest was garbage in the old generation, made while `HeapLimit` rested between collections.
+
+Collecting without a rest would pause every other search for much of the time. So the few threads that run large searches wait for the collection instead. On a shared machine of 32 cores, two runs each:
+
+| | the larger node's peak, MiB | large answers in 16 s |
+| --- | --- | --- |
+| before | 650, 662 | 151, 267 |
+| large searches wait | 543, 575 | 186, 171 |

@@ -4,6 +4,7 @@ import java.lang.ref.PhantomReference;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,6 +38,7 @@ public final class HeapLimit {
   private final Heap heap;
   private final long allowedBytes;
   private final LongSupplier chargedBytes;
+  private volatile long collectedToBytes;
   private Duration lastPause = Duration.ZERO;
   private Duration rested = Duration.ZERO;
 
@@ -49,6 +51,7 @@ public final class HeapLimit {
   /** Watches this JVM until it exits. It must run nothing but {@code node}. */
   public static void enforce(NodeProcess node) {
     var limit = new HeapLimit(new OwnHeap(), node::chargedHeapBytes);
+    node.beforeLargeSearches(limit::awaitRoom);
     Thread.ofPlatform().name("heap-limit").daemon().start(limit::run);
   }
 
@@ -83,6 +86,21 @@ public final class HeapLimit {
     return heap.committedBytes() - allowedBytes - chargedBytes.getAsLong();
   }
 
+  /**
+   * Whether large searches must wait for the next collection. Each leaves tens of MiB in the old
+   * generation, so a flood of them took a node 300 MiB past its limit within one rest. A heap that
+   * a collection could not shrink holds nobody up ({@code HeapLimitTest}).
+   */
+  boolean isOverdue() {
+    return excessBytes() > GROWTH_BYTES && heap.committedBytes() > collectedToBytes + GROWTH_BYTES;
+  }
+
+  private void awaitRoom() {
+    while (isOverdue()) {
+      LockSupport.parkNanos(POLL.toNanos() / 10);
+    }
+  }
+
   /** Collects if need be. It is called after each {@link #POLL}. */
   void check() {
     rested = rested.plus(POLL);
@@ -90,6 +108,7 @@ public final class HeapLimit {
     int rest = excess > GROWTH_BYTES ? URGENT_REST_PER_PAUSE : REST_PER_PAUSE;
     if (excess > 0 && rested.compareTo(lastPause.multipliedBy(rest)) > 0) {
       lastPause = heap.collect();
+      collectedToBytes = heap.committedBytes();
       rested = Duration.ZERO;
     }
   }

@@ -126,6 +126,10 @@ public final class NodeProcess implements AutoCloseable {
     return entry.runningSearches();
   }
 
+  void beforeLargeSearches(Runnable awaitHeap) {
+    threads.beforeLarge(awaitHeap);
+  }
+
   /** The heap that its resident objects are charged for in its budget. */
   long chargedHeapBytes() {
     return loader.chargedHeapBytes();

@@ -40,6 +40,19 @@ class HeapLimitTest implements HeapLimit.Heap {
     assertThat(collections).isEqualTo(2);
   }
 
+  @Test
+  void largeSearchesWaitForGarbageToGoButNotForWhatIsLive() {
+    committed = FIRST_BYTES + 2 * HeapLimit.GROWTH_BYTES;
+    assertThat(limit.isOverdue()).isFalse();
+    committed = 2 * FIRST_BYTES;
+    assertThat(limit.isOverdue()).isTrue();
+
+    limit.check();
+    assertThat(limit.isOverdue()).isFalse();
+    committed += HeapLimit.GROWTH_BYTES + 1;
+    assertThat(limit.isOverdue()).isTrue();
+  }
+
   private void check(int times) {
     for (int i = 0; i < times; i++) {
       limit.check();
