@@ -48,20 +48,6 @@ final class CoordinatorCommand extends ServerCommand {
   long epochMs = DEFAULTS.epochMs();
 
   @Option(
-      names = "--gather-at",
-      paramLabel = "N",
-      description = "Small segments are gathered at this many. Default: ${DEFAULT-VALUE}.")
-  int gatherAt = DEFAULTS.gatherAt();
-
-  @Option(
-      names = "--span-bytes",
-      paramLabel = "SIZE",
-      converter = ByteSize.class,
-      description =
-          "Neighbouring shards share a segment up to this size. Default: ${DEFAULT-VALUE}.")
-  long spanBytes = DEFAULTS.spanBytes();
-
-  @Option(
       names = "--max-segment-bytes",
       paramLabel = "SIZE",
       converter = ByteSize.class,
@@ -108,8 +94,6 @@ final class CoordinatorCommand extends ServerCommand {
                 new PlannerSettings(
                     replaceAfterMs,
                     epochMs,
-                    gatherAt,
-                    spanBytes,
                     maxSegmentBytes,
                     PlannerSettings.checkpointsIn(Runtime.getRuntime().maxMemory())),
                 snapshotEvery,

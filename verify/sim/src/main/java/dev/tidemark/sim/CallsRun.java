@@ -37,7 +37,7 @@ final class CallsRun {
   CallsRun(long seed) {
     dice = new Dice(seed);
     withToken = dice.pick(List.of(0.0, 0.5, 1.0));
-    sim = new Simulation(dice, new PlannerSettings(10_000, EPOCH_MS, 8, 4 * MB, 512 * MB));
+    sim = new Simulation(dice, new PlannerSettings(10_000, EPOCH_MS, 512 * MB));
   }
 
   void run() {

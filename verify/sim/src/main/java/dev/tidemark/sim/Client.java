@@ -13,12 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writers and the operator. */
 final class Client extends Peer {
   static final String TEXT = "title";
+
+  private static final long LOAD_RETRY_MS = 200;
 
   /** One batch, and what has become of it. */
   static final class Write {
@@ -94,6 +97,23 @@ final class Client extends Peer {
           why -> write.refusal = why);
     }
     return write;
+  }
+
+  /** Offers a batch until there is room for it, as an import does while moves make some. */
+  void load(String collection, Supplier<List<Row>> rows) {
+    Write write = write(collection, rows.get());
+    unfinished++;
+    sim.clock.repeat(
+        () -> LOAD_RETRY_MS,
+        () -> {
+          if (write.ended()) {
+            unfinished--;
+            if (write.refusal != null && write.refusal.code() == ErrorCode.NO_ROOM) {
+              load(collection, rows);
+            }
+          }
+          return !write.ended();
+        });
   }
 
   /** A batch that was built for index settings that have since changed is built again. */

@@ -30,9 +30,13 @@ final class PatientWriter {
   }
 
   long save(String collection, Supplier<IntStream> ids, long bytes) {
+    return save(collection, ids, bytes, false);
+  }
+
+  long save(String collection, Supplier<IntStream> ids, long bytes, boolean delete) {
     long startMs = sim.clock.nowMs();
     while (true) {
-      Client.Write write = sim.client.write(collection, sim.client.rows(ids.get(), bytes, false));
+      Client.Write write = sim.client.write(collection, sim.client.rows(ids.get(), bytes, delete));
       sim.await(PATIENCE_MS, () -> write.ended() ? null : "an answer to a write");
       long waitedMs = sim.clock.nowMs() - startMs;
       if (write.refusal == null) {

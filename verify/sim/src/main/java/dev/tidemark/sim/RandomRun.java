@@ -56,8 +56,6 @@ final class RandomRun {
             new PlannerSettings(
                 dice.pick(List.of(3_000L, 10_000L, 30_000L)),
                 dice.pick(List.of(20_000L, 60_000L)),
-                dice.pick(List.of(2, 4, 8)),
-                dice.pick(List.of(0L, 4 * MB)),
                 512 * MB));
     faults = new Faults(sim);
   }
@@ -117,8 +115,8 @@ final class RandomRun {
       Shape shape = shapes.getLast();
       sim.call(creation(shape));
       if (dice.chance(0.7)) {
-        IntStream all = IntStream.range(0, bulkIds);
-        sim.client.write(shape.name, sim.client.rows(all, shape.bulkBytes, false));
+        sim.client.load(
+            shape.name, () -> sim.client.rows(IntStream.range(0, bulkIds), shape.bulkBytes, false));
       }
     }
     sim.trace(

@@ -6,10 +6,12 @@ import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.entry.ShardRequest;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
@@ -49,6 +51,7 @@ final class SimSearch implements Caller<SimSearch.Found> {
   @Nullable Answer<Found> answer;
   @Nullable TidemarkException refusal;
   private int forwards;
+  private boolean located;
   private List<String> untried = List.of();
 
   SimSearch(Simulation sim, SimNode entry, String collection, Read read) {
@@ -174,14 +177,26 @@ final class SimSearch implements Caller<SimSearch.Found> {
         });
   }
 
-  /** As on a real node, up to four entries that the first node knows are tried in turn. */
+  /**
+   * As on a real node, up to four entries that the first node knows are tried in turn, and then
+   * those that the leader knows.
+   */
   @Override
   public void forward() {
     if (forwards++ == 0) {
       untried = entry.keeper().directory().entries(collection);
     }
     untried = untried.stream().filter(id -> !id.equals(entry.name) && sim.node(id).up()).toList();
-    if (untried.isEmpty() || forwards > 4) {
+    if (untried.isEmpty() && !located) {
+      located = true;
+      entry.call(
+          new Call.Locate(collection),
+          found -> {
+            untried = found.entries().stream().map(NodeInfo::id).toList();
+            forward();
+          },
+          this::refuse);
+    } else if (untried.isEmpty() || forwards > 4) {
       refuse(new TidemarkException(ErrorCode.UNAVAILABLE, "no entry was found"));
     } else {
       entry = sim.node(sim.dice.pick(untried));

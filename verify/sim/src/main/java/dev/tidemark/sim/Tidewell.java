@@ -99,8 +99,8 @@ public record Tidewell(int nodes, int collections, int sealsPerSecond) {
       sim.client.call(
           new Call.Create(Client.spec(name, shards, 2), bytes),
           _ ->
-              sim.client.write(
-                  name, sim.client.rows(IntStream.range(0, shards), bytes / shards, false)),
+              sim.client.load(
+                  name, () -> sim.client.rows(IntStream.range(0, shards), bytes / shards, false)),
           why -> {
             throw why;
           });

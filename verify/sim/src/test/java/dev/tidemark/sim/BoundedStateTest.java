@@ -26,12 +26,7 @@ class BoundedStateTest extends Script {
   @Override
   PlannerSettings settings() {
     PlannerSettings usual = PlannerSettings.DEFAULTS;
-    return new PlannerSettings(
-        usual.replaceAfterMs(),
-        EPOCH_MS,
-        usual.gatherAt(),
-        usual.spanBytes(),
-        usual.maxSegmentBytes());
+    return new PlannerSettings(usual.replaceAfterMs(), EPOCH_MS, usual.maxSegmentBytes());
   }
 
   @Test

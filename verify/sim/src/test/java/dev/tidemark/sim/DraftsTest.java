@@ -25,7 +25,7 @@ class DraftsTest {
   private static final String DRAFT = "shop/x";
 
   private final Simulation sim =
-      new Simulation(new Dice(1), new PlannerSettings(10_000, 5_000, 8, 4 * MB, 512 * MB));
+      new Simulation(new Dice(1), new PlannerSettings(10_000, 5_000, 512 * MB));
   private final Steering steering = new Steering(sim);
 
   private void start(int nodes, int copies, int shards, int megabytes) {
@@ -33,7 +33,7 @@ class DraftsTest {
     sim.addWorker();
     sim.clock.run(300);
     sim.call(new Call.Create(Client.spec(SHOP, shards, copies), megabytes * MB));
-    write(SHOP, 0, megabytes);
+    sim.client.load(SHOP, () -> sim.client.rows(IntStream.range(0, megabytes), MB, false));
     sim.convergence.require();
   }
 

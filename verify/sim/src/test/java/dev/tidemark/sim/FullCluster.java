@@ -44,7 +44,8 @@ abstract class FullCluster extends Script {
       long bytes = (long) (each * weights[i]);
       sim.client.call(
           new Call.Create(Client.spec(name, count, 2), announced ? count * bytes : 0),
-          _ -> write(name, IntStream.range(0, count), bytes),
+          _ ->
+              sim.client.load(name, () -> sim.client.rows(IntStream.range(0, count), bytes, false)),
           why -> {
             throw why;
           });

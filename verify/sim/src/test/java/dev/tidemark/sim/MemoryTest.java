@@ -256,32 +256,31 @@ class MemoryTest extends Script {
     served("other", seal("other"), 100);
 
     sim.addNode(GB);
-    run(SECOND);
-    saved(write(SHOP, IntStream.range(100, 200), 8 * MB));
+    assertThat(new PatientWriter(sim).save(SHOP, () -> IntStream.range(100, 200), 8 * MB))
+        .isLessThan(10 * SECOND);
     settle();
     assertNoSearchWasRefused();
   }
 
-  /** Has a seal saved while a second node offers room, and then takes that node away. */
+  /** Has a seal saved with its room in hand, and then takes that room away. */
   private void blockOnMemory() {
-    cluster(1, GB);
+    cluster(1, 2 * GB);
     collection("other", 4, 1, MB);
     collection(SHOP, 50, 1, 12 * MB);
     long before = current(SHOP).through();
-    keepSearching(50, SHOP, "other");
-    SimNode spare = sim.addNode(GB);
-    until(SECOND, "the node to join", spare.keeper()::caughtUp);
-    spare.hangsOn = _ -> true;
+    SimNode node = sim.node("n1");
+    node.hangsOn = _ -> true;
     saved(write(SHOP, IntStream.range(50, 100), 10 * MB));
-    sim.call(new Call.Drain(spare.name, true));
-
+    node.hangsOn = _ -> false;
+    node.restartWith(GB);
     run(5 * SECOND);
     Wait blocked = status(SHOP).blocked();
     assertThat(blocked.cause()).isEqualTo(Wait.Cause.MEMORY);
     assertThat(blocked.node()).isEqualTo("n1");
     assertThat(blocked.bytes()).isPositive();
     assertThat(current(SHOP).through()).isEqualTo(before);
-    served("other", seal("other"), 100);
+    keepSearching(50, SHOP, "other");
+    run(SECOND);
   }
 
   @Test
@@ -295,13 +294,15 @@ class MemoryTest extends Script {
   }
 
   @Test
-  void aSavedSealThatCannotFitClearsWhenItsRowsAreDeleted() {
+  void nothingMoreIsAcknowledgedOnANodeThatOwesRoomToASavedSeal() {
     blockOnMemory();
-
-    saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(50, 100), 10 * MB, true)));
-
-    settle();
+    Client.Write write = write(SHOP, IntStream.of(0), Row.BYTES);
+    until(SECOND, "a refusal", write::ended);
+    assertThat(write.refusal.code()).isEqualTo(ErrorCode.NO_ROOM);
     assertNoSearchWasRefused();
+
+    sim.node("n1").restartWith(2 * GB);
+    settle();
   }
 
   @Test
@@ -349,9 +350,9 @@ class MemoryTest extends Script {
     }
 
     for (int from = 0; from < rows; from += batch) {
-      IntStream ids = order.subList(from, Math.min(rows, from + batch)).stream().mapToInt(id -> id);
+      List<Integer> ids = order.subList(from, Math.min(rows, from + batch));
       // Each delete takes a third of the room of its row.
-      saved(sim.client.write(SHOP, sim.client.rows(ids, 40_000, true)));
+      new PatientWriter(sim).save(SHOP, () -> ids.stream().mapToInt(id -> id), 40_000, true);
     }
 
     settle();

@@ -83,7 +83,8 @@ class MoveFailuresTest extends Script {
     SimNode spare = sim.addNode(GB);
     until(SECOND, "the node to join", spare.keeper()::caughtUp);
 
-    served(SHOP, saved(write(SHOP, IntStream.range(60, 120), 10 * MB)), 30 * SECOND);
+    long waitedMs = new PatientWriter(sim).save(SHOP, () -> IntStream.range(60, 120), 10 * MB);
+    served(SHOP, sim.state(SHOP).counters().seal(), 30 * SECOND - waitedMs);
 
     settle();
     assertNoSearchWasRefused();

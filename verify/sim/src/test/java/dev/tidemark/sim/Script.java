@@ -47,7 +47,7 @@ abstract class Script {
   void collection(String name, int shards, int copies, long shardBytes) {
     sim.call(new Call.Create(Client.spec(name, shards, copies), shards * shardBytes));
     if (shardBytes > 0) {
-      write(name, IntStream.range(0, shards), shardBytes);
+      new PatientWriter(sim).save(name, () -> IntStream.range(0, shards), shardBytes);
     }
     sim.await(600 * SECOND, sim.convergence::unsettled);
   }

@@ -72,7 +72,11 @@ class ZonesTest extends FullCluster {
       node.restartIn("zone" + sim.nodes.indexOf(node) / 3 % 3);
     }
     assertThat(shardsInOne(NodeInfo::zone)).isPositive();
+    // The moves would otherwise be over before the nodes are all back, and no search would meet
+    // one.
+    sim.store.slow = true;
     run(1_500);
+    assertThat(shardsInOne(NodeInfo::zone)).isPositive();
     keepSearching(10, names.toArray(String[]::new));
 
     awaitApart("relabelling");

@@ -56,15 +56,44 @@ public record Placement(
     return ShardSet.EMPTY;
   }
 
-  /** Has {@code node} serve exactly {@code shards}. Its present copy starts to move. */
+  /**
+   * The copies that the user asked for. Of a shard's serving copies those are the oldest, and the
+   * rest are extra.
+   */
+  public List<Copy> asked(int copies) {
+    if (serving.size() <= copies) {
+      return serving;
+    }
+    var asked = new ArrayList<Copy>();
+    var coverage = new Coverage();
+    for (Copy copy : serving) {
+      ShardSet shards = copy.shards().minus(coverage.atLeast(copies));
+      if (!shards.isEmpty()) {
+        asked.add(new Copy(copy.node(), shards));
+        coverage.add(shards);
+      }
+    }
+    return asked;
+  }
+
+  /** Has each node serve exactly these shards. Its present copy starts to move. */
+  public Placement assign(List<Copy> copies) {
+    Placement result = this;
+    for (Copy copy : copies) {
+      result = result.assign(copy.node(), copy.shards());
+    }
+    return result;
+  }
+
+  /** The same for one node. The copy keeps its age, so one that was asked for stays so. */
   public Placement assign(String node, ShardSet shards) {
     var old = new Copy(node, servedBy(node));
     var wanted = new Copy(node, shards);
+    var nowServing = new ArrayList<>(minus(serving, old));
+    nowServing.addAll(
+        old.shards().isEmpty() ? serving.size() : serving.indexOf(old), unlessEmpty(wanted));
     return new Placement(
-        plus(minus(serving, old), unlessEmpty(wanted)),
-        minus(plus(moving, unlessEmpty(old)), wanted),
-        minus(leaving, wanted),
-        leaders);
+        nowServing, minus(plus(moving, unlessEmpty(old)), wanted), minus(leaving, wanted), leaders);
   }
 
   public Placement leave(Copy copy) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.keeper;
 
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.ReplicaReport.Waste;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.model.Content;
@@ -12,11 +13,6 @@ import java.util.Map;
 
 /** Picks out, for one collection and one session, the waste that is worth reporting. */
 final class DeadRowReporter {
-  /**
-   * A segment is reported again when its waste has grown by one in this many of its rows or bytes.
-   */
-  private static final int STEP = 32;
-
   private List<SliceId> examined = List.of();
 
   /** The waste last reported, for the segments of {@link #examined}. */
@@ -42,9 +38,10 @@ final class DeadRowReporter {
         Waste now = inWhole(piece, slice.id().shards(), waste);
         Waste before = reported.getOrDefault(piece.id(), new Waste(piece.id(), 0, 0));
         boolean due =
-            now.hiddenRows() - before.hiddenRows() >= Math.ceilDiv(content.rowCount(), STEP)
+            now.hiddenRows() - before.hiddenRows()
+                    >= Math.ceilDiv(content.rowCount(), ReplicaReport.Waste.STEPS)
                 || now.hiddenBytes() - before.hiddenBytes()
-                    > content.lengthOf(content.rowCount()) / STEP;
+                    > content.lengthOf(content.rowCount()) / ReplicaReport.Waste.STEPS;
         told.put(piece.id(), due ? now : before);
         if (due) {
           news.add(now);

@@ -78,7 +78,7 @@ final class Lifecycle {
     planner.record(new CatalogRecord.Created(Breaks.inherited(planner.catalog(), spec)));
     CollectionRuntime runtime = runtimes.add(spec.name());
     runtime.footprint().expect(expectedBytes, EXPECTATION_MS);
-    allocator.placeNew(runtime);
+    allocator.hurry(runtime);
     return runtime;
   }
 
@@ -92,7 +92,7 @@ final class Lifecycle {
       throw new TidemarkException(ErrorCode.BAD_REQUEST, "copies must be at least 1");
     }
     if (copies != runtime.state().spec().copies()) {
-      allocator.redefined(runtime);
+      allocator.hurry(runtime);
       redefine(runtime, runtime.state().spec().withCopies(copies));
     }
     return runtime;

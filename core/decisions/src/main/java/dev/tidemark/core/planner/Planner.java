@@ -49,6 +49,9 @@ public final class Planner {
   /** A node can have a session and yet have missed the announcement that its calls follow. */
   private static final long ANNOUNCE_MS = 2_000;
 
+  /** A peer with no session is told of this planner more often. */
+  private static final long INVITE_MS = 500;
+
   private static final int EPOCHS_PER_SWEEP = 5;
 
   private final PlannerState state;
@@ -67,9 +70,7 @@ public final class Planner {
   /** The collections that the last {@link #advance} looked at. */
   private final List<CollectionRuntime> advanced = new ArrayList<>();
 
-  /**
-   * When each is due for jobs and moves. A busy collection is so once a tick, not once a version.
-   */
+  /** When each is due for jobs. A busy collection is so once a tick, not once a version. */
   private final SequencedMap<CollectionRuntime, Long> reviews = new LinkedHashMap<>();
 
   private long shellTime;
@@ -86,8 +87,8 @@ public final class Planner {
     var workers = new Workers(state);
     runtimes = new Runtimes(state, ledgers, workers);
     sessions = new Sessions(state, runtimes, workers, io::send);
-    allocator = new Allocator(state, runtimes, ledgers);
-    jobs = new Jobs(state, workers);
+    allocator = new Allocator(state, runtimes, ledgers, new Adviser(io));
+    jobs = new Jobs(state, workers, new Adviser(io));
     statuses = new Statuses(state, ledgers, allocator, sessions, workers);
     listings = new Listings(state, runtimes, statuses, io);
     lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings);
@@ -145,8 +146,9 @@ public final class Planner {
       tickedAt = state.now();
       advanceCollections();
     }
-    jobs.dispatch();
     review();
+    jobs.dispatch();
+    allocator.consult();
     sessions.send(ticks);
     lifecycle.answerCreations();
     listings.advance();
@@ -158,7 +160,6 @@ public final class Planner {
       CollectionRuntime runtime = reviews.pollFirstEntry().getKey();
       if (!runtime.replicas().isDropped()) {
         jobs.review(runtime.compaction());
-        allocator.review(runtime);
       }
     }
   }
@@ -183,13 +184,13 @@ public final class Planner {
     runtimes.tick();
     jobs.tick();
 
-    if (hasPassed(Allocator.ROUND_MS)) {
-      allocator.round();
+    allocator.tick();
+    if (hasPassed(INVITE_MS)) {
       peers.stream()
           .filter(peer -> state.findNode(peer).filter(NodeState::isLive).isEmpty())
           .forEach(this::announce);
     }
-    allocator.relieveHeat();
+
     if (hasPassed(state.settings().epochMs())) {
       state.record(new CatalogRecord.EpochStarted());
       drafts.checkpoints().expire();

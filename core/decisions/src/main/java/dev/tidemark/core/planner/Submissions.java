@@ -41,7 +41,9 @@ record Submissions(PlannerState planner, Trails trails) {
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.whenBuilt(runtime, segments, onlyDeletes).ifPresent(why -> refuse(runtime, why));
       if (state.draft() == null) {
-        runtime.writes().admit(segments, onlyDeletes);
+        runtime
+            .writes()
+            .admit(call.writes().stream().map(Call.Write::key).toList(), segments, onlyDeletes);
       } else {
         Drafts.requireRoom(runtime);
       }
@@ -66,6 +68,7 @@ record Submissions(PlannerState planner, Trails trails) {
     if (earlier.isEmpty()) {
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
+      runtime.writes().admitAgain(call.write().key());
     }
     return new Call.Admitted(
         earlier.orElse(null),

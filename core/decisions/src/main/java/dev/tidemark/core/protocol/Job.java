@@ -40,7 +40,14 @@ public sealed interface Job {
       List<ShardSet> parts,
       boolean gather,
       boolean quick)
-      implements Job {}
+      implements Job {
+    public Compact {
+      ShardSet covered = parts.stream().reduce(ShardSet.EMPTY, ShardSet::union);
+      if (!inputs.stream().map(Piece::shards).allMatch(covered::containsAll)) {
+        throw new IllegalArgumentException("the rows of shards outside the parts would be lost");
+      }
+    }
+  }
 
   /**
    * Keeps the newest row or delete of each id of waiting seals, and submits a {@link Change.Fold}.

@@ -43,7 +43,10 @@ public record ReplicaReport(
   public record Pin(long route, long version) {}
 
   /** The rows of a segment that later rows hide, and about how much of its objects' length. */
-  public record Waste(long segment, int hiddenRows, long hiddenBytes) {}
+  public record Waste(long segment, int hiddenRows, long hiddenBytes) {
+    /** A segment is reported again when its waste has grown by one in this many rows or bytes. */
+    public static final int STEPS = 32;
+  }
 
   /**
    * A load that is not progressing. The node keeps retrying it.

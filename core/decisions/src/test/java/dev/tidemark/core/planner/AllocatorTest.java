@@ -4,11 +4,10 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.core.planner.state.Coverage;
+import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
-import dev.tidemark.model.status.State;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,7 +18,7 @@ class AllocatorTest {
 
   private void collection(String name, int copies, long megabytes) {
     rig.create(name, 32, copies);
-    rig.write(name, megabytes * MB / 32);
+    rig.writePatiently(name, megabytes * MB / 32);
   }
 
   private int copies(String name) {
@@ -72,27 +71,32 @@ class AllocatorTest {
   }
 
   @Test
-  void roomThatIsOnlyExpectedToBeUsedIsGivenToASavedSeal() {
+  void roomThatIsOnlyExpectedToBeUsedIsGivenToARefusedWrite() {
     rig.addNodes(1, 1_000 * MB);
     collection("shop", 1, 900);
     rig.addNodes(1, 1_000 * MB);
     rig.call(new Call.Create(new CollectionSpec("hoped", 0, 1, 1, List.of(), Map.of()), 990 * MB));
-    rig.write("shop", 5 * MB);
+    rig.writePatiently("shop", 5 * MB);
     rig.pass(5_000);
     assertThat(rig.state("shop").waiting()).isEmpty();
   }
 
   @Test
-  void aSavedSealThatFitsNowhereCostsNoCopy() {
+  void aWriteThatFitsNowhereIsNotSavedAndCostsNoCopy() {
     rig.addNodes(3, 1_000 * MB);
     List.of("a", "b", "c").forEach(name -> rig.create(name, 1, 2));
     for (String name : List.of("a", "b", "c")) {
       IntStream.range(0, name.equals("c") ? 10 : 30).forEach(_ -> rig.write(name, 14 * MB));
     }
-    IntStream.range(0, 15).forEach(_ -> rig.write("a", 12 * MB));
-    rig.pass(30_000);
-    assertThat(rig.status("a").state()).isEqualTo(State.BLOCKED);
-    assertThatThrownBy(() -> rig.write("a", MB)).hasMessageContaining("until shards have moved");
+    IntStream.range(0, 7).forEach(_ -> rig.write("a", 14 * MB));
+
+    for (int tries = 0; tries < 30; tries++) {
+      assertThatThrownBy(() -> rig.write("a", 19 * MB))
+          .hasMessageContaining("bytes for these rows");
+      rig.pass(1_000);
+    }
+
+    assertThat(rig.state("a").waiting()).isEmpty();
     assertThat(List.of("a", "b", "c"))
         .allMatch(name -> rig.state(name).placement().serving().size() == 2);
   }

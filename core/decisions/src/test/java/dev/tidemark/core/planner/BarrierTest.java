@@ -58,19 +58,4 @@ class BarrierTest {
     rig.pass(2_000);
     assertThat(other.versions("shop")).containsExactly(pinned + 3);
   }
-
-  @Test
-  void onlyThePinsThatHoldTheBytesThatASealNeedsAreEnded() {
-    fillAndPin("quiet", 10 * MB);
-    long rewritten = fillAndPin("rewritten", 15 * MB);
-    rig.rewrite("rewritten");
-    rig.write("quiet", MB);
-    rig.pass(5_000);
-    assertThat(entry.assigned.get("rewritten").endCursorsAt()).as("while nothing waits").isEmpty();
-
-    rig.write("quiet", 12 * MB);
-    rig.pass(Timing.TICK_MS);
-    assertThat(entry.assigned.get("rewritten").endCursorsAt()).containsExactly(rewritten);
-    assertThat(entry.assigned.get("quiet").endCursorsAt()).isEmpty();
-  }
 }

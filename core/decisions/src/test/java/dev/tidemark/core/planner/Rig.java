@@ -99,6 +99,19 @@ final class Rig implements Planner.Io {
     call(submit(name, seal(name, bytesEach)));
   }
 
+  /** Offers a write until it is saved, as a client does, while moves make room for it. */
+  void writePatiently(String name, long bytesEach) {
+    for (int tries = 0; ; tries++) {
+      try {
+        write(name, bytesEach);
+        return;
+      } catch (TidemarkException refusal) {
+        assertThat(tries).as(refusal.getMessage()).isLessThan(10);
+        pass(500);
+      }
+    }
+  }
+
   /** Replaces every segment of current by one of the same size, as a pipeline might. */
   void rewrite(String name) {
     for (Piece piece : state(name).current().pieces()) {

@@ -10,6 +10,7 @@ import dev.tidemark.core.planner.compaction.Jobs;
 import dev.tidemark.core.planner.compaction.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.FromPeer;
@@ -29,7 +30,7 @@ class SegmentCapTest {
             catalog, PlannerSettings.DEFAULTS, new OutputBuffer(null, catalog), _ -> {});
     var workers = new Workers(planner);
     Compaction shop = new Runtimes(planner, new Ledgers(planner), workers).get("shop").compaction();
-    var jobs = new Jobs(planner, workers);
+    var jobs = new Jobs(planner, workers, new Adviser(_ -> {}));
 
     jobs.beat("large", new FromPeer.WorkerBeat("a:1", 1, 0, List.of(), 4L << 30));
     assertThat(shop.rules().maxSegmentBytes())

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.compaction.Workers;
 import dev.tidemark.core.planner.draft.Trails;
@@ -21,6 +23,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -40,6 +43,10 @@ class SharedSealTest implements OutputBuffer.Io {
   SharedSealTest() {
     catalog.replay(
         new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+    catalog.replay(
+        new CatalogRecord.NodeSet(
+            new Registration(new NodeInfo("n1", "", "", "", "", 1 << 20, 1), false, 0)));
+    catalog.replay(new CatalogRecord.Placed("shop", Placement.NONE.assign("n1", ShardSet.of(0))));
     submissions = failOver();
   }
 

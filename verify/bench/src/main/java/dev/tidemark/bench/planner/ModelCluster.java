@@ -60,13 +60,8 @@ final class ModelCluster implements Planner.Io, AutoCloseable {
 
   ModelCluster(int nodeCount) {
     PlannerSettings usual = PlannerSettings.DEFAULTS;
-    var settings =
-        new PlannerSettings(
-            REPLACE_AFTER_MS,
-            usual.epochMs(),
-            usual.gatherAt(),
-            usual.spanBytes(),
-            usual.maxSegmentBytes());
+    var settings = new PlannerSettings(REPLACE_AFTER_MS, usual.epochMs(), usual.maxSegmentBytes());
+
     planner =
         new PromotingThread(
             () -> new Planner(new Catalog(), settings, this, PromotingThread.nowMs()));

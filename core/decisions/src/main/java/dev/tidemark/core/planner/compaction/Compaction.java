@@ -4,46 +4,47 @@ import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.memory.Claim;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Reservations;
-import dev.tidemark.core.planner.memory.Right;
 import dev.tidemark.core.planner.promotion.Losses;
+import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.Index;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
-import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One collection's jobs: those that run, and those that it needs. */
+/**
+ * One collection's jobs, on the promoting thread: those that run, and those that the last {@link
+ * Survey} proposed. Only jobs for seals that still wait are chosen here, since a publish or a
+ * blocked write waits for those, and choosing them reads no segment of current.
+ */
 public final class Compaction {
   /** Writers are stopped at this {@link #debt}. */
   public static final int MAX_DEBT = 512;
 
-  /** Outputs wait in the store until there is room to stage them. This bounds how many. */
-  private static final int MAX_OUTSTANDING = 64;
-
   /** A job that reads no more rows than this is quick. */
-  private static final int QUICK_ROWS = 5_000;
+  static final int QUICK_ROWS = 5_000;
 
   private static final long MIN_SEGMENT_BYTES = 256 << 10;
   private static final long MAX_SPANNING_BYTES = 4 << 20;
@@ -57,31 +58,38 @@ public final class Compaction {
   private static final long BULK_BYTES = 2 << 20;
 
   private static final long BULK_MS = 2_000;
-
   private static final long RETRY_MS = 1_000;
-
-  /** A segment whose rewrite found no room is cut less finely, until its nodes have that room. */
-  private record Unfit(Cut finest, long room) {}
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final PlannerState planner;
   private final ReplicaSet collection;
   private final Losses losses;
   private final BacklogMerges backlog;
-  private final Summaries summaries;
   private final Conversions conversions;
   private final Ledgers ledgers;
   private final Workers workers;
   private final List<Job> running = new ArrayList<>();
-  private final Map<Long, Integer> hidden = new HashMap<>();
-  private final Map<Long, Unfit> unfit = new HashMap<>();
+
+  /** Only the adviser's thread may touch it. */
+  private final Surveyor surveyor = new Surveyor();
+
+  // What the next survey is to hear of.
+  private final Map<Long, ReplicaReport.Waste> waste = new LinkedHashMap<>();
+  private final List<Situation.Unfit> unfit = new ArrayList<>();
+  private boolean hasNews;
+
+  private @Nullable Situation asked;
+  private boolean answered;
+  private Survey survey = Survey.NOTHING;
+  private final List<Job> proposed = new ArrayList<>();
+
   private @Nullable String failure;
   private long retryAt;
-
-  private long minorPausedUntil;
+  private long minorAt = LONG_AGO;
+  private long summaryAt = LONG_AGO;
   private long bulkUntil;
   private long recentBytes;
   private long sealedAt;
-  private int debt;
 
   public Compaction(
       PlannerState planner,
@@ -93,18 +101,14 @@ public final class Compaction {
     this.planner = planner;
     this.collection = collection;
     this.losses = losses;
-    this.backlog = new BacklogMerges(collection, reservations, losses);
-    this.summaries = new Summaries(collection, losses, hidden);
+    this.backlog = new BacklogMerges(collection, reservations);
     this.conversions = new Conversions(collection);
     this.ledgers = ledgers;
     this.workers = workers;
   }
 
   public BuildRules rules() {
-    long cap = Math.min(planner.settings().maxSegmentBytes(), workers.buildableBytes());
-    for (ReplicaState replica : collection.replicas()) {
-      cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.of(replica.node()).step()));
-    }
+    long cap = maxSegmentBytes();
     return new BuildRules(
             collection.state().newestSpec(),
             planner.catalog().uploadEpoch(),
@@ -112,6 +116,16 @@ public final class Compaction {
             Math.min(cap / 2, MAX_SPANNING_BYTES))
         .withEdits(collection.state().current().hasEdits())
         .skipping(planner.catalog().skippedEpochs());
+  }
+
+  /** A segment must fit the slot of each of its nodes, and the heap of any worker. */
+  private long maxSegmentBytes() {
+    long cap = Math.min(planner.settings().maxSegmentBytes(), workers.buildableBytes());
+    for (Copy copy : askedCopies()) {
+      long step = ledgers.of(collection.of(copy).node()).step();
+      cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, step));
+    }
+    return cap;
   }
 
   public void sealed(long bytes) {
@@ -127,13 +141,10 @@ public final class Compaction {
     bulkUntil = collection.now() + BULK_MS;
   }
 
-  public void reported(List<ReplicaReport.Waste> waste) {
-    for (ReplicaReport.Waste each : waste) {
-      if (each.hiddenRows() > hidden.getOrDefault(each.segment(), 0)) {
-        hidden.put(each.segment(), each.hiddenRows());
-        // Its rewrite is now smaller, and may fit.
-        unfit.computeIfPresent(each.segment(), (_, its) -> its.finest() == Cut.NEVER ? null : its);
-      }
+  public void reported(List<ReplicaReport.Waste> news) {
+    for (ReplicaReport.Waste each : news) {
+      waste.merge(each.segment(), each, (a, b) -> a.hiddenRows() >= b.hiddenRows() ? a : b);
+      hasNews = true;
     }
   }
 
@@ -142,205 +153,242 @@ public final class Compaction {
    * has none left stays, so that shards are moved for it.
    */
   public void unfit(Waiting change, long lack) {
-    List<Long> inputs = Footprint.inputs(change).toList();
-    Cut tried =
-        change.added().size() < 2
-            ? Cut.WHOLE
-            : inputs.stream()
-                .map(unfit::get)
-                .filter(Objects::nonNull)
-                .map(Unfit::finest)
-                .max(Comparator.naturalOrder())
-                .orElse(Cut.BY_GROUP);
-    if (tried.coarser() != Cut.NEVER || !Claim.isAsked(collection.state(), change)) {
-      inputs.forEach(id -> unfit.put(id, new Unfit(tried.coarser(), room() + lack)));
-      summaries.unfit(change);
+    CollectionState state = collection.state();
+    boolean ordered =
+        Footprint.inputs(change)
+            .flatMap(id -> state.current().piece(id).stream())
+            .anyMatch(
+                piece ->
+                    !piece.isSummary() && piece.segment().change() <= state.counters().rewrite());
+    if (!ordered || (change.added().size() > 1 && !isCutByShardAlone(change))) {
+      unfit.add(new Situation.Unfit(change, room() + lack));
+      hasNews = true;
+      proposed.clear();
       losses.discard(change);
     }
   }
 
-  /**
-   * What the collection needs at one moment.
-   *
-   * @param jobs those that could start now, most urgent first. No two rule each other out.
-   * @param more whether others only wait for their time
-   */
-  public record Survey(List<Job> jobs, boolean more, int debt) {
-    public boolean hasWork() {
-      return more || !jobs.isEmpty();
+  /** Whether its outputs are all of one shard, so that no cut could be coarser. */
+  private static boolean isCutByShardAlone(Waiting change) {
+    return change.added().stream().map(segment -> segment.content().shards()).distinct().count()
+        == 1;
+  }
+
+  /** Whether the last survey is out of date. */
+  boolean needsSurvey() {
+    if (collection.state().spec().opaque() || collection.state().opening() != null) {
+      return false; // Its own pipeline compacts it, or its rows are all being replaced.
+    }
+    Situation last = asked;
+    return last == null
+        || !isOfPresentSegments(last)
+        || survey.more()
+        || !losses.lost().isEmpty()
+        || (survey.awaitsRoom() && last.room() != room())
+        || !last.conditions().equals(conditions());
+  }
+
+  private boolean isOfPresentSegments(Situation last) {
+    CollectionState state = collection.state();
+    return !hasNews
+        && last.state().current().number() == state.current().number()
+        && last.state().counters().equals(state.counters())
+        && last.state().waiting().size() == state.waiting().size()
+        && last.state().spec().equals(state.spec())
+        && last.state().placement().serving().equals(state.placement().serving());
+  }
+
+  /** Notes all that a survey reads. The work that it returns may be done on any thread. */
+  Supplier<Survey> beginSurvey() {
+    long now = collection.now();
+    var lost = new HashMap<StoredObject, Boolean>();
+    losses.lost().keySet().forEach(object -> lost.put(object, losses.isGone(object)));
+    var situation =
+        new Situation(
+            collection.state(),
+            rules(),
+            conditions(),
+            List.copyOf(running),
+            List.copyOf(waste.values()),
+            List.copyOf(unfit),
+            lost,
+            room(),
+            keptLedgers().mapToLong(Ledger::step).min().orElse(Integer.MAX_VALUE),
+            now - minorAt < MINOR_PAUSE_MS,
+            now < bulkUntil,
+            now - sealedAt,
+            now - summaryAt);
+    waste.clear();
+    unfit.clear();
+    hasNews = false;
+    asked = situation;
+    answered = false;
+    return () -> surveyor.survey(situation);
+  }
+
+  /** {@code result} is null if the adviser failed. */
+  void surveyed(@Nullable Survey result) {
+    boolean hadWork = survey.more() || !proposed.isEmpty();
+    answered = true;
+    hasNews |= result == null;
+    survey = Objects.requireNonNullElse(result, Survey.NOTHING);
+    proposed.clear();
+    proposed.addAll(unfit.isEmpty() ? survey.jobs() : List.of());
+    if (survey.more() || hadWork == proposed.isEmpty()) {
+      collection.wakeAtNextTick();
     }
   }
 
-  /** Changes nothing. */
-  public Survey survey() {
-    if (collection.state().spec().opaque()) {
-      return new Survey(List.of(), false, 0); // Its own pipeline compacts it.
+  private Situation.Conditions conditions() {
+    long patchedBytes = 0;
+    for (ReplicaState replica : collection.replicas()) {
+      patchedBytes = Math.max(patchedBytes, Footprint.patched(replica));
     }
+    return new Situation.Conditions(
+        keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or),
+        LogRoom.isDue(planner.catalog(), collection.state()),
+        collection.isCoveredBy(collection.routable()),
+        maxSegmentBytes(),
+        patchedBytes);
+  }
+
+  /** The ledgers of the copies that were asked for. A copy for heat shapes no segment. */
+  private Stream<Ledger> keptLedgers() {
+    return askedCopies().stream()
+        .map(copy -> collection.of(copy).node())
+        .filter(NodeState::isLive)
+        .map(ledgers::of);
+  }
+
+  private List<Copy> askedCopies() {
+    return collection.placement().asked(collection.state().spec().copies());
+  }
+
+  private long room() {
+    return keptLedgers()
+        .mapToLong(
+            ledger -> collection.isDraft() ? ledger.spare() : ledger.room(Ledger.Line.ROWS, 0))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The jobs that may start now, most urgent first. Proposals have yet to be checked again. */
+  List<Job> candidates() {
+    if (collection.isDropped() || collection.state().spec().opaque()) {
+      return List.of();
+    } else if (collection.now() < retryAt) {
+      collection.wakeAtNextTick();
+      return List.of();
+    }
+    var jobs = new ArrayList<>(forWaitingSeals());
+    jobs.addAll(proposed);
+    return jobs;
+  }
+
+  private List<Job> forWaitingSeals() {
     Waiting.Seal opening = collection.state().opening();
-    if (opening != null) {
-      var jobs = new ArrayList<>(mend(opening));
-      jobs.addAll(collection.now() < retryAt ? List.of() : conversions.trailJobs(rules(), running));
-      return new Survey(jobs, false, 0);
+    if (opening == null
+        && !collection.isDraft()
+        && losses.lost().isEmpty()
+        && !backlog.mayHaveWork()) {
+      return List.of();
     }
     BuildRules rules = rules();
-    CompactionPolicy.Facts facts = facts(rules);
-    var policy = new CompactionPolicy(facts);
-    var jobs = new ArrayList<>(conversions.jobs(rules, running));
+    var jobs = new ArrayList<Job>();
+    for (Losses.Mend mend : losses.toMend()) {
+      if (!isSwapping(collection.state(), running, mend.segment().id(), mend.field())) {
+        jobs.add(new Job.Rebuild(rules, mend.segment(), mend.field(), false));
+      }
+    }
+    if (opening != null) {
+      jobs.addAll(conversions.trailJobs(rules, running));
+      return jobs;
+    }
+    jobs.addAll(conversions.jobs(rules, running));
     if (running.stream().noneMatch(Job.Fold.class::isInstance)) {
       List<Segment> inputs =
-          backlog
-              .choose(
-                  rules, workers.buildableBytes(), !running.isEmpty() || !policy.runs().isEmpty())
-              .stream()
+          backlog.choose(rules, workers.buildableBytes()).stream()
               .flatMap(seal -> seal.segments().stream())
               .toList();
       if (!inputs.isEmpty()) {
         jobs.add(new Job.Fold(rules, inputs, isQuick(inputs.stream().map(Piece::whole))));
       }
     }
-    int most = MAX_OUTSTANDING - running.size() - collection.backlog().replacements().size();
-    var rewritten = new HashSet<>(facts.taken());
-    boolean summarizing = running.stream().anyMatch(Job.Summarize.class::isInstance);
-    Summaries.Need summary = summarizing ? Summaries.Need.NONE : summaries.need(sealedAt);
-    if (summary == Summaries.Need.NOW) {
-      jobs.add(summaries.job(rules));
-    }
-    boolean more = summary == Summaries.Need.SOON || conversions.oldest().isPresent();
-    long now = collection.now();
-
-    for (Run run : policy.runs()) {
-      run.inputs().forEach(piece -> rewritten.add(piece.id()));
-      boolean paused =
-          run.eager() && !facts.tight() && now < (run.minor() ? minorPausedUntil : bulkUntil);
-      // Minor compactions are never held back by the others, since they are what ends a backlog.
-      if (paused || (!run.minor() && jobs.size() >= most)) {
-        more = true;
-      } else {
-        jobs.add(job(rules, run, policy.debt() >= Jobs.FAR_BEHIND));
-      }
-    }
-    for (Piece piece : collection.state().current().pieces()) {
-      for (Index index : piece.content().indexes()) {
-        // No version loads until all its lost indexes are rebuilt, however many they are.
-        boolean outdated =
-            !rules.spec().wants(index)
-                && !rewritten.contains(piece.id())
-                && !policy.isOrdered(piece);
-        boolean gone = losses.isGone(index.object());
-        if (outdated && !gone && jobs.size() >= most) {
-          more = true;
-        } else if ((gone || outdated) && !isSwapping(piece.id(), index.field())) {
-          jobs.add(
-              new Job.Rebuild(
-                  rules,
-                  piece.segment(),
-                  index.field(),
-                  piece.content().rowCount() <= QUICK_ROWS / 4));
-        }
-      }
-    }
-    return now < retryAt
-        ? new Survey(List.of(), more || !jobs.isEmpty(), policy.debt())
-        : new Survey(jobs, more, policy.debt());
-  }
-
-  /** All that is done for a collection whose rows are being replaced is to rebuild lost indexes. */
-  private List<Job> mend(Waiting.Seal edition) {
-    var jobs = new ArrayList<Job>();
-    for (Segment segment :
-        collection.now() < retryAt || collection.state().next() != null
-            ? List.<Segment>of()
-            : edition.segments()) {
-      for (Index index : segment.content().indexes()) {
-        if (losses.isGone(index.object()) && !isSwapping(segment.id(), index.field())) {
-          jobs.add(new Job.Rebuild(rules(), segment, index.field(), false));
-        }
-      }
+    if (conversions.oldest().isPresent()) {
+      collection.wakeAtNextTick();
     }
     return jobs;
   }
 
-  private CompactionPolicy.Facts facts(BuildRules rules) {
-    var taken = new HashSet<>(ChangeRules.taken(collection.state()).keySet());
+  /** Takes a candidate in order to start it, unless it is a proposal that has been overtaken. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
+  boolean take(Job job) {
+    if (proposed.removeIf(each -> each == job) && !stillHolds(job)) {
+      hasNews = true;
+      collection.wakeAtNextTick();
+      return false;
+    }
+    running.add(job);
+    conversions.started(job);
+    if (job instanceof Job.Summarize) {
+      summaryAt = collection.now();
+    } else if (job instanceof Job.Compact compact && compact.gather()) {
+      minorAt = collection.now();
+    }
+    return true;
+  }
+
+  /** What a job reads must still be in current, and what it replaces must be free. */
+  private boolean stillHolds(Job job) {
+    CollectionState state = collection.state();
+    Predicate<Piece> inCurrent = piece -> state.current().piece(piece.id()).isPresent();
+    if (state.opening() != null
+        || !Objects.requireNonNull(asked).state().spec().equals(state.spec())) {
+      return false;
+    }
+    return switch (job) {
+      case Job.Compact compact -> {
+        Set<Long> taken = taken(state, running);
+        yield compact.inputs().stream()
+                .allMatch(
+                    input ->
+                        !taken.contains(input.id())
+                            && state.current().piece(input.id()).equals(Optional.of(input)))
+            && Stream.ofNullable(compact.context()).flatMap(List::stream).allMatch(inCurrent);
+      }
+      case Job.Rebuild rebuild ->
+          state
+                  .current()
+                  .piece(rebuild.segment().id())
+                  .map(Piece::segment)
+                  .equals(Optional.of(rebuild.segment()))
+              && !isSwapping(state, running, rebuild.segment().id(), rebuild.field());
+      case Job.Summarize summary ->
+          !Summaries.isUnderWay(state, running)
+              && summary.replaced().equals(ChangeRules.summaryInputs(state));
+      default -> true;
+    };
+  }
+
+  /** The segments that a running or a waiting compaction replaces. */
+  static Set<Long> taken(CollectionState state, List<Job> running) {
+    var taken = new HashSet<>(ChangeRules.taken(state).keySet());
     for (Job job : running) {
       if (job instanceof Job.Compact compact) {
         compact.inputs().forEach(input -> taken.add(input.id()));
       }
     }
-    var finest = new HashMap<Long, Cut>();
-    unfit.forEach((id, its) -> finest.put(id, its.finest()));
-    boolean tight = ledgers().anyMatch(Ledger::isTight);
-    boolean logDue = LogRoom.isDue(planner.catalog(), collection.state());
-    return new CompactionPolicy.Facts(
-        collection.state(),
-        rules,
-        planner.settings(),
-        taken,
-        hidden,
-        tight,
-        logDue,
-        finest,
-        room(),
-        ledgers().mapToLong(Ledger::step).min().orElse(Integer.MAX_VALUE));
+    return taken;
   }
 
-  private Stream<Ledger> ledgers() {
-    return collection.replicas().stream()
-        .filter(replica -> !replica.active().isEmpty())
-        .map(replica -> ledgers.of(replica.node()));
-  }
-
-  private long room() {
-    return ledgers().mapToLong(ledger -> ledger.room(Right.TIDY, 0)).min().orElse(Long.MAX_VALUE);
-  }
-
-  /** A collection that is {@code behind} keeps the quick lane for its minor compactions. */
-  private Job job(BuildRules rules, Run run, boolean behind) {
-    List<Piece> context = null;
-    Set<Long> ids = run.inputs().stream().map(Piece::id).collect(Collectors.toSet());
-    if (run.cleans()) {
-      ShardSet shards = run.parts().stream().reduce(ShardSet.EMPTY, ShardSet::union);
-      context =
-          collection.state().current().piecesOf(shards).stream()
-              .filter(piece -> !piece.isSummary() && !ids.contains(piece.id()))
-              .toList();
-    }
-    boolean quick =
-        context == null
-            ? run.minor() || isQuick(run.inputs().stream())
-            : isQuick(Stream.concat(run.inputs().stream(), context.stream()));
-    // A segment from the days of a larger budget stays whole. Cut by shard, it could grow by half.
-    long largest =
-        run.inputs().stream()
-            .filter(piece -> piece.shards().size() > 1)
-            .mapToLong(piece -> piece.content().charge())
-            .max()
-            .orElse(0);
-    long cap =
-        Math.max(
-            rules.maxSegmentBytes(),
-            largest > rules.maxSegmentBytes() * 7 / 8 && run.parts().size() == 1 ? 2 * largest : 0);
-    return new Job.Compact(
-        rules.withMaxSegmentBytes(cap),
-        run.inputs(),
-        context,
-        run.parts(),
-        run.minor(),
-        quick && (run.minor() || !behind));
-  }
-
-  private static boolean isQuick(Stream<Piece> read) {
-    return read.mapToLong(piece -> piece.content().rowCount()).sum() <= QUICK_ROWS;
-  }
-
-  private boolean isSwapping(long segment, String field) {
+  static boolean isSwapping(CollectionState state, List<Job> running, long segment, String field) {
     return running.stream()
             .anyMatch(
                 job ->
                     job instanceof Job.Rebuild rebuild
                         && rebuild.segment().id() == segment
                         && rebuild.field().equals(field))
-        || collection.state().waiting().stream()
+        || state.waiting().stream()
             .anyMatch(
                 change ->
                     change instanceof Waiting.Swap swap
@@ -348,30 +396,8 @@ public final class Compaction {
                         && swap.index().field().equals(field));
   }
 
-  /** Surveys the collection in order to start its jobs. */
-  Survey review() {
-    CollectionState state = collection.state();
-    hidden
-        .keySet()
-        .removeIf(id -> state.current().indexOf(id) < 0 && state.newest().indexOf(id) < 0);
-    unfit
-        .entrySet()
-        .removeIf(
-            each -> each.getValue().room() <= room() || state.current().indexOf(each.getKey()) < 0);
-    Survey survey = survey();
-    debt = survey.debt();
-    return survey;
-  }
-
-  void started(Job job) {
-    running.add(job);
-    conversions.started(job);
-    if (job instanceof Job.Summarize) {
-      summaries.started();
-    }
-    if (job instanceof Job.Compact compact && compact.gather()) {
-      minorPausedUntil = collection.now() + MINOR_PAUSE_MS;
-    }
+  static boolean isQuick(Stream<Piece> read) {
+    return read.mapToLong(piece -> piece.content().rowCount()).sum() <= QUICK_ROWS;
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
@@ -380,6 +406,7 @@ public final class Compaction {
     conversions.ended(job, why);
     failure = why;
     retryAt = why == null ? retryAt : collection.now() + RETRY_MS;
+    hasNews = true;
     if (lost != null) {
       losses.missed(lost);
     }
@@ -390,12 +417,31 @@ public final class Compaction {
     return collection;
   }
 
-  /**
-   * As of the last review, how many more segments there are than there would be if it kept up.
-   * Fresh ones also count by their share of a node's memory.
-   */
+  /** See {@link Survey#debt}. */
   public int debt() {
-    return debt;
+    return survey.debt();
+  }
+
+  /** See {@link Survey#wantedBytes}. */
+  long wantedBytes() {
+    return proposed.isEmpty() ? 0 : survey.wantedBytes();
+  }
+
+  /** Whether a job runs, or is known to be needed. */
+  public boolean hasWork() {
+    boolean surveys = !collection.state().spec().opaque() && collection.state().opening() == null;
+    return !running.isEmpty()
+        || (surveys && (survey.more() || !proposed.isEmpty()))
+        || conversions.oldest().isPresent()
+        || (!collection.state().spec().opaque() && !forWaitingSeals().isEmpty());
+  }
+
+  /** Whether {@link #hasWork} is known for the collection as it is now. */
+  public boolean isSurveyed() {
+    Situation last = asked;
+    return collection.state().spec().opaque()
+        || collection.state().opening() != null
+        || (last != null && answered && isOfPresentSegments(last));
   }
 
   public Conversions conversions() {

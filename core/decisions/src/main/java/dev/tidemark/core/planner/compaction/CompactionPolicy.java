@@ -1,14 +1,14 @@
 package dev.tidemark.core.planner.compaction;
 
-import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.planner.state.PlannerSettings;
-import dev.tidemark.model.BuildRules;
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,19 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one compaction policy: a pure function from a collection's segments to the runs to rewrite.
+ * It weighs the bytes that a rewrite gains against those that it spends.
  *
  * <p>Segments are sorted into buckets. The <em>fresh</em> bucket has the small seals, whatever
  * their shards. Each of the {@link Groups} has another. Within a bucket, smallest first, a run is:
  *
  * <ol>
- *   <li>a segment that is <em>due</em>, with all that are smaller; or
+ *   <li>a segment that is <em>due</em>, as when its waste is worth the {@link Pressure}'s price,
+ *       with all that are smaller; or
  *   <li>a full tier: many segments of about one size, so that a row is rewritten only a few times
  *       however fast rows arrive; or
- *   <li>eagerly, a few segments of which none is far larger than the rest together, so that a
- *       collection that is left alone ends with about one segment to a group.
+ *   <li>eagerly, as many of the smallest as come to a good deal more than the largest of them. No
+ *       byte is then rewritten again until its segment has grown by as much.
  * </ol>
  *
- * A run of the fresh bucket becomes one segment, unless it is large. It is then split by group.
+ * A run of the fresh bucket becomes one segment. Once that bucket is large, it is split by group.
  */
 final class CompactionPolicy {
   /** Segments of up to this length count as being of one size. */
@@ -44,16 +46,16 @@ final class CompactionPolicy {
   /** The segments of a tier are at most this many times its smallest. */
   private static final int TIER_RATIO = 4;
 
-  /** An eager run takes a segment that is at most this many times the rest. */
-  private static final int EAGER_RATIO = 16;
+  /** An eager run comes to this many times its largest segment, in a group and when fresh. */
+  private static final double GROUP_GROWTH = 1.5;
 
-  /** A segment is due when one in this many of its rows is hidden, or a delete. */
-  private static final int WASTE_SHARE = 5;
-
-  private static final int TIGHT_WASTE_SHARE = 32;
+  private static final int FRESH_GROWTH = 4;
 
   /** Seals that are in the log share one upload with at least this many others. */
   private static final int LOGGED_RUN = 16;
+
+  /** Fresh vectors are scanned, so they are split at this share of their collection. */
+  private static final int UNREFINED_SHARE = 16;
 
   /**
    * Writers wait once fresh segments take this many steps of a node's ledger. A shard can move only
@@ -61,30 +63,12 @@ final class CompactionPolicy {
    */
   private static final int FRESH_STEPS = 4;
 
-  /**
-   * What the policy works from.
-   *
-   * @param taken the segments that a job or a waiting change has already
-   * @param hidden by segment, how many of its rows later ones hide
-   * @param tight whether one of the collection's nodes is nearly full
-   * @param logDue whether the seals that are only in the log must now go to the store
-   * @param finest for the segments whose last rewrite found no room, the finest cut left to try
-   * @param room what the fullest of its nodes may still grow by
-   * @param step the smallest step of their ledgers
-   */
-  record Facts(
-      CollectionState state,
-      BuildRules rules,
-      PlannerSettings settings,
-      Set<Long> taken,
-      Map<Long, Integer> hidden,
-      boolean tight,
-      boolean logDue,
-      Map<Long, Cut> finest,
-      long room,
-      long step) {}
-
-  private final Facts facts;
+  private final Situation now;
+  private final Pressure pressure;
+  private final Set<Long> taken;
+  private final Map<Long, ReplicaReport.Waste> waste;
+  private final Map<Long, Cut> finest;
+  private final long builtLargerThrough;
   private final List<Piece> pieces;
   private final List<ShardSet> nodeRuns;
   private final List<ShardSet> groups;
@@ -93,16 +77,30 @@ final class CompactionPolicy {
   private final List<Run> runs = new ArrayList<>();
   private int debt;
 
-  CompactionPolicy(Facts facts) {
-    this.facts = facts;
-    pieces = facts.state().current().rowPieces();
-    long spanning = facts.rules().maxSpanningBytes();
-    nodeRuns = Groups.byNodes(facts.state());
-    groups = Groups.bySize(nodeRuns, pieces, Math.min(facts.settings().spanBytes(), spanning));
-    freshLimit =
-        Math.min(spanning, Math.max(2 * TINY_BYTES, length(pieces) / EAGER_RATIO))
-            / (facts.tight() ? 4 : 1);
-    maxRunBytes = facts.rules().maxSegmentBytes() * 7 / 8;
+  /**
+   * Chooses the runs.
+   *
+   * @param taken the segments that a job or a waiting change has already
+   * @param finest for the segments whose last rewrite found no room, the finest cut left to try
+   * @param builtLargerThrough the last change that may have been built for larger budgets
+   */
+  CompactionPolicy(
+      Situation now,
+      Set<Long> taken,
+      Map<Long, ReplicaReport.Waste> waste,
+      Map<Long, Cut> finest,
+      long builtLargerThrough) {
+    this.now = now;
+    this.taken = taken;
+    this.waste = waste;
+    this.finest = finest;
+    this.builtLargerThrough = builtLargerThrough;
+    pressure = now.conditions().pressure();
+    pieces = now.state().current().rowPieces();
+    nodeRuns = Groups.byNodes(now.state());
+    groups = Groups.bySize(nodeRuns, pieces, now.rules().maxSpanningBytes());
+    maxRunBytes = maxRunBytes(now.rules().maxSegmentBytes());
+    freshLimit = freshLimit();
 
     var fresh = new ArrayList<Piece>();
     var buckets = new LinkedHashMap<ShardSet, List<Piece>>();
@@ -119,17 +117,38 @@ final class CompactionPolicy {
           }
         });
     if (!fresh.isEmpty() && canSplit(fresh)) {
-      debt += (int) (Compaction.MAX_DEBT * length(fresh) / Math.max(1, FRESH_STEPS * facts.step()));
+      long over = Math.max(0, length(fresh) - freshLimit);
+      debt +=
+          (int) (Compaction.MAX_DEBT * over / Math.max(1, FRESH_STEPS * now.step() - freshLimit));
     }
     survey(fresh, true);
     // The groups would otherwise be rewritten twice: now, and with their part of the fresh bucket.
-    if (facts.tight()
+    if (pressure.isTight()
         || fresh.stream().noneMatch(piece -> isOrdered(piece) && canSplit(List.of(piece)))) {
       buckets.values().forEach(bucket -> survey(bucket, false));
     }
+    runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::yield).reversed());
   }
 
-  /** The runs that could start now. No two share a segment. */
+  /** A run's rows are a little less than the largest segment, which is charged more than that. */
+  static long maxRunBytes(long maxSegmentBytes) {
+    return maxSegmentBytes * 7 / 8;
+  }
+
+  /**
+   * Fresh rows are split once they are about as much of the collection as waste may be. Their parts
+   * then reach each group when it is about due anyway.
+   */
+  private long freshLimit() {
+    boolean unrefined =
+        now.state().spec().indexes().values().stream().anyMatch(IndexSettings::refinedByCompaction);
+    int share = Math.clamp(pressure.bytesPerByteFreed(), unrefined ? UNREFINED_SHARE : 0, 64);
+    long most = Math.min(now.step(), FRESH_GROWTH * now.rules().maxSpanningBytes());
+    return Math.min(most, Math.max(2 * TINY_BYTES, length(pieces) / share))
+        / (pressure.isTight() ? 4 : 1);
+  }
+
+  /** The runs that could start now, those with the best yield first. No two share a segment. */
   List<Run> runs() {
     return runs;
   }
@@ -149,7 +168,6 @@ final class CompactionPolicy {
       return null;
     }
     ShardSet group = containing(groups, piece);
-
     return group != null
         ? group
         : compacted && containing(nodeRuns, piece) != null ? piece.shards() : null;
@@ -172,23 +190,26 @@ final class CompactionPolicy {
         (int) bucket.stream().filter(piece -> length(piece) <= maxRunBytes / TIER_RATIO).count();
     debt += Math.max(0, small - (fresh ? 0 : 2 * TIER));
     var free = new ArrayList<>(bucket);
-    boolean busy = free.removeIf(piece -> facts.taken().contains(piece.id()));
-    free.removeIf(piece -> facts.finest().get(piece.id()) == Cut.NEVER && !isOrdered(piece));
+    boolean busy = free.removeIf(piece -> taken.contains(piece.id()));
+    free.removeIf(piece -> finest.get(piece.id()) == Cut.NEVER && !isOrdered(piece));
     free.sort(Comparator.comparingLong(this::liveBytes));
     if (fresh) {
       takeTiers(free, true);
     }
     for (Piece piece : List.copyOf(free.reversed())) {
       if (isDue(piece, fresh) && free.remove(piece)) {
-        add(extend(piece, free, fresh, liveBytes(piece)), fresh, false);
+        add(withSmaller(piece, free, fresh), fresh, false);
         busy = true;
       }
     }
     if (!fresh) {
       busy |= takeTiers(free, false);
     }
+    if (fresh && !busy && splitIfLarge(free)) {
+      return;
+    }
     if (fresh || !busy) {
-      takeEagerly(free, fresh, busy);
+      takeEagerly(free, fresh);
     }
   }
 
@@ -217,44 +238,49 @@ final class CompactionPolicy {
     return runs.size() > before;
   }
 
-  private void takeEagerly(List<Piece> free, boolean fresh, boolean busy) {
-    if (fresh && !busy && length(free) > freshLimit) {
-      var splittable = new ArrayList<>(free.stream().filter(it -> canSplit(List.of(it))).toList());
-      if (!splittable.isEmpty()) {
-        split(extend(splittable.removeLast(), splittable, true, Long.MAX_VALUE), true);
-        return;
+  /** What nodes have built from patches counts as fresh, since a split is what settles those. */
+  private boolean splitIfLarge(List<Piece> free) {
+    boolean edits = free.stream().anyMatch(piece -> piece.content().editCount() > 0);
+    if (length(free) + (edits ? now.conditions().patchedBytes() : 0) <= freshLimit) {
+      return false;
+    }
+    var splittable = new ArrayList<>(free.stream().filter(it -> canSplit(List.of(it))).toList());
+    if (splittable.isEmpty()) {
+      return false;
+    }
+    List<Piece> run = withSmaller(splittable.removeLast(), splittable, true);
+    split(canSplit(run) ? run : run.subList(0, 1), !edits);
+    return true;
+  }
+
+  private void takeEagerly(List<Piece> free, boolean fresh) {
+    long most = fresh ? now.rules().maxSpanningBytes() : maxRunBytes;
+    double growth = fresh && !pressure.isTight() ? FRESH_GROWTH : GROUP_GROWTH;
+    long bytes = 0;
+    int count = 0;
+    for (int at = 0; at < Math.min(free.size(), MAX_INPUTS); at++) {
+      long largest = liveBytes(free.get(at));
+      bytes += largest;
+      if (bytes <= most && (largest <= TINY_BYTES || bytes >= growth * largest)) {
+        count = at + 1;
       }
     }
-    while (free.size() >= 2) {
-      List<Piece> run = extend(free.removeFirst(), free, fresh, 0);
-      boolean logged = run.stream().anyMatch(piece -> piece.content().loggedBytes() > 0);
-      int least =
-          !fresh || facts.tight()
-              ? 2
-              : Math.max(facts.settings().gatherAt(), logged ? LOGGED_RUN : 2);
-      if (run.size() >= least && add(run, fresh, true)) {
-        return;
-      }
+    List<Piece> run = List.copyOf(free.subList(0, count));
+    boolean logged = run.stream().anyMatch(piece -> piece.content().loggedBytes() > 0);
+    if (count >= (!fresh || pressure.isTight() ? 2 : logged ? LOGGED_RUN : FRESH_GROWTH)) {
+      add(run, fresh, true);
     }
   }
 
-  /**
-   * Starts a run with one piece, and moves others from {@code free} to it while they fit.
-   *
-   * @param always a piece of up to this size joins whatever the size of the rest
-   */
-  private List<Piece> extend(Piece first, List<Piece> free, boolean fresh, long always) {
-    long floor =
-        Math.max(
-            always, fresh ? TINY_BYTES : Math.max(2 * TINY_BYTES, facts.settings().spanBytes()));
-    boolean oneOutput = fresh ? !canSplit(List.of(first)) : first.shards().size() > 1;
-    long most = oneOutput && fresh ? facts.rules().maxSpanningBytes() : maxRunBytes;
+  /** Starts a run with one piece, and moves to it the smaller ones of {@code free} that fit. */
+  private List<Piece> withSmaller(Piece first, List<Piece> free, boolean fresh) {
+    long most = fresh && !canSplit(List.of(first)) ? now.rules().maxSpanningBytes() : maxRunBytes;
+    long largest = Math.max(TINY_BYTES, liveBytes(first));
     var run = new ArrayList<>(List.of(first));
     long bytes = liveBytes(first);
     while (!free.isEmpty() && run.size() < MAX_INPUTS) {
       long next = liveBytes(free.getFirst());
-      if (next > Math.max(floor, (fresh ? TIER_RATIO : EAGER_RATIO) * bytes)
-          || bytes + next > most) {
+      if (next > largest || bytes + next > most) {
         break;
       }
       run.add(free.removeFirst());
@@ -271,17 +297,22 @@ final class CompactionPolicy {
     boolean redone =
         first.origin() != Segment.Origin.SEAL
             && inputs.stream().allMatch(piece -> piece.segment().change() == first.change());
+    long freed = inputs.stream().mapToLong(this::hiddenBytes).sum();
     if (redone && inputs.stream().noneMatch(piece -> isDue(piece, fresh))) {
       return false; // A job has cut these itself. It would do so again, for ever.
-    } else if (!fresh) {
-      long rows = inputs.stream().mapToLong(piece -> piece.content().rowCount()).sum();
-      long dirty = inputs.stream().mapToLong(piece -> hidden(piece) + unresolved(piece)).sum();
-      runs.add(
-          new Run(inputs, List.of(shards), false, due || dirty * TIGHT_WASTE_SHARE >= rows, eager));
-    } else if ((due || length(inputs) > freshLimit) && canSplit(inputs)) {
+    } else if (shards.size() > 1
+        && inputs.stream().anyMatch(this::isOversize)
+        && canSplit(inputs)) {
       split(inputs, eager);
-    } else if (due || inputs.size() == 1 || length(inputs) <= facts.rules().maxSpanningBytes()) {
-      runs.add(new Run(inputs, List.of(shards), true, due, eager));
+    } else if (!fresh) {
+      long dirty = freed + inputs.stream().mapToLong(CompactionPolicy::unresolvedBytes).sum();
+      boolean cleans = due || dirty * TIER >= length(inputs);
+      runs.add(new Run(inputs, List.of(shards), false, cleans, eager, cleans ? freed : 0));
+    } else if ((due || length(inputs) > Math.min(freshLimit, now.rules().maxSpanningBytes()))
+        && canSplit(inputs)) {
+      split(inputs, eager);
+    } else if (due || inputs.size() == 1 || length(inputs) <= now.rules().maxSpanningBytes()) {
+      runs.add(new Run(inputs, List.of(shards), true, due, eager, due ? freed : 0));
     } else {
       return false;
     }
@@ -289,7 +320,7 @@ final class CompactionPolicy {
   }
 
   private void split(List<Piece> inputs, boolean eager) {
-    runs.add(new Run(inputs, partsOf(inputs), false, false, eager));
+    runs.add(new Run(inputs, partsOf(inputs), false, false, eager, 0));
   }
 
   private boolean canSplit(List<Piece> inputs) {
@@ -299,19 +330,19 @@ final class CompactionPolicy {
   /** The finest cut for which there may be room, or none if the inputs must stay fresh. */
   private List<ShardSet> partsOf(List<Piece> inputs) {
     ShardSet shards = ShardSet.EMPTY;
-    Cut finest = Cut.BY_GROUP;
+    Cut cut = Cut.BY_GROUP;
     for (Piece piece : inputs) {
       shards = shards.union(piece.shards());
-      Cut its = facts.finest().getOrDefault(piece.id(), Cut.BY_GROUP);
-      finest = its.compareTo(finest) > 0 ? its : finest;
+      Cut its = finest.getOrDefault(piece.id(), Cut.BY_GROUP);
+      cut = its.compareTo(cut) > 0 ? its : cut;
     }
+    List<ShardSet> byGroup = groups.stream().filter(shards::intersects).toList();
     long overhead = inputs.getFirst().content().charge() - length(inputs.getFirst());
-    if (groups.size() == 1
-        || (finest == Cut.BY_GROUP && groups.size() * overhead <= facts.room())) {
-      return groups.stream().filter(shards::intersects).toList();
+    if (groups.size() == 1 || (cut == Cut.BY_GROUP && byGroup.size() * overhead <= now.room())) {
+      return byGroup;
     }
     boolean straddles = inputs.stream().anyMatch(piece -> containing(nodeRuns, piece) == null);
-    return straddles && finest.compareTo(Cut.WHOLE) < 0
+    return straddles && cut.compareTo(Cut.WHOLE) < 0
         ? nodeRuns.stream().filter(shards::intersects).toList()
         : List.of();
   }
@@ -319,47 +350,49 @@ final class CompactionPolicy {
   private boolean isDue(Piece piece, boolean fresh) {
     return isOrdered(piece)
         || isWasteful(piece, fresh)
-        || (fresh ? facts.logDue() && piece.content().loggedBytes() > 0 : isUnrefined(piece));
+        || (isOversize(piece) && (piece.shards().size() == 1 || canSplit(List.of(piece))))
+        || (fresh
+            ? now.conditions().logDue() && piece.content().loggedBytes() > 0
+            : isUnrefined(piece));
   }
 
   boolean isOrdered(Piece piece) {
-    return piece.segment().change() <= facts.state().counters().rewrite();
+    return piece.segment().change() <= now.state().counters().rewrite();
+  }
+
+  /** A segment from the days of a larger budget enlarges its nodes' slots, and moves only whole. */
+  private boolean isOversize(Piece piece) {
+    return piece.content().charge() > 2 * now.rules().maxSegmentBytes()
+        && piece.segment().change() <= builtLargerThrough
+        && !finest.containsKey(piece.id());
   }
 
   private boolean isWasteful(Piece piece, boolean fresh) {
-    int rows = piece.content().rowCount();
     if (fresh
-        && ((!facts.tight() && canSplit(List.of(piece)))
+        && ((!pressure.isTight() && canSplit(List.of(piece)))
             || length(piece) <= TINY_BYTES / TIER_RATIO)) {
       return false; // It is soon rewritten anyway.
     }
-    int enough =
-        facts.room() <= 0
-            ? 1
-            : Math.max(1, rows / (facts.tight() ? TIGHT_WASTE_SHARE : WASTE_SHARE));
     // Until a job has resolved an edit, every node works its row out on the heap.
-    return hidden(piece) >= enough
-        || (!fresh && piece.content().editCount() > 0)
-        || (unresolved(piece) > rows / WASTE_SHARE && mayDropDeletes(piece));
+    return (!fresh && piece.content().editCount() > 0)
+        || pressure.isWorth(hiddenBytes(piece) + idleDeleteBytes(piece), length(piece));
   }
 
   /**
-   * A delete can go once the rows that it hides have, so try whenever those were rewritten. Trying
-   * again before that would change nothing, and would never end.
+   * The least that a piece's deletes which hide nothing come to. Each of the others hides a row of
+   * another segment, and nodes report those once they are a thirty-second of it.
    */
-  private boolean mayDropDeletes(Piece piece) {
-    boolean alone = true;
-    for (Piece other : pieces) {
+  private long idleDeleteBytes(Piece piece) {
+    long idle = now.conditions().reported() ? piece.content().deleteCount() : 0;
+    for (Iterator<Piece> others = pieces.iterator(); idle > 0 && others.hasNext(); ) {
+      Piece other = others.next();
       if (other.id() != piece.id() && other.shards().intersects(piece.shards())) {
-        alone = false;
-        if (other.segment().change() > piece.segment().change()
-            && other.segment().origin() == Segment.Origin.COMPACT
-            && unresolved(other) <= other.content().rowCount() / WASTE_SHARE) {
-          return true;
-        }
+        ReplicaReport.Waste its = waste.get(other.id());
+        int rows = other.content().rowCount() - other.content().deleteCount();
+        idle -= (its == null ? 0 : its.hiddenRows()) + rows / ReplicaReport.Waste.STEPS;
       }
     }
-    return alone && piece.segment().origin() == Segment.Origin.SEAL;
+    return piece.content().lengthOf((int) Math.max(0, idle));
   }
 
   /** A seal's index may be a quick one, which keeps its writer waiting less. */
@@ -370,19 +403,18 @@ final class CompactionPolicy {
   }
 
   /** Its rows that stand for a change to rows elsewhere. */
-  private static int unresolved(Piece piece) {
-    return piece.content().deleteCount() + piece.content().editCount();
+  private static long unresolvedBytes(Piece piece) {
+    return piece.content().lengthOf(piece.content().deleteCount() + piece.content().editCount());
   }
 
-  private int hidden(Piece piece) {
-    return facts.hidden().getOrDefault(piece.id(), 0);
+  private long hiddenBytes(Piece piece) {
+    ReplicaReport.Waste its = waste.get(piece.id());
+    return its == null ? 0 : Math.min(its.hiddenBytes(), length(piece));
   }
 
   /** What a piece adds to a run's output. A split drops no row that is hidden from outside it. */
   private long liveBytes(Piece piece) {
-    return homeOf(piece) == null
-        ? length(piece)
-        : (long) (length(piece) * (1 - (double) hidden(piece) / piece.content().rowCount()));
+    return length(piece) - (homeOf(piece) == null ? 0 : hiddenBytes(piece));
   }
 
   static long length(List<Piece> pieces) {

@@ -14,14 +14,15 @@ import java.util.List;
 final class Groups {
   private Groups() {}
 
-  /** The runs of shards that are on the same nodes. */
+  /** The runs of shards that are on the same nodes. Copies for heat have no say in that. */
   static List<ShardSet> byNodes(CollectionState state) {
     var runs = new ArrayList<ShardSet>();
     int shards = state.spec().shards();
+    List<Copy> asked = state.placement().asked(state.spec().copies());
     int from = 0;
     for (int shard = 1; shard <= shards; shard++) {
       boolean ends = shard == shards;
-      for (Copy copy : state.placement().serving()) {
+      for (Copy copy : asked) {
         ends |= copy.shards().contains(shard) != copy.shards().contains(shard - 1);
       }
       if (ends) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +33,26 @@ public final class Jobs {
   /** So many segments fill one job. */
   static final int FAR_BEHIND = 64;
 
+  /** One question surveys so many collections at most, so that asking it is a short step. */
+  private static final int MAX_SURVEYED = 32;
+
   private final PlannerState planner;
   private final Workers workers;
 
   private final SequencedSet<Compaction> quickTurns = new LinkedHashSet<>();
   private final SequencedSet<Compaction> longTurns = new LinkedHashSet<>();
-  private final Set<Compaction> farBehind = new LinkedHashSet<>();
+  private final Adviser adviser;
+  private final SequencedSet<Compaction> toSurvey = new LinkedHashSet<>();
+
+  /** The collections that are far behind, or whose jobs would free memory on a tight node. */
+  private final Set<Compaction> urgent = new LinkedHashSet<>();
+
   private final Deque<String> undeleted = new ArrayDeque<>();
   private Job.@Nullable Sweep sweep;
   private long lastJob;
 
-  public Jobs(PlannerState planner, Workers workers) {
+  public Jobs(PlannerState planner, Workers workers, Adviser adviser) {
+    this.adviser = adviser;
     this.planner = planner;
     this.workers = workers;
     // What the last planner was about to delete is of any epoch, and only a listing can find it.
@@ -83,7 +93,7 @@ public final class Jobs {
     if (owner != null) {
       owner.ended(
           job.job(), news == null ? null : news.failure(), news == null ? null : news.lost());
-      (job.job().quick() ? quickTurns : longTurns).add(owner);
+      review(owner);
     } else if (!done && job.job() instanceof Job.Delete delete) {
       undeleted.addAll(delete.files());
     } else if (news == null && sweep == null && job.job() instanceof Job.Sweep lost) {
@@ -91,9 +101,19 @@ public final class Jobs {
     }
   }
 
-  /** Starts the collection's jobs, unless others are waiting for their lanes. */
+  /** Has the collection surveyed if it has changed, and queues it for the jobs that it has. */
   public void review(Compaction collection) {
-    startJobs(collection, job -> (job.quick() ? quickTurns : longTurns).isEmpty());
+    if (collection.needsSurvey()) {
+      toSurvey.add(collection);
+    }
+    queue(collection);
+  }
+
+  private void queue(Compaction collection) {
+    collection.candidates().forEach(job -> (job.quick() ? quickTurns : longTurns).add(collection));
+    if (isUrgent(collection)) {
+      urgent.add(collection);
+    }
   }
 
   public void orderSweep() {
@@ -118,53 +138,71 @@ public final class Jobs {
     }
   }
 
+  /** To be called at the end of each turn. */
   public void dispatch() {
     takeTurns(quickTurns, true);
     takeTurns(longTurns, false);
+    if (!toSurvey.isEmpty() && adviser.isIdle()) {
+      survey();
+    }
   }
 
+  private void survey() {
+    var collections = new ArrayList<Compaction>();
+    while (!toSurvey.isEmpty() && collections.size() < MAX_SURVEYED) {
+      Compaction collection = toSurvey.removeFirst();
+      if (!collection.collection().isDropped() && collection.needsSurvey()) {
+        collections.add(collection);
+      }
+    }
+    List<Supplier<Survey>> work = collections.stream().map(Compaction::beginSurvey).toList();
+    adviser.ask(
+        () -> work.stream().map(Supplier::get).toList(),
+        surveys -> {
+          for (int at = 0; at < collections.size(); at++) {
+            collections.get(at).surveyed(surveys == null ? null : surveys.get(at));
+            queue(collections.get(at));
+          }
+        });
+  }
+
+  /** A collection starts one job a turn, or as many as it likes while nobody else waits. */
   private void takeTurns(SequencedSet<Compaction> turns, boolean quick) {
     while (!turns.isEmpty() && workers.idlest(quick) != null) {
       Compaction collection = next(turns);
       turns.remove(collection);
-      var started = new ArrayList<Job>();
-      startJobs(
-          collection,
-          job ->
-              job.quick() == quick && (started.isEmpty() || turns.isEmpty()) && started.add(job));
+      boolean started = false;
+      for (Job job : collection.candidates()) {
+        if (job.quick() != quick) {
+          continue;
+        } else if ((started && !turns.isEmpty()) || workers.idlest(quick) == null) {
+          turns.add(collection);
+          break;
+        } else if (collection.take(job)) {
+          started = start(collection, job);
+        }
+      }
     }
+  }
+
+  private static boolean isUrgent(Compaction collection) {
+    return !collection.collection().isDropped()
+        && (collection.debt() >= FAR_BEHIND || collection.wantedBytes() > 0);
   }
 
   /**
-   * A collection that is far behind goes first. With equal turns, one with a thousand segments
-   * waiting got no more than each of sixty that had twelve (CompactionTest).
+   * The collection that is furthest behind goes first, and then the one that frees the most where
+   * memory is tight. With equal turns, one with a thousand segments waiting got no more than each
+   * of sixty that had twelve (CompactionTest).
    */
   private Compaction next(SequencedSet<Compaction> turns) {
-    farBehind.removeIf(each -> each.debt() < FAR_BEHIND || each.collection().isDropped());
-    return farBehind.stream()
+    urgent.removeIf(each -> !isUrgent(each));
+    return urgent.stream()
         .filter(turns::contains)
-        .max(Comparator.comparingInt(Compaction::debt))
+        .max(
+            Comparator.comparingInt((Compaction each) -> Math.max(each.debt(), FAR_BEHIND - 1))
+                .thenComparingLong(Compaction::wantedBytes))
         .orElse(turns.getFirst());
-  }
-
-  /** Starts the jobs that may, and queues the collection in the lanes of the others. */
-  private void startJobs(Compaction collection, Predicate<Job> mayStart) {
-    if (collection.collection().isDropped()) {
-      return;
-    }
-    Compaction.Survey survey = collection.review();
-    if (survey.debt() >= FAR_BEHIND) {
-      farBehind.add(collection);
-    }
-    for (Job job : survey.jobs()) {
-      SequencedSet<Compaction> turns = job.quick() ? quickTurns : longTurns;
-      if (!mayStart.test(job) || !start(collection, job)) {
-        turns.add(collection);
-      }
-    }
-    if (survey.more()) {
-      collection.collection().wakeAtNextTick();
-    }
   }
 
   private boolean start(@Nullable Compaction owner, Job job) {
@@ -173,9 +211,6 @@ public final class Jobs {
       return false;
     }
     worker.running.put(++lastJob, new Workers.Running(owner, job, planner.now()));
-    if (owner != null) {
-      owner.started(job);
-    }
     planner.output().send(worker.id, new ToPeer.Work(planner.catalog().term(), lastJob, job));
     return true;
   }

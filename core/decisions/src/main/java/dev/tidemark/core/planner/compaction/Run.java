@@ -11,6 +11,18 @@ import java.util.List;
  * @param minor whether the output is fresh again, to be joined with later seals
  * @param cleans whether the job reads the shards' other segments, to drop hidden rows and deletes
  * @param eager whether it only tidies up, and so can wait while the collection is busy
+ * @param freedBytes the waste that it drops
  */
 record Run(
-    List<Piece> inputs, List<ShardSet> parts, boolean minor, boolean cleans, boolean eager) {}
+    List<Piece> inputs,
+    List<ShardSet> parts,
+    boolean minor,
+    boolean cleans,
+    boolean eager,
+    long freedBytes) {
+
+  /** The bytes that it frees for each that it reads. */
+  double yield() {
+    return (double) freedBytes / CompactionPolicy.length(inputs);
+  }
+}

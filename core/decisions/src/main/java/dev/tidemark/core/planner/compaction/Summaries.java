@@ -2,16 +2,13 @@ package dev.tidemark.core.planner.compaction;
 
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.promotion.Losses;
-import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.Job;
-import dev.tidemark.model.BuildRules;
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 
 /**
  * When a collection gets a new {@link Content#isSummary summary}. Each changes every shard's view
@@ -33,19 +30,7 @@ final class Summaries {
   /** A summary of no more rows than this is a quick job. It reads little but their dictionaries. */
   private static final int QUICK_ROWS = 100_000;
 
-  private final ReplicaSet collection;
-  private final Losses losses;
-  private final Map<Long, Integer> hidden;
-  private long startedAt = Long.MIN_VALUE / 2;
-
-  /** Searches do without a summary that found no room. */
-  private long unfitUntil;
-
-  Summaries(ReplicaSet collection, Losses losses, Map<Long, Integer> hidden) {
-    this.hidden = hidden;
-    this.collection = collection;
-    this.losses = losses;
-  }
+  private Summaries() {}
 
   enum Need {
     NONE,
@@ -53,19 +38,17 @@ final class Summaries {
     NOW
   }
 
-  /** {@code sealedAt} is the time of the last seal. It changes nothing. */
-  Need need(long sealedAt) {
-    CollectionState state = collection.state();
+  static Need need(Situation now, Collection<ReplicaReport.Waste> waste, boolean mayFit) {
+    CollectionState state = now.state();
     Piece last = state.current().summary().orElse(null);
-    long now = collection.now();
-    if ((last == null && !state.spec().wantsSummary()) || ChangeRules.hasWaitingSummary(state)) {
+    if ((last == null && !state.spec().wantsSummary()) || isUnderWay(state, now.running())) {
       return Need.NONE;
     }
-    if (last != null && losses.isGone(last.content().rows())) {
+    if (last != null && now.isGone(last.content().rows())) {
       return Need.NOW;
     }
-    Content.Basis wanted = basis();
-    if (now < unfitUntil || (last == null && wanted.rows() == 0)) {
+    Content.Basis wanted = basis(state);
+    if (!mayFit || (last == null && wanted.rows() == 0)) {
       return Need.NONE;
     }
     Content.Basis has = last == null ? null : last.content().summarizes();
@@ -77,15 +60,21 @@ final class Summaries {
     }
     long fewer = Math.min(has.rows(), wanted.rows());
     long drift = Math.abs(has.rows() - wanted.rows());
-    boolean quiet = now - sealedAt >= QUIET_MS;
-    if (drift > fewer / 2 || (drift > fewer / DRIFT_SHARE && !wereOnlyUpdated(has, wanted))) {
-      return quiet || now - startedAt >= (drift >= fewer ? SOON_MS : SELDOM_MS)
+    boolean quiet = now.quietMs() >= QUIET_MS;
+    if (drift > fewer / 2
+        || (drift > fewer / DRIFT_SHARE && !wereOnlyUpdated(now, waste, has, wanted))) {
+      return quiet || now.summaryAgeMs() >= (drift >= fewer ? SOON_MS : SELDOM_MS)
           ? Need.NOW
           : Need.SOON;
     }
     boolean rewritten =
-        !quiet && now - startedAt >= SELDOM_MS && 2 * rowsBefore(last) < wanted.rows();
+        !quiet && now.summaryAgeMs() >= SELDOM_MS && 2 * rowsBefore(state, last) < wanted.rows();
     return rewritten ? Need.NOW : Need.NONE;
+  }
+
+  static boolean isUnderWay(CollectionState state, List<Job> running) {
+    return running.stream().anyMatch(Job.Summarize.class::isInstance)
+        || ChangeRules.hasWaitingSummary(state);
   }
 
   /**
@@ -93,51 +82,43 @@ final class Summaries {
    * summary every few seals, and those jobs crowded out the ones that empty the log. See {@code
    * SummaryTest}.
    */
-  private boolean wereOnlyUpdated(Content.Basis has, Content.Basis wanted) {
-    long live = wanted.rows() - hidden.values().stream().mapToLong(Integer::longValue).sum();
-    boolean unreported = !collection.isCoveredBy(collection.inSync());
+  private static boolean wereOnlyUpdated(
+      Situation now,
+      Collection<ReplicaReport.Waste> waste,
+      Content.Basis has,
+      Content.Basis wanted) {
+    long live = wanted.rows() - waste.stream().mapToLong(ReplicaReport.Waste::hiddenRows).sum();
     return wanted.rows() > has.rows()
-        && (unreported || live - has.rows() <= has.rows() / DRIFT_SHARE);
+        && (!now.conditions().reported() || live - has.rows() <= has.rows() / DRIFT_SHARE);
   }
 
-  Job job(BuildRules rules) {
-    CollectionState state = collection.state();
+  static Job job(Situation now) {
+    CollectionState state = now.state();
     List<Content> segments =
         state.current().rowPieces().stream()
             .map(Piece::content)
-            .filter(content -> content.objects().stream().noneMatch(losses.lost()::containsKey))
+            .filter(content -> content.objects().stream().noneMatch(now.lost()::containsKey))
             .toList();
-    Content.Basis basis = basis();
+    Content.Basis basis = basis(state);
     return new Job.Summarize(
-        rules, segments, ChangeRules.summaryInputs(state), basis, basis.rows() <= QUICK_ROWS);
-  }
-
-  void started() {
-    startedAt = collection.now();
-  }
-
-  /** A change was discarded for lack of room. */
-  void unfit(Waiting change) {
-    if (change.added().stream().anyMatch(segment -> segment.content().isSummary())) {
-      unfitUntil = collection.now() + SELDOM_MS;
-    }
+        now.rules(), segments, ChangeRules.summaryInputs(state), basis, basis.rows() <= QUICK_ROWS);
   }
 
   /** While an index change rolls its settings count as none, so one summary follows its end. */
-  private Content.Basis basis() {
-    CollectionSpec spec = collection.state().spec();
+  private static Content.Basis basis(CollectionState state) {
+    CollectionSpec spec = state.spec();
     long rows = 0;
     boolean rolling = false;
-    for (Piece piece : collection.state().current().pieces()) {
+    for (Piece piece : state.current().pieces()) {
       rows += piece.content().rowCount() - piece.content().deleteCount();
       rolling |= !piece.content().indexes().stream().allMatch(spec::wants);
     }
     long settings = rolling ? 0 : spec.definition().indexesDigest();
-    return new Content.Basis(rows, collection.state().current().through(), settings);
+    return new Content.Basis(rows, state.current().through(), settings);
   }
 
-  private long rowsBefore(Piece summary) {
-    return collection.state().current().pieces().stream()
+  private static long rowsBefore(CollectionState state, Piece summary) {
+    return state.current().pieces().stream()
         .filter(piece -> piece.id() < summary.id())
         .mapToLong(piece -> piece.content().rowCount())
         .sum();

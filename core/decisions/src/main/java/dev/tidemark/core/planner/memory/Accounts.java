@@ -7,33 +7,26 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.ToLongFunction;
 
 /**
  * Keeps one collection's shares in its nodes' ledgers. Each is worked out afresh from the state.
- *
- * @param isPinned whether readers have kept a superseded version for longer than a search takes
  */
-public record Accounts(
-    ReplicaSet collection, Reservations reservations, Ledgers ledgers, BooleanSupplier isPinned) {
+public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
 
   public void book() {
+    Footprint footprint = reservations.footprint();
     forEachShare(
         (replica, share) ->
             ledgers
                 .of(replica.node())
-                .book(
-                    replica,
-                    share,
-                    reservations.footprint().ofNewest(replica.activeShards()).largestSegment()));
+                .book(replica, share, footprint.ofNewest(replica.activeShards()).largestSegment()));
   }
 
   /** Leaves every queue. Whatever still finds no room joins it again, in its old place. */
   public void stopWaiting() {
-    collection
-        .replicas()
-        .forEach(replica -> ledgers.of(replica.node()).waitlist().remove(collection));
+    for (ReplicaState replica : collection.replicas()) {
+      ledgers.of(replica.node()).waitlist().remove(collection);
+    }
   }
 
   /** Takes a replica out of its node's ledger. */
@@ -44,39 +37,35 @@ public record Accounts(
 
   private void forEachShare(BiConsumer<ReplicaState, Share> action) {
     Footprint footprint = reservations.footprint();
-    ToLongFunction<ShardSet> replaced = footprint.growth(reservations.reservedReplacements());
+    List<Waiting> replacements = reservations.reservedReplacements();
     List<Waiting.Seal> ahead = reservations.reservedSeals();
-    boolean pinned = isPinned.getAsBoolean();
+    KeptShards keptShards = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       ShardSet active = replica.activeShards();
-      ShardSet served = collection.isDraft() ? ShardSet.EMPTY : replica.servedShards();
-      ShardSet placed = collection.isDraft() ? ShardSet.EMPTY : replica.placedShards();
-      // A draft gives way, so no room is promised to it: it has only what it holds.
-      ShardSet asked = collection.isDraft() ? ShardSet.EMPTY : replica.askedShards();
-      long saved = footprint.saved(asked);
-      long planned = Math.max(saved, footprint.expected(asked));
-      long withExtra = served.equals(asked) ? planned : footprint.planned(served);
-      long held = replica.held().bytes();
-      long staged = replica.held().replacementBytes();
+      ShardSet kept = keptShards.on(replica);
+      long patched = Footprint.patched(replica);
       long steady =
-          footprint.ofNewest(active).charge()
-              + footprint.added(ahead, active)
-              + replaced.applyAsLong(active);
+          footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
+      long saved = footprint.saved(kept) + (kept.isEmpty() ? 0 : patched);
+      // What a replacement will free is counted on only once it is in next.
+      long growth = 0;
+      for (Waiting change : replacements) {
+        growth += Math.max(0, footprint.growth(change, kept));
+      }
       action.accept(
           replica,
           new Share(
-              held,
-              staged,
-              pinned ? Math.max(0, held - staged - steady) : 0,
+              replica.held().bytes() + patched,
+              replica.held().replacementBytes(),
               steady,
-              saved + replaced.applyAsLong(asked),
-              planned - saved,
-              withExtra - planned,
-              placed.equals(served) ? 0 : footprint.saved(placed) - footprint.saved(served)));
+              kept.isEmpty() ? steady : 0,
+              saved + growth,
+              Math.max(0, footprint.expected(kept) - saved)));
     }
   }
 
   public void checkInvariants() {
+    reservations.footprint().checkInvariants();
     forEachShare(
         (replica, share) -> {
           replica.held().checkInvariants();

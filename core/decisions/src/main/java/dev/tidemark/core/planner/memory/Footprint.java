@@ -1,37 +1,42 @@
 package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What one collection's versions and changes cost a node that holds some of its shards. */
 public final class Footprint {
   /** What some shards of one version come to. */
-  record Weight(ShardSet shards, long charge, long largestSegment) {}
-
-  private static final int REMEMBERED = 8;
+  record Weight(long charge, long largestSegment) {
+    static final Weight NONE = new Weight(0, 0);
+  }
 
   private final ReplicaSet collection;
 
-  /** Weights of the version of this number, which never changes. */
-  private final List<Weight> weights = new ArrayList<>();
+  /** The weights in {@link #weighed}. They follow each new version by its difference. */
+  private final Map<ShardSet, Weight> weights = new HashMap<>();
 
-  private long weighedVersion;
+  private Version weighed;
   private long expectedBytes;
   private long expectedUntil;
 
   Footprint(ReplicaSet collection) {
     this.collection = collection;
+    weighed = collection.state().newest();
   }
 
   /** Takes the creator's word, for some time, on what one copy will grow to. */
@@ -40,18 +45,26 @@ public final class Footprint {
     expectedUntil = collection.now() + forMs;
   }
 
-  /**
-   * What seals behind next add to a copy. An edition takes the place of all that came before it.
-   */
+  /** What seals behind next add to a copy. */
   public long added(List<Waiting.Seal> seals, ShardSet placed) {
-    CollectionState state = collection.state();
+    return seals.isEmpty()
+        ? 0
+        : added(collection.state(), seals, placed, ofNewest(placed).charge());
+  }
+
+  /** An edition takes the place of all that came before it. */
+  private static long added(
+      CollectionState state, List<Waiting.Seal> seals, ShardSet placed, long ofNewest) {
     ShardSet shards = placed.scaled(state.spec().shards(), state.newestSpec().shards());
     long charge = 0;
     for (Waiting.Seal seal : seals) {
-      charge +=
-          seal.transfer() == null
-              ? charge(List.of(seal), shards)
-              : seal.opensEdition() ? seal.chargeFor(placed) - ofNewest(placed).charge() : 0;
+      if (seal.transfer() == null) {
+        for (Segment segment : seal.segments()) {
+          charge += segment.content().shards().intersects(shards) ? segment.content().charge() : 0;
+        }
+      } else if (seal.opensEdition()) {
+        charge += seal.chargeFor(placed) - ofNewest;
+      }
     }
     return charge;
   }
@@ -61,78 +74,143 @@ public final class Footprint {
     return ofNewest(shards).charge() + added(collection.backlog().seals(), shards);
   }
 
+  /** The same from a state alone, which reads all its segments. It is for advisers. */
+  public static long saved(CollectionState state, ShardSet shards) {
+    long newest = charge(state.newest(), state.shardsIn(state.newest(), shards));
+    return newest + added(state, state.sealsBehindNext(), shards, newest);
+  }
+
+  /** What a copy comes to once these changes are in it, and what they replace has been freed. */
+  long steady(ShardSet shards, List<Waiting.Seal> seals, List<Waiting> replacements) {
+    long steady = ofNewest(shards).charge() + added(seals, shards);
+    for (Waiting change : replacements) {
+      steady += growth(change, shards);
+    }
+    return steady;
+  }
+
   /** That, or what it is expected to grow to. */
   public long planned(ShardSet shards) {
     return Math.max(saved(shards), expected(shards));
   }
 
-  long expected(ShardSet shards) {
+  public long expected(ShardSet shards) {
     return collection.now() < expectedUntil
         ? expectedBytes * shards.size() / collection.state().spec().shards()
         : 0;
   }
 
   Weight ofNewest(ShardSet placed) {
+    if (placed.isEmpty()) {
+      return Weight.NONE;
+    }
     Version newest = collection.state().newest();
+    if (weighed.number() != newest.number()) {
+      follow(newest);
+    }
     ShardSet shards = collection.state().shardsIn(newest, placed);
-    if (weighedVersion != newest.number() || weights.size() > REMEMBERED) {
-      weighedVersion = newest.number();
-      weights.clear();
-    }
-    for (Weight weight : weights) {
-      if (weight.shards().equals(shards)) {
-        return weight;
+    Weight weight = weights.get(shards);
+    if (weight == null) {
+      // Shards that have since moved would otherwise be followed for ever.
+      if (weights.size() > 2 * (1 + collection.replicas().size())) {
+        weights.clear();
       }
+      weight = weigh(newest.pieces(), shards);
+      weights.put(shards, weight);
     }
-    weights.add(weigh(newest, shards));
-    return weights.getLast();
+    return weight;
   }
 
-  static Weight weigh(Version version, ShardSet shards) {
+  private void follow(Version newest) {
+    List<Piece> come = newest.piecesNotIn(weighed);
+    List<Piece> gone = weighed.piecesNotIn(newest);
+    weighed = newest;
+    weights.replaceAll(
+        (shards, old) -> {
+          Weight more = weigh(come, shards);
+          Weight less = weigh(gone, shards);
+          long largest = Math.max(old.largestSegment(), more.largestSegment());
+          return less.largestSegment() >= largest && more.largestSegment() < largest
+              ? weigh(newest.pieces(), shards)
+              : new Weight(old.charge() + more.charge() - less.charge(), largest);
+        });
+  }
+
+  private static Weight weigh(List<Piece> pieces, ShardSet shards) {
     long charge = 0;
     long largest = 0;
-    for (Piece piece : shards.isEmpty() ? List.<Piece>of() : version.pieces()) {
+    for (Piece piece : pieces) {
       if (piece.shards().intersects(shards)) {
         long its = piece.content().charge();
         charge += its;
         largest = Math.max(largest, its);
       }
     }
-    return new Weight(shards, charge, largest);
+    return new Weight(charge, largest);
   }
 
   public static long charge(Version version, ShardSet shards) {
-    return weigh(version, shards).charge();
+    return weigh(version.pieces(), shards).charge();
   }
 
-  public static long charge(List<Waiting.Seal> seals, ShardSet shards) {
+  /** The charge of those of {@code contents} that have any of {@code shards}. */
+  public static long charge(List<Content> contents, ShardSet shards) {
     long charge = 0;
-    for (Waiting.Seal seal : seals) {
-      for (Segment segment : seal.segments()) {
-        charge += segment.content().shards().intersects(shards) ? segment.content().charge() : 0;
-      }
+    for (Content content : contents) {
+      charge += content.shards().intersects(shards) ? content.charge() : 0;
     }
     return charge;
   }
 
-  /**
-   * For any shards, what replacements add to the newest version: their outputs less their inputs.
-   */
-  ToLongFunction<ShardSet> growth(List<Waiting> replacements) {
-    if (replacements.isEmpty()) {
-      return _ -> 0;
+  /** What a replacement adds to some shards of the newest version: its outputs less its inputs. */
+  long growth(Waiting replacement, ShardSet shards) {
+    Version newest = collection.state().newest();
+    long growth = replacement.chargeFor(shards);
+    if (replacement instanceof Waiting.Swap swap) {
+      growth -=
+          newest
+              .piece(swap.segment())
+              .filter(piece -> piece.shards().intersects(shards))
+              .flatMap(piece -> piece.content().index(swap.index().field()))
+              .map(index -> index.object().charge())
+              .orElse(0L);
+    } else if (replacement instanceof Waiting.Compaction compaction) {
+      for (Change.Input input : compaction.inputs()) {
+        Piece piece = newest.piece(input.segment()).orElse(null);
+        ShardSet read = piece == null ? ShardSet.EMPTY : piece.shards().intersection(shards);
+        if (piece != null && !read.isEmpty() && input.shards().containsAll(read)) {
+          growth -= piece.content().charge();
+        }
+      }
     }
-    Version base = collection.state().newest();
-    List<Piece> inputs =
-        replacements.stream()
-            .flatMap(Footprint::inputs)
-            .distinct()
-            .sorted()
-            .flatMap(id -> base.piece(id).stream())
-            .toList();
-    var before = new Version(0, 0, base.views(), inputs);
-    Version after = Step.from(before, 0, replacements).version();
-    return shards -> charge(after, shards) - charge(before, shards);
+    return growth;
+  }
+
+  /** What a replica's node has built from patches, which no version's charge includes. */
+  public static long patched(ReplicaState replica) {
+    ReplicaReport report = replica.report();
+    return report == null ? 0 : report.patchedBytes();
+  }
+
+  /**
+   * About what nodes will build from a seal's patches, for some shards: a row like those of the
+   * first segment for each. Their reports correct that.
+   */
+  long patchEstimate(List<Content> contents, ShardSet shards) {
+    double edits = 0;
+    for (Content content : contents) {
+      edits +=
+          (double) content.editCount()
+              * content.shards().intersection(shards).size()
+              / content.shards().size();
+    }
+    Optional<Piece> like =
+        edits == 0
+            ? Optional.empty()
+            : collection.state().current().pieces().stream()
+                .filter(piece -> piece.content().rowCount() > 0)
+                .findFirst();
+    return (long) (edits * like.map(piece -> piece.content().lengthOf(1)).orElse(0L));
   }
 
   /** The ids of the segments that a change replaces, in whole or in part. */
@@ -153,5 +231,13 @@ public final class Footprint {
       }
     }
     return largest;
+  }
+
+  void checkInvariants() {
+    weights.forEach(
+        (shards, weight) ->
+            Invariant.check(
+                weight.equals(weigh(weighed.pieces(), shards)),
+                "a weight that follows differences is that of the whole version"));
   }
 }

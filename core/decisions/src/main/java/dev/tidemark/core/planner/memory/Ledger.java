@@ -2,33 +2,46 @@ package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaState;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 
 /**
  * One node's memory, as the planner has promised it. The node enforces its budget itself. The
  * ledger makes sure that whatever the node is told to load will come to fit.
  *
  * <pre>
- * 0 ........ data ........ 92% ...... 94% ...... 96% ...... 98% ...... budget
- *                         DRAIN     SPREAD   growth line  hard limit   SERVE
+ * 0 .... kept .... optional .... 96% ........ 98% .... slot .... budget
+ *                                ROWS       DELETES
  * </pre>
  *
- * Each {@link Right} may fill the node to its {@link #line}, counting what it must not displace
- * ({@link #used}). Rows stop at the growth line. Deletes, which cost a little before they free
- * more, stop at the hard limit. The rest is only ever borrowed, so that the largest segment can
- * always be loaded beside the one that it replaces.
+ * Rows stop at the first line. Deletes, which cost a little before they free more, stop at the
+ * second. Nothing stays in the slot, so any segment can be loaded beside the one that it replaces.
  *
  * <p>A claim is asked two questions. Does it fit once all that is in passing has gone ({@link
- * #lack})? If not, the allocator moves shards away ({@link #excess}). And may it load now ({@link
- * #delay})? If not, superseded data must be freed first. Either way it joins the {@link Waitlist}.
+ * #lack})? If not, shards must move away. And may it load now ({@link #delay})? If not, superseded
+ * data must be freed first. Either way it joins the {@link Waitlist}.
  */
 public final class Ledger {
-  /** The lines are this fraction of the budget apart. */
+  /** A step is this fraction of the budget. */
   private static final int STEPS = 50;
 
+  /** A refusal counts as demand for this long, which outlasts a client's pause between retries. */
+  static final long DEMAND_MS = 5_000;
+
+  /** How far a claim may fill the node. */
+  public enum Line {
+    ROWS,
+    DELETES,
+    /** No line at all, for the one copy of a shard that must be served before anything turns. */
+    BUDGET
+  }
+
+  private final PlannerState planner;
   private final NodeState node;
   private final Waitlist waitlist = new Waitlist();
   private final Map<ReplicaState, Share> shares = new HashMap<>();
@@ -37,119 +50,150 @@ public final class Ledger {
   /** Each replica's largest segment, if that is over one step. */
   private final Map<ReplicaState, Long> oversize = new HashMap<>();
 
-  Ledger(NodeState node) {
+  /** The replicas that can be evicted, oldest first. */
+  private final SequencedSet<ReplicaState> optional = new LinkedHashSet<>();
+
+  private long demandUntil;
+  private long unstuckAt;
+
+  Ledger(PlannerState planner, NodeState node) {
+    this.planner = planner;
     this.node = node;
+    unstuckAt = planner.now();
   }
 
-  /** How much more a right may be given. It is negative past its line. */
-  public long room(Right right, long newSegment) {
-    return line(right, newSegment) - used(right);
-  }
-
-  /** How full a right may make the node, if its largest segment is at least {@code newSegment}. */
-  public long line(Right right, long newSegment) {
+  /** Where a line is, if the largest segment is at least {@code newSegment}. */
+  public long line(Line line, long newSegment) {
     long largest = oversize.isEmpty() ? 0 : Collections.max(oversize.values());
-    long hardLimit = capacity() - Math.max(step(), Math.max(largest, newSegment));
-    return switch (right) {
-      case SERVE -> capacity();
-      case TURN -> hardLimit;
-      case SAVED, COPY, WRITE, REBUILD, TIDY -> hardLimit - step();
-      case DRAFT, SPREAD -> hardLimit - 2 * step();
-      // What a drain has moved cannot give way later, so it leaves more.
-      case DRAIN -> hardLimit - 3 * step();
+    long slot = Math.max(step(), Math.max(largest, newSegment));
+    return switch (line) {
+      case ROWS -> capacity() - slot - step();
+      case DELETES -> capacity() - slot;
+      case BUDGET -> capacity();
     };
   }
 
-  private long used(Right right) {
-    return switch (right) {
-      case SERVE, TURN, SAVED -> total.steady();
-      case WRITE -> total.saved();
-      case REBUILD, DRAFT, TIDY -> Math.max(total.steady(), total.saved());
-      case COPY -> total.saved() + total.leaving();
-      // What is only expected may never come, so it keeps none of the rights above from room.
-      case DRAIN -> total.planned() + total.leaving();
-      case SPREAD -> total.planned() + total.leaving() + total.pinned() + total.extra();
-    };
+  /** How much more can be kept. It is negative past the line. */
+  public long room(Line line, long newSegment) {
+    return line(line, newSegment) - total.kept();
+  }
+
+  /** What optional claims may still take. While it is negative, they are evicted. */
+  public long spare() {
+    return Math.min(line(Line.ROWS, 0), capacity() - waitlist.beside())
+        - total.kept()
+        - total.optional();
   }
 
   /** How many bytes a claim is missing for good, or 0. */
-  long lack(Need need) {
-    long stays = need.growth() + Math.min(need.spare(), step());
-    long toStay = need.growth() <= 0 ? 0 : stays - room(need.right(), need.largestSegment());
-    boolean loadsBeside = need.load() > Math.max(0, need.growth());
-    return Math.max(0, Math.max(toStay, loadsBeside ? need.load() - turningRoom() : 0));
+  long lack(Claim claim) {
+    long line = line(claim.line(), claim.largestSegment());
+    long room =
+        switch (claim.kind()) {
+          // It was charged when it was saved, so it lacks room only if that has since shrunk.
+          case KEPT -> line - staying();
+          case PASSING -> line - total.kept();
+          case OPTIONAL -> Math.min(spare(), line - total.kept() - total.optional());
+        };
+    long others = claim.kind() == Claim.Kind.OPTIONAL ? total.steady() : staying();
+    long toStay = claim.growth() <= 0 ? 0 : claim.growth() - room;
+    long toPass =
+        claim.load() <= Math.max(0, claim.growth()) ? 0 : claim.load() + others - capacity();
+    return Math.max(0, Math.max(toStay, toPass));
   }
 
   /**
    * How many bytes must be freed before a claim may load, or 0. A replacement leaves room for the
-   * first claim ahead of it, so that small steps cannot starve a large one. It also leaves room for
-   * fresh seals, unless it is alone and little waits to be freed.
+   * first claim ahead of it, so that small steps cannot starve a large one. It also leaves fresh
+   * seals two steps, or half of a smaller room, unless it is alone and little waits to be freed.
    */
-  long delay(Need need, long waitingSince) {
-    boolean alone = total.staged() == 0 && total.superseded() <= turningRoom() / 2;
-    int quarters = need.pace() == Need.Pace.PINNED ? 3 : alone ? 0 : 1;
+  long delay(Claim claim, long waitingSince) {
+    long half = Math.max(0, capacity() - total.steady()) / 2;
+    boolean alone = total.staged() == 0 && total.superseded() <= half;
     long leftToOthers =
-        need.pace() == Need.Pace.PROMPT
-            ? 0
-            : waitlist.loadAhead(need.right(), waitingSince)
-                + quarters * Math.max(0, turningRoom()) / 4;
+        claim.queues()
+            ? waitlist.loadAhead(waitingSince) + (alone ? 0 : Math.min(half, 2 * step()))
+            : 0;
     long free = capacity() - total.held();
-    return need.load() == 0 ? 0 : Math.max(0, need.load() + leftToOthers - free);
+    return claim.load() == 0 ? 0 : Math.max(0, claim.load() + leftToOthers - free);
   }
 
-  /**
-   * What must move to other nodes, even once the extra copies have gone. It is negative if there is
-   * that much to spare.
-   */
-  public long excess() {
-    long over = total.saved() - line(Right.SAVED, 0);
-    long lacking = waitlist.lackingAbove(Right.DRAIN);
-    return lacking == 0 ? over : Math.max(over, lacking - total.leaving() - total.extra());
+  /** Has a claim wait here. Optional ones go if they are in its way. */
+  void await(Shortage waiter) {
+    long spare = spare();
+    waitlist.add(waiter);
+    evictIfBelow(spare);
   }
 
-  /** How much of the extra copies would be in the way, if the node gained these bytes. */
-  public long inTheWay(long askedBytes, long extraBytes) {
-    long extra = Math.max(0, total.extra() + extraBytes);
-    return Math.clamp(excess() + askedBytes + total.pinned() + extra, 0, extra);
+  /** A write found no room here, so the node's collections are to compact whatever they can. */
+  void refused() {
+    if (!isInDemand()) {
+      node.wakeCollections();
+    }
+    demandUntil = planner.now() + DEMAND_MS;
   }
 
-  /** All that must leave the node. */
-  public long toShed() {
-    return Math.max(0, excess()) + inTheWay(0, 0);
+  public boolean isInDemand() {
+    return planner.now() < demandUntil;
   }
 
-  /** Whether the node is so near its growth line that any waste is worth compacting. */
-  public boolean isTight() {
-    return room(Right.SAVED, 0) < step();
-  }
-
-  /** Whether one of the first three rights lacks room, and nothing under way will bring any. */
-  public boolean isStuck() {
-    boolean lacking = turningRoom() < step() || waitlist.lackingAbove(Right.COPY) > 0;
-    boolean mayFree = total.staged() > 0 && waitlist.lackingAbove(Right.TURN) == 0;
-    return lacking && !mayFree && capacity() == budget();
+  /** The most that a waiting change or copy lacks for good. */
+  public long lacking() {
+    return waitlist.lacking(_ -> true);
   }
 
   /** Whether it lacks room for the only copy of a shard, or for any compaction at all. */
   public boolean isCornered() {
-    return turningRoom() < step() || waitlist.lackingAbove(Right.TURN) > 0;
+    return capacity() - staying() < step()
+        || waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) > 0;
   }
 
-  /** Replaces one replica's share, and wakes the waitlist if that makes room. */
+  /** For how long a version has been unable to turn here, with nothing under way that may help. */
+  public long stuckMs() {
+    return planner.now() - unstuckAt;
+  }
+
+  void tick() {
+    boolean lacking = isCornered() || waitlist.lacking(it -> it != Shortage.Subject.COPY) > 0;
+    boolean mayFree =
+        capacity() < budget()
+            || (total.staged() > 0 && waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) == 0);
+    if (!lacking || mayFree || !node.isLive()) {
+      unstuckAt = planner.now();
+    }
+  }
+
+  /** Replaces one replica's share, and wakes those for whom that changes something. */
   void book(ReplicaState replica, Share share, long largestSegment) {
     Share old = shareOf(replica);
+    if (share.equals(old) && largestSegment <= step() && oversize.isEmpty()) {
+      return;
+    }
+    long spare = spare();
     shares.compute(replica, (_, _) -> share.equals(Share.NONE) ? null : share);
     oversize.compute(replica, (_, _) -> largestSegment > step() ? largestSegment : null);
     total = total.plus(share, 1).plus(old, -1);
-    if (share.held() < old.held() || share.steady() < old.steady()) {
+    if (share.optional() > 0) {
+      optional.add(replica);
+    } else if (old.optional() > 0) {
+      optional.remove(replica);
+    }
+    if (share.held() < old.held() || share.steady() < old.steady() || share.kept() < old.kept()) {
       waitlist.wake();
     }
+    evictIfBelow(spare);
   }
 
   /** Adds to one replica's share, until it is next booked. */
   void add(ReplicaState replica, Share more) {
-    shares.put(replica, shareOf(replica).plus(more, 1));
-    total = total.plus(more, 1);
+    book(replica, shareOf(replica).plus(more, 1), oversize.getOrDefault(replica, 0L));
+  }
+
+  /** Wakes the optional replicas, newest first. Each goes unless enough have gone before it. */
+  private void evictIfBelow(long spareBefore) {
+    if (!optional.isEmpty() && spare() < Math.min(0, spareBefore)) {
+      optional.reversed().forEach(replica -> replica.collection().wake());
+    }
   }
 
   Share shareOf(ReplicaState replica) {
@@ -168,14 +212,14 @@ public final class Ledger {
     return node.info().budgetBytes();
   }
 
-  /** The distance between two lines. A segment of up to this size does not enlarge the reserve. */
+  /** The distance between the lines. A segment of up to this size does not enlarge the slot. */
   public long step() {
     return budget() / STEPS;
   }
 
   /** The part of the budget that rows may not use. */
   public long reserve() {
-    return capacity() - line(Right.SAVED, 0);
+    return capacity() - line(Line.ROWS, 0);
   }
 
   /** The budget, less what the node has failed to free. */
@@ -183,9 +227,9 @@ public final class Ledger {
     return budget() - node.memory().failedFreeBytes();
   }
 
-  /** What can be loaded once everything in passing has gone. */
-  private long turningRoom() {
-    return capacity() - total.steady();
+  /** What is loaded or reserved, and neither passes nor can be evicted. */
+  private long staying() {
+    return total.steady() - total.optional();
   }
 
   void checkInvariants() {

@@ -15,13 +15,15 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which placed copies are active: those that hold current, next and all that is staged. */
+/**
+ * Decides which placed copies are active: those that hold current, next and all that is staged. An
+ * optional one is evicted here, whole, when its node has nothing to spare.
+ */
 public final class ReplicaAdmission {
   private final ReplicaSet collection;
   private final Reservations reservations;
   private final Accounts accounts;
   private final Ledgers ledgers;
-  private final Displacement displacement;
 
   /** The copies on live nodes that wait for room. */
   private Map<Copy, Shortage> waiting = Map.of();
@@ -32,7 +34,6 @@ public final class ReplicaAdmission {
     this.reservations = reservations;
     this.accounts = accounts;
     this.ledgers = ledgers;
-    this.displacement = new Displacement(ledgers);
   }
 
   /**
@@ -47,52 +48,72 @@ public final class ReplicaAdmission {
       if (!placed.containsAll(replica.active())) {
         replica.setActive(replica.active().stream().filter(placed::contains).toList());
       }
-    }
-    if (collection.isDraft()) {
-      displacement.giveWay(collection);
+      if (isInTheWay(replica)) {
+        replica.setActive(List.of());
+      }
     }
     Map<Copy, Shortage> before = waiting;
     waiting = Map.of();
     boolean clear = true;
+    boolean booked = false;
     for (Copy copy : placed) {
       ReplicaState replica = collection.of(copy);
       if (replica.node().isLive() && !replica.active().contains(copy)) {
-        accounts.book();
+        if (!booked) {
+          accounts.book();
+          booked = true;
+        }
         clear &= admit(replica, copy, giveWay, before.get(copy));
       }
     }
     return clear;
   }
 
+  /** A copy for heat stays while no other copy of its shards is in sync, as searches need it. */
+  private boolean isInTheWay(ReplicaState replica) {
+    Ledger ledger = ledgers.of(replica.node());
+    if (ledger.total().optional() == 0
+        || ledger.spare() >= 0
+        || ledger.shareOf(replica).optional() == 0) {
+      return false;
+    }
+    collection.wakeAtNextTick();
+    return collection.isDraft() || KeptShards.isDispensable(replica);
+  }
+
   private boolean admit(
       ReplicaState replica, Copy copy, Runnable giveWay, @Nullable Shortage before) {
     Ledger ledger = ledgers.of(replica.node());
     boolean needed = collection.missingFrom(collection.active()).intersects(copy.shards());
+    boolean only = needed && !collection.isDraft();
+    // A copy that others can stand in for leaves the slot alone. Its node could otherwise load no
+    // compaction, not even the one that would give the room back.
     boolean inService = replica.canServe(collection.state().current(), copy);
-    // A copy that others can stand in for leaves the last reserve alone. Its node could otherwise
-    // load no compaction, not even the one that would give the room back.
-    Need need =
-        need(
-            replica,
-            copy,
-            collection.isDraft() ? Right.DRAFT : inService ? Right.SERVE : Right.TURN);
-    if (needed && !collection.isDraft() && (ledger.lack(need) > 0 || ledger.delay(need, 0) > 0)) {
+    Claim claim = claim(replica, copy, inService ? Ledger.Line.BUDGET : Ledger.Line.DELETES);
+    if (only && (ledger.lack(claim) > 0 || ledger.delay(claim, 0) > 0)) {
       // Nothing newer can be promoted without this copy, so it would hold its room for good.
       giveWay.run();
-      long steady = Footprint.charge(collection.state().current(), shards(replica, copy));
-      Need current = Need.of(Right.SERVE, growth(replica, steady), 0);
-      if (ledger.lack(current) > 0) {
-        await(replica, copy, current, true, before);
-        return false;
-      }
-      need = need(replica, copy, Right.SERVE);
+      claim = claim(replica, copy, Ledger.Line.BUDGET);
+    } else if (!only && KeptShards.of(collection).isOptional(replica)) {
+      claim = claim.asOptional();
     }
-    // What its collection holds in passing will go by itself. Moving the copy for that only made it
-    // start again elsewhere, for ever (SeedsTest, seed 11570).
-    boolean lasting =
-        lack(replica, Need.of(need.right(), need.growth(), need.largestSegment())) > 0;
-    if (lasting || ledger.delay(need, 0) > 0) {
-      await(replica, copy, need, lasting, before);
+    // What its collection holds in passing will go by itself. Moving the copy for that would only
+    // make it start again elsewhere, for ever.
+    long lack =
+        ledger.lack(
+            new Claim(
+                claim.kind(), claim.line(), 0, claim.growth(), claim.largestSegment(), false));
+    long bytes = lack > 0 ? lack : ledger.delay(claim, 0);
+    if (bytes > 0) {
+      long since =
+          before != null && before.lasting() == lack > 0 ? before.since() : collection.now();
+      Shortage.Subject subject = only ? Shortage.Subject.ONLY_COPY : Shortage.Subject.COPY;
+      var shortage =
+          new Shortage(replica, copy.shards().first(), subject, claim, bytes, lack > 0, since);
+      ledger.await(shortage);
+      waiting = new HashMap<>(waiting);
+      waiting.put(copy, shortage);
+      collection.wakeAtNextTick();
       return !needed;
     }
     replica.setActive(Stream.concat(replica.active().stream(), Stream.of(copy)).toList());
@@ -102,9 +123,9 @@ public final class ReplicaAdmission {
     return true;
   }
 
-  private Need need(ReplicaState replica, Copy copy, Right right) {
+  private Claim claim(ReplicaState replica, Copy copy, Ledger.Line line) {
     CollectionState state = collection.state();
-    ShardSet shards = shards(replica, copy);
+    ShardSet shards = replica.activeShards().union(copy.shards());
     var objects = new HashSet<StoredObject>();
     for (Version version : List.of(state.current(), state.newest())) {
       // After a failover every node has its slices already.
@@ -115,46 +136,19 @@ public final class ReplicaAdmission {
     }
     reservations.staged().forEach(change -> objects.addAll(change.objectsFor(shards)));
     Footprint footprint = reservations.footprint();
-    long steady =
-        footprint.ofNewest(shards).charge()
-            + footprint.added(reservations.reservedSeals(), shards)
-            + footprint.growth(reservations.reservedReplacements()).applyAsLong(shards);
     long load = replica.held().bytesToAdd(objects);
-    return new Need(
-        right,
+    long growth =
+        footprint.steady(shards, reservations.reservedSeals(), reservations.reservedReplacements())
+            + Footprint.patched(replica)
+            - ledgers.of(replica.node()).shareOf(replica).steady();
+    boolean resident = line == Ledger.Line.BUDGET && load == 0 && !collection.isDraft();
+    return new Claim(
+        Claim.Kind.KEPT,
+        line,
         load,
-        right == Right.SERVE && load == 0 ? 0 : growth(replica, steady),
-        0,
+        resident && replica.askedShards().intersects(copy.shards()) ? 0 : growth,
         footprint.ofNewest(shards).largestSegment(),
-        Need.Pace.PROMPT);
-  }
-
-  private long lack(ReplicaState replica, Need need) {
-    return Math.max(ledgers.of(replica.node()).lack(need), displacement.owed(replica));
-  }
-
-  private long growth(ReplicaState replica, long steady) {
-    return steady - ledgers.of(replica.node()).shareOf(replica).steady();
-  }
-
-  private static ShardSet shards(ReplicaState replica, Copy copy) {
-    return replica.activeShards().union(copy.shards());
-  }
-
-  private void await(
-      ReplicaState replica, Copy copy, Need need, boolean lasting, @Nullable Shortage before) {
-    Ledger ledger = ledgers.of(replica.node());
-    long bytes = lasting ? lack(replica, need) : ledger.delay(need, 0);
-    Right right = need.right() == Right.TURN ? Right.COPY : need.right();
-
-    long since = before != null && before.lasting() == lasting ? before.since() : collection.now();
-    var shortage =
-        new Shortage(
-            replica, copy.shards().first(), right, true, need.load(), bytes, lasting, since);
-    ledger.waitlist().add(shortage);
-    waiting = new HashMap<>(waiting);
-    waiting.put(copy, shortage);
-    collection.wakeAtNextTick();
+        false);
   }
 
   /** Whether a copy waits for room. */

@@ -5,6 +5,8 @@ import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,20 +63,40 @@ public final class Reservations {
    * Reserves every waiting change that fits.
    *
    * @param lost the objects that the store has lost
-   * @param pinned whether a silent entry pins a version, so that replacing its segments frees
-   *     nothing
    * @return our own compactions that grow and lack room, with the bytes that they lack
    */
-  public Map<Waiting, Long> reserve(Set<StoredObject> lost, boolean pinned) {
+  public Map<Waiting, Long> reserve(Set<StoredObject> lost) {
     reserveSeals(collection.backlog().seals());
     var unfit = new LinkedHashMap<Waiting, Long>();
     // Replacements are independent, so one that would grow a node holds up none that would shrink
-    // it.
+    // it. But one that waits its turn speaks for all those behind it on the same shards.
+    ShardSet queued = ShardSet.EMPTY;
     for (Waiting change : collection.backlog().replacements()) {
-      long lack =
-          isReserved(change) || isResting(change) ? 0 : reserveReplacement(change, lost, pinned);
+      if (isReserved(change) || isResting(change)) {
+        continue;
+      }
+      StoredObject mended = lostIndex(change, lost);
+      ShardSet shards = shardsOf(change);
+      if (mended == null && queues(change) && queued.intersects(shards)) {
+        continue;
+      }
+      boolean grows = mended == null && grows(change);
+      Map<ReplicaState, Claim> claims =
+          claims(change, grows ? Ledger.Line.ROWS : Ledger.Line.DELETES);
+      long lack = awaitRoom(change, claims);
       if (lack > 0) {
-        unfit.put(change, lack);
+        if (grows && collection.state().isOwn(change)) {
+          unfit.put(change, lack);
+        }
+      } else if (mended == null && awaitsTurn(change, claims)) {
+        queued =
+            claims.keySet().stream()
+                .map(ReplicaState::activeShards)
+                .reduce(queued, ShardSet::union);
+      } else {
+        // No version loads until all its lost indexes are replaced, so they cannot go a few at a
+        // time. The node never loaded the lost one, so its room is really free.
+        grant(change, claims, mended);
       }
     }
     return unfit;
@@ -87,42 +110,78 @@ public final class Reservations {
       tickets.computeIfPresent(
           seal.number(), (_, ticket) -> ticket instanceof Reserved ? null : ticket);
     }
-    int lastDelete = lastWithDeletes(seals, first);
     for (int at = first; at < Math.min(seals.size(), MAX_SEALS_AHEAD); at++) {
       Waiting.Seal seal = seals.get(at);
-      // A delete cannot overtake the seals before it, so they share its right.
-      Right right = at <= lastDelete ? Right.TURN : Right.SAVED;
-      Claim claim = Claim.ofSeal(collection, footprint, seal, right);
-      if (!collection.state().mayLoad(seal)
-          || isResting(seal)
-          || await(claim, true) > 0
-          || await(claim, false) > 0) {
+      if (!collection.state().mayLoad(seal) || isResting(seal)) {
         return;
       }
-      grant(claim, null);
+      Map<ReplicaState, Claim> claims = claims(seal, Ledger.Line.DELETES);
+      if (awaitRoom(seal, claims) > 0 || awaitsTurn(seal, claims)) {
+        return;
+      }
+      grant(seal, claims, null);
     }
   }
 
-  /** The index of the last seal from {@code first} on that has deletes, or a lower one. */
-  private static int lastWithDeletes(List<Waiting.Seal> seals, int first) {
-    int at = seals.size() - 1;
-    while (at >= first && !seals.get(at).hasDeletes()) {
-      at--;
+  /** Whether a replacement takes more than it frees, on its nodes taken together. */
+  private boolean grows(Waiting change) {
+    long growth = 0;
+    for (ReplicaState replica : collection.replicas()) {
+      growth += footprint.growth(change, replica.activeShards());
     }
-    return at;
+    return growth > 0;
   }
 
-  /** Returns what it lacks if it is a compaction of our own that grows, and otherwise 0. */
-  private long reserveReplacement(Waiting change, Set<StoredObject> lost, boolean pinned) {
-    StoredObject mended = lostIndex(change, lost);
-    Claim claim = Claim.ofReplacement(collection, footprint, change, mended != null, pinned);
-    long lack = await(claim, true);
-    // No version loads until all its lost indexes are replaced, so they cannot go a few at a time.
-    // The node never loaded the lost one, so its room is really free.
-    if (lack == 0 && (mended != null || await(claim, false) == 0)) {
-      grant(claim, mended);
+  /** A minor compaction is in the seals' lane, since it is what keeps their number down. */
+  private static boolean queues(Waiting change) {
+    return !(change instanceof Waiting.Seal)
+        && change.added().stream().noneMatch(each -> each.origin() == Segment.Origin.GATHER);
+  }
+
+  private static ShardSet shardsOf(Waiting change) {
+    return change instanceof Waiting.Swap swap
+        ? swap.shards()
+        : change.added().stream()
+            .map(segment -> segment.content().shards())
+            .reduce(ShardSet.EMPTY, ShardSet::union);
+  }
+
+  /**
+   * What a change asks of each node that it touches. A copy for heat holds up no change: where one
+   * does not fit beside it, the copy is evicted.
+   */
+  private Map<ReplicaState, Claim> claims(Waiting change, Ledger.Line line) {
+    Claim.Kind kind = change instanceof Waiting.Seal ? Claim.Kind.KEPT : Claim.Kind.PASSING;
+    boolean queues = queues(change);
+    KeptShards kept = KeptShards.of(collection);
+    var claims = new LinkedHashMap<ReplicaState, Claim>();
+    for (ReplicaState replica : collection.replicas()) {
+      ShardSet shards = replica.activeShards();
+      List<StoredObject> objects = change.objectsFor(shards);
+      long growth =
+          change instanceof Waiting.Seal seal
+              ? footprint.added(List.of(seal), shards)
+              : footprint.growth(change, shards);
+      if (objects.isEmpty() && growth == 0) {
+        continue;
+      }
+      long largest = Footprint.largest(change.added(), shards);
+      var claim =
+          new Claim(kind, line, replica.held().bytesToAdd(objects), growth, largest, queues);
+      if (collection.isDraft()) {
+        claims.put(replica, claim.asOptional());
+      } else if (!kept.isOptional(replica)) {
+        claims.put(replica, claim);
+      } else if (ledgers.of(replica.node()).lack(claim.asOptional()) == 0) {
+        claims.put(replica, claim.asOptional());
+      } else if (KeptShards.isDispensable(replica)) {
+        replica.setActive(List.of());
+        collection.wakeAtNextTick();
+      } else {
+        claims.put(replica, claim);
+      }
     }
-    return claim.right() != Right.TURN && collection.state().isOwn(change) ? lack : 0;
+    return claims;
   }
 
   private @Nullable StoredObject lostIndex(Waiting change, Set<StoredObject> lost) {
@@ -138,39 +197,65 @@ public final class Reservations {
         : null;
   }
 
-  /**
-   * Puts one of the ledger's two questions to every node, and waits where the answer is no. Returns
-   * the most bytes that a node is short of.
-   */
-  private long await(Claim claim, boolean lasting) {
-    long number = claim.change().number();
-    long since = tickets.get(number) instanceof Queued old ? old.since() : collection.now();
+  /** Waits on each node that lacks the room for good, and returns the most that one lacks. */
+  private long awaitRoom(Waiting change, Map<ReplicaState, Claim> claims) {
     long most = 0;
-    for (Map.Entry<ReplicaState, Need> each : claim.needs().entrySet()) {
-      ReplicaState replica = each.getKey();
-      Need need = each.getValue();
-      Ledger ledger = ledgers.of(replica.node());
-      long bytes = lasting ? ledger.lack(need) : ledger.delay(need, since);
-      if (bytes > 0) {
-        most = Math.max(most, bytes);
-        Shortage waiter = claim.waiter(replica, need, bytes, lasting, since);
-        ledger.waitlist().add(waiter);
-        shortage = shortage == null ? waiter : shortage;
-        tickets.put(number, new Queued(since));
-        collection.wakeAtNextTick();
+    for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
+      long lack = ledgers.of(each.getKey().node()).lack(each.getValue());
+      if (lack > 0) {
+        most = Math.max(most, lack);
+        await(change, each.getKey(), each.getValue(), lack, true);
       }
     }
     return most;
   }
 
-  private void grant(Claim claim, @Nullable StoredObject inRoomOf) {
-    Waiting change = claim.change();
-    tickets.put(change.number(), new Reserved(change, inRoomOf));
-    for (Map.Entry<ReplicaState, Need> each : claim.needs().entrySet()) {
-      ReplicaState replica = each.getKey();
-      replica.held().stage(change, replica.activeShards());
-      ledgers.of(replica.node()).add(replica, Share.ofReserved(each.getValue(), change));
+  /** Waits on all its nodes if it may not yet load on one of them, and says whether it does. */
+  private boolean awaitsTurn(Waiting change, Map<ReplicaState, Claim> claims) {
+    long since = queuedSince(change);
+    ToLongFunction<Map.Entry<ReplicaState, Claim>> delay =
+        each -> ledgers.of(each.getKey().node()).delay(each.getValue(), since);
+    if (claims.entrySet().stream().allMatch(each -> delay.applyAsLong(each) == 0)) {
+      return false;
     }
+    for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
+      await(change, each.getKey(), each.getValue(), delay.applyAsLong(each), false);
+    }
+    return true;
+  }
+
+  private long queuedSince(Waiting change) {
+    return tickets.get(change.number()) instanceof Queued old ? old.since() : collection.now();
+  }
+
+  private void await(
+      Waiting change, ReplicaState replica, Claim claim, long bytes, boolean lasting) {
+    long since = queuedSince(change);
+    ShardSet held = replica.activeShards();
+    ShardSet shards = shardsOf(change).intersection(held);
+    var waiter =
+        new Shortage(
+            replica,
+            (shards.isEmpty() ? held : shards).first(),
+            change instanceof Waiting.Seal ? Shortage.Subject.SEAL : Shortage.Subject.REPLACEMENT,
+            claim,
+            bytes,
+            lasting,
+            since);
+    ledgers.of(replica.node()).await(waiter);
+    shortage = shortage == null && bytes > 0 ? waiter : shortage;
+    tickets.put(change.number(), new Queued(since));
+    collection.wakeAtNextTick();
+  }
+
+  private void grant(
+      Waiting change, Map<ReplicaState, Claim> claims, @Nullable StoredObject inRoomOf) {
+    tickets.put(change.number(), new Reserved(change, inRoomOf));
+    claims.forEach(
+        (replica, claim) -> {
+          replica.held().stage(change, replica.activeShards());
+          ledgers.of(replica.node()).add(replica, Share.ofReserved(claim, change));
+        });
   }
 
   private boolean isResting(Waiting change) {

@@ -7,48 +7,41 @@ import dev.tidemark.core.catalog.Waiting;
  *
  * @param held all that the node is told to hold: retained versions, next and staged changes
  * @param staged how much of {@code held} is staged replacements
- * @param pinned how much of {@code held} only readers keep, for longer than a search takes
  * @param steady what is left once all that is reserved is current, and the rest has been freed
- * @param saved what the copies that the user asked for come to, with every saved seal
- * @param expected what those are expected to grow by
- * @param extra copies beyond those, as for heat. They give way to everything else.
- * @param leaving shards that stay only until their new copy is in sync
+ * @param optional how much of {@code steady} can be evicted
+ * @param kept what the other replicas come to with every saved seal, loaded yet or not
+ * @param expected what their creators expect them to grow by, which keeps no room from anything
  */
-public record Share(
-    long held,
-    long staged,
-    long pinned,
-    long steady,
-    long saved,
-    long expected,
-    long extra,
-    long leaving) {
-  static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0, 0);
+public record Share(long held, long staged, long steady, long optional, long kept, long expected) {
+  static final Share NONE = new Share(0, 0, 0, 0, 0, 0);
 
   static Share ofSaved(long bytes) {
-    return new Share(0, 0, 0, 0, bytes, 0, 0, 0);
+    return new Share(0, 0, 0, 0, bytes, 0);
   }
 
-  static Share ofReserved(Need need, Waiting change) {
-    long staged = change instanceof Waiting.Seal ? 0 : need.load();
-    return new Share(need.load(), staged, 0, need.growth(), 0, 0, 0, 0);
+  static Share ofReserved(Claim claim, Waiting change) {
+    return new Share(
+        claim.load(),
+        change instanceof Waiting.Seal ? 0 : claim.load(),
+        claim.growth(),
+        claim.kind() == Claim.Kind.OPTIONAL ? claim.growth() : 0,
+        claim.kind() == Claim.Kind.PASSING ? Math.max(0, claim.growth()) : 0,
+        0);
   }
 
   Share plus(Share other, int sign) {
     return new Share(
         held + sign * other.held,
         staged + sign * other.staged,
-        pinned + sign * other.pinned,
         steady + sign * other.steady,
-        saved + sign * other.saved,
-        expected + sign * other.expected,
-        extra + sign * other.extra,
-        leaving + sign * other.leaving);
+        optional + sign * other.optional,
+        kept + sign * other.kept,
+        expected + sign * other.expected);
   }
 
   /** What the node is meant to keep. */
   public long planned() {
-    return saved + expected;
+    return kept + expected;
   }
 
   /** What will be freed when its last reader has gone. */

@@ -5,23 +5,29 @@ import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 
 /**
- * A claim that waits for room on one node: a change that is not reserved, or a copy that is not
- * active.
+ * A claim that waits for room: a change that is not reserved, or a copy that is not active.
  *
- * @param holdsRows whether rows wait with it, as with a seal or a copy but not with a replacement
- * @param load all that it will load
- * @param bytes how many it is short of
+ * @param bytes how many it is short of on this node, which is 0 if it waits only for other nodes
  * @param lasting false if the room will come by itself, as superseded data is freed
  */
 public record Shortage(
     ReplicaState replica,
     int shard,
-    Right right,
-    boolean holdsRows,
-    long load,
+    Subject subject,
+    Claim claim,
     long bytes,
     boolean lasting,
     long since) {
+
+  /** What waits. */
+  public enum Subject {
+    /** A copy of shards that have no other. */
+    ONLY_COPY,
+    COPY,
+    SEAL,
+    REPLACEMENT
+  }
+
   public NodeState node() {
     return replica.node();
   }
@@ -34,8 +40,12 @@ public record Shortage(
     return collection().now() - since;
   }
 
+  public boolean isOptional() {
+    return claim.kind() == Claim.Kind.OPTIONAL;
+  }
+
   /** Whether saved rows cannot be served until somebody makes room. */
   public boolean blocks() {
-    return lasting && holdsRows && right.canBlock();
+    return lasting && !isOptional() && (subject == Subject.ONLY_COPY || subject == Subject.SEAL);
   }
 }

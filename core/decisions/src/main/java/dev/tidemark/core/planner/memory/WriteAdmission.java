@@ -1,114 +1,156 @@
 package dev.tidemark.core.planner.memory;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 
 /**
- * Refuses a write, a publish or a rollback that could not come to be served, before it is saved.
+ * Saves a write, a publish or a rollback only with its room in hand. A refused write counts as
+ * demand for a while: its nodes compact what they can, and shards move as if it had been saved.
  */
-public record WriteAdmission(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
-  /**
-   * Seals are taken on the hope of moves for this long. More would promise away the very room that
-   * the moves need (AllocatorTest).
-   */
-  private static final long MOVING_MS = 500;
+public final class WriteAdmission {
+  /** Bounds the refusals that are remembered. */
+  private static final int MAX_REFUSED = 16;
+
+  /** A write that found no room. */
+  private record Refused(List<String> keys, List<Content> contents, Ledger.Line line, long until) {}
+
+  private final ReplicaSet collection;
+  private final Footprint footprint;
+  private final Ledgers ledgers;
+  private final Deque<Refused> refused = new ArrayDeque<>(0);
+
+  public WriteAdmission(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
+    this.collection = collection;
+    this.footprint = reservations.footprint();
+    this.ledgers = ledgers;
+  }
 
   /**
-   * Takes a new seal into account, if its nodes have room for it or moving shards can be expected
-   * to make some.
+   * Charges a new seal to its nodes.
    *
-   * @throws TidemarkException with NO_ROOM otherwise, and while earlier seals wait for such moves
+   * @param keys those of the writes that it holds
+   * @throws TidemarkException with NO_ROOM if one of them lacks the room
    */
-  public void admit(List<Content> contents, boolean onlyDeletes) {
-    var seal =
-        new Waiting.Seal(
-            0,
-            contents.stream()
-                .map(content -> new Segment(0, 0, Segment.Origin.SEAL, content))
-                .toList());
-    var added = new LinkedHashMap<ReplicaState, Long>();
-    collection
-        .replicas()
-        .forEach(each -> added.put(each, footprint().added(List.of(seal), each.askedShards())));
-    added.forEach(
-        (replica, bytes) -> {
-          Ledger ledger = ledgers.of(replica.node());
-          // Deletes may use the step above the growth line, and a small batch waits there for its
-          // turn.
-          long growth =
-              !onlyDeletes ? bytes : bytes <= ledger.step() / 2 ? 0 : bytes - ledger.step();
-          long missing =
-              growth
-                  - ledger.room(
-                      Right.WRITE, Footprint.largest(seal.segments(), replica.askedShards()));
-          if (growth == 0 || missing <= 0 || !replica.node().isLive() || mayUnblock(onlyDeletes)) {
-            return;
-          }
-          String lack =
-              "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
-          if (!clusterHasRoom(seal, added.values().stream().mapToLong(Long::longValue).sum())) {
-            throw new TidemarkException(
-                ErrorCode.NO_ROOM,
-                lack
-                    + ", and no other node has room; add a node, delete rows, or write smaller batches");
-          }
-          Shortage earlier = reservations.shortage();
-          if (!onlyDeletes
-              && earlier != null
-              && earlier.blocks()
-              && collection.lagMs() >= MOVING_MS) {
-            throw new TidemarkException(
-                ErrorCode.NO_ROOM,
-                lack + " until shards have moved away; add a node if this lasts");
-          }
-        });
-    added.forEach(
-        (replica, bytes) -> ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes)));
+  public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
+    requireRoom(keys, contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS);
+    KeptShards kept = KeptShards.of(collection);
+    for (ReplicaState replica : collection.replicas()) {
+      long bytes = Footprint.charge(contents, inNewest(kept.on(replica)));
+      ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes));
+    }
+  }
+
+  /**
+   * Spares a write that was refused from being built again, until there is room for it.
+   *
+   * @throws TidemarkException with NO_ROOM if there still is none
+   */
+  public void admitAgain(String key) {
+    refused.stream()
+        .filter(each -> each.keys().equals(List.of(key)))
+        .findFirst()
+        .ifPresent(earlier -> requireRoom(earlier.keys(), earlier.contents(), earlier.line()));
+  }
+
+  private void requireRoom(List<String> keys, List<Content> contents, Ledger.Line line) {
+    if (!refused.isEmpty()) {
+      refused.removeIf(each -> each.keys().equals(keys));
+    }
+    if (!collection.isCoveredBy(collection.placement().following())) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE, collection.name() + " is still being placed on nodes");
+    }
+    String lack = null;
+    KeptShards kept = KeptShards.of(collection);
+    for (ReplicaState replica : collection.replicas()) {
+      ShardSet shards = inNewest(kept.on(replica));
+      long bytes = line == Ledger.Line.ROWS ? footprint.patchEstimate(contents, shards) : 0;
+      long largest = 0;
+      for (Content content : contents) {
+        long charge = content.shards().intersects(shards) ? content.charge() : 0;
+        bytes += charge;
+        largest = Math.max(largest, charge);
+      }
+      Ledger ledger = ledgers.of(replica.node());
+      long missing = bytes - ledger.room(line, largest);
+      if (bytes > 0 && missing > 0 && counts(replica.node())) {
+        ledger.refused();
+        lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
+      }
+    }
+    if (lack != null) {
+      if (refused.size() == MAX_REFUSED) {
+        refused.removeFirst();
+      }
+      refused.add(new Refused(keys, contents, line, collection.now() + Ledger.DEMAND_MS));
+      collection.wake();
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          lack
+              + "; compactions and moves are making what room they can. If this lasts, add a node,"
+              + " delete rows, or write smaller batches");
+    }
+  }
+
+  /** A node that is down stops no write. One that a new planner has yet to hear from may be up. */
+  private static boolean counts(NodeState node) {
+    return node.isLive() || node.presence() == NodeState.Presence.UNHEARD;
+  }
+
+  private ShardSet inNewest(ShardSet placed) {
+    CollectionState state = collection.state();
+    return placed.scaled(state.spec().shards(), state.newestSpec().shards());
+  }
+
+  /** The segments of the largest write that was lately refused, which may be none. */
+  public List<Content> demand() {
+    if (refused.isEmpty()) {
+      return List.of();
+    }
+    refused.removeIf(each -> each.until() <= collection.now());
+    return refused.stream()
+        .map(Refused::contents)
+        .max(Comparator.comparingLong(its -> its.stream().mapToLong(Content::charge).sum()))
+        .orElse(List.of());
   }
 
   /**
    * Checks that a publish or rollback can be loaded beside current, and fits once that has gone.
-   * What drafts hold counts as free.
    *
    * @throws TidemarkException with NO_ROOM otherwise
    */
   public void admitEdition(Waiting.Seal edition) {
+    KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       Ledger ledger = ledgers.of(replica.node());
-      ShardSet shards = replica.askedShards();
-      Share own = ledger.shareOf(replica);
-      long yielded =
-          own.steady()
-              + replica.node().replicas().stream()
-                  .filter(other -> other.collection().isDraft())
-                  .mapToLong(other -> ledger.shareOf(other).steady())
-                  .sum();
+      ShardSet shards = kept.on(replica);
       var both = new HashSet<>(edition.objectsFor(shards));
       collection
           .state()
           .current()
           .piecesOf(shards)
           .forEach(piece -> both.addAll(piece.content().objects()));
-      // A node that is silent, as all are after a failover, will be back with all its copies.
-      long unheard = replica.node().isLive() ? 0 : ledger.total().saved() - own.saved();
-      long load = both.stream().mapToLong(StoredObject::charge).sum() - yielded + unheard;
-      long after = edition.chargeFor(shards);
+      long own = footprint.saved(shards);
       long largest = Footprint.largest(edition.segments(), ShardSet.all(ShardSet.MAX_SHARDS));
+      long growth = edition.chargeFor(shards) - own;
+      long beside = both.stream().mapToLong(StoredObject::charge).sum() - own;
       long missing =
           Math.max(
-              ledger.lack(
-                  new Need(Right.SAVED, load, after - yielded, 0, largest, Need.Pace.PROMPT)),
-              ledger.lack(Need.of(Right.WRITE, after - own.saved(), largest)));
+              growth <= 0 ? 0 : growth - ledger.room(Ledger.Line.ROWS, largest),
+              beside - ledger.room(Ledger.Line.BUDGET, 0));
       if (missing > 0 && !shards.isEmpty()) {
         throw new TidemarkException(
             ErrorCode.NO_ROOM,
@@ -116,32 +158,5 @@ public record WriteAdmission(ReplicaSet collection, Reservations reservations, L
                 .formatted(replica.node().id(), missing));
       }
     }
-  }
-
-  /** Deletes may be what lets a waiting seal fit. */
-  private boolean mayUnblock(boolean onlyDeletes) {
-    return onlyDeletes
-        && reservations.shortage() != null
-        && collection.backlog().seals().stream().anyMatch(Waiting.Seal::hasRows);
-  }
-
-  private boolean clusterHasRoom(Waiting.Seal seal, long onAllNodes) {
-    ShardSet all = collection.allShards();
-    long largestShard =
-        all.stream()
-            .mapToObj(ShardSet::of)
-            .mapToLong(shard -> footprint().saved(shard) + Footprint.charge(List.of(seal), shard))
-            .max()
-            .orElseThrow();
-
-    return ledgers.haveRoomFor(
-        collection.state().spec().copies(),
-        onAllNodes,
-        largestShard,
-        Footprint.largest(seal.segments(), all));
-  }
-
-  private Footprint footprint() {
-    return reservations.footprint();
   }
 }

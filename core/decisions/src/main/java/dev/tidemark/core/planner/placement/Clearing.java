@@ -1,12 +1,5 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.memory.Ledger;
-import dev.tidemark.core.planner.memory.Ledgers;
-import dev.tidemark.core.planner.memory.Right;
-import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.runtime.Runtimes;
-import dev.tidemark.core.planner.state.NodeState;
-import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
@@ -15,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,25 +19,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Clearing {
   /** Shards that are to be placed together, and to leave {@code from} if there is one. */
-  record Want(CollectionRuntime runtime, ShardSet shards, @Nullable NodeState from) {}
+  record Want(CollectionPlan collection, ShardSet shards, @Nullable NodePlan from) {}
 
   /** A node that will have the room once these moves, and those under way, are done. */
-  record Plan(NodeState home, List<Move> moves) {}
+  record Plan(NodePlan home, List<Move> moves) {}
 
-  private record Option(Want want, NodeState home, long lack) {}
+  private record Option(Want want, NodePlan home, long lack) {}
 
-  private final Runtimes runtimes;
-  private final Ledgers ledgers;
   private final Cluster cluster;
-  private final Right right;
-  private final List<NodeState> nodes;
+  private final ToLongFunction<NodePlan> room;
+  private final List<NodePlan> nodes;
 
-  Clearing(Runtimes runtimes, Ledgers ledgers, Cluster cluster, Right right) {
-    this.runtimes = runtimes;
-    this.ledgers = ledgers;
+  Clearing(Cluster cluster, ToLongFunction<NodePlan> room) {
     this.cluster = cluster;
-    this.right = right;
-    nodes = Cluster.firstOfEachZone(cluster.byFill(), node -> ledgers.of(node).excess() <= 0);
+    this.room = room;
+    nodes = Cluster.firstOfEachZone(cluster.byFill(), node -> node.excess() <= 0);
   }
 
   /** The plan for whichever of them needs the fewest bytes moved. */
@@ -58,50 +48,45 @@ final class Clearing {
   /** There are none if the shard fits somewhere already, and so waits for something else. */
   private Stream<Option> options(Want want) {
     var options = new ArrayList<Option>();
-    for (NodeState home : nodes) {
-      if (allowed(want.runtime(), want.shards(), want.from(), home).equals(want.shards())) {
-        Ledger ledger = ledgers.of(home);
-        long lack = gained(want.runtime(), home, want.shards()) - ledger.room(right, 0);
+    for (NodePlan home : nodes) {
+      if (allowed(want.collection(), want.shards(), want.from(), home).equals(want.shards())) {
+        long lack = gained(want.collection(), home, want.shards()) - room.applyAsLong(home);
         if (lack <= 0) {
           return Stream.empty();
         }
-        options.add(new Option(want, home, lack - ledger.total().leaving()));
+        options.add(new Option(want, home, lack - home.total().leaving()));
       }
     }
     return options.stream();
   }
 
   private Optional<Plan> clear(Option option) {
-    NodeState home = option.home();
-    var rooms = new LinkedHashMap<NodeState, Long>();
+    NodePlan home = option.home();
+    var rooms = new LinkedHashMap<NodePlan, Long>();
     nodes.forEach(
-        node ->
-            rooms.put(node, node.equals(home) ? 0 : Math.max(0, ledgers.of(node).room(right, 0))));
+        node -> rooms.put(node, node.equals(home) ? 0 : Math.max(0, room.applyAsLong(node))));
     long lack = option.lack();
     if (lack > rooms.values().stream().mapToLong(Long::longValue).sum()) {
       return Optional.empty();
     }
     var moves = new ArrayList<Move>();
-    for (ReplicaState replica : home.replicas()) {
-      CollectionRuntime runtime = runtimes.of(replica);
-      if (replica.collection().isDraft() || runtime.equals(option.want().runtime())) {
-        continue;
-      }
-      ShardSet stays = replica.askedShards();
-      for (Map.Entry<NodeState, Long> target : rooms.entrySet()) {
+    for (CollectionPlan collection : home.collections()) {
+      ShardSet stays =
+          collection.equals(option.want().collection()) ? ShardSet.EMPTY : collection.askedOn(home);
+      for (Map.Entry<NodePlan, Long> target : rooms.entrySet()) {
         ShardSet taken = ShardSet.EMPTY;
         long freed = 0;
-        for (int shard : allowed(runtime, stays, home, target.getKey()).stream().toArray()) {
+        for (int shard : allowed(collection, stays, home, target.getKey()).stream().toArray()) {
           ShardSet more = taken.union(ShardSet.of(shard));
-          if (freed >= lack || gained(runtime, target.getKey(), more) > target.getValue()) {
+          if (freed >= lack || gained(collection, target.getKey(), more) > target.getValue()) {
             break;
           }
           taken = more;
-          freed = runtime.footprint().saved(stays) - runtime.footprint().saved(stays.minus(taken));
+          freed = collection.saved(stays) - collection.saved(stays.minus(taken));
         }
         if (freed > 0) {
-          moves.add(new Move(runtime, home, target.getKey(), taken));
-          target.setValue(target.getValue() - gained(runtime, target.getKey(), taken));
+          moves.add(new Move(collection, home, target.getKey(), taken));
+          target.setValue(target.getValue() - gained(collection, target.getKey(), taken));
           stays = stays.minus(taken);
           lack -= freed;
         }
@@ -112,19 +97,19 @@ final class Clearing {
 
   /** Those of the shards that can go to a node, and then share no machine that they need not. */
   private ShardSet allowed(
-      CollectionRuntime runtime, ShardSet shards, @Nullable NodeState from, NodeState to) {
-    boolean apart = runtime.state().spec().copies() <= cluster.count(Domain.MACHINE);
+      CollectionPlan collection, ShardSet shards, @Nullable NodePlan from, NodePlan to) {
+    boolean apart = collection.copies() <= cluster.count(Domain.MACHINE);
     ShardSet allowed = shards;
-    for (Copy copy : runtime.replicas().placement().serving()) {
-      NodeState node = runtime.replicas().of(copy).node();
+    for (Copy copy : collection.serving()) {
+      NodePlan node = cluster.node(copy);
       boolean shares = !node.equals(from) && Domain.MACHINE.of(node).equals(Domain.MACHINE.of(to));
       allowed = node.equals(to) || (apart && shares) ? allowed.minus(copy.shards()) : allowed;
     }
     return allowed;
   }
 
-  private static long gained(CollectionRuntime runtime, NodeState node, ShardSet shards) {
-    ShardSet has = runtime.replicas().placement().servedBy(node.id());
-    return runtime.footprint().saved(has.union(shards)) - runtime.footprint().saved(has);
+  private static long gained(CollectionPlan collection, NodePlan node, ShardSet shards) {
+    ShardSet has = collection.servedOn(node);
+    return collection.saved(has.union(shards)) - collection.saved(has);
   }
 }

@@ -1,64 +1,149 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.memory.Ledgers;
-import dev.tidemark.core.planner.state.NodeState;
-import dev.tidemark.core.planner.state.PlannerState;
-import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** What the allocator knows of the nodes beyond their ledgers. */
+/**
+ * The adviser's own picture of the cell. Each briefing brings it up to date, and each move that is
+ * proposed changes it at once, so that the next search counts on that move.
+ */
 final class Cluster {
-  /** How many copies a node loads at once. This is the one budget of moves. */
-  private static final int MAX_INCOMING = 4;
-
   private static final int TARGETS_PER_ZONE = 8;
 
-  /** How long compaction and other moves get to help a stuck node, before it gives up copies. */
-  static final long STUCK_MS = 3_000;
+  /** Moves cannot pack the nodes perfectly, so only this share of their room is counted on. */
+  private static final double PACKING = 0.97;
 
-  private final PlannerState planner;
-  private final Ledgers ledgers;
-  private final Map<NodeState, Long> stuckSince = new HashMap<>();
-  private final Map<NodeState, Long> failedAt = new HashMap<>();
+  private final Map<String, NodePlan> nodes = new LinkedHashMap<>();
+  private final Map<String, CollectionPlan> collections = new HashMap<>();
   private final Map<Domain, Integer> domains = new EnumMap<>(Domain.class);
-  private final Map<NodeState, Long> clearedAt = new HashMap<>();
+  private final List<Advice.Proposal> proposals = new ArrayList<>();
   private boolean outage;
+  private long now;
 
-  Cluster(PlannerState planner, Ledgers ledgers) {
-    this.planner = planner;
-    this.ledgers = ledgers;
-    review();
+  /** Returns the collections that the briefing names. */
+  List<CollectionPlan> update(Briefing briefing, Consumer<CollectionPlan> dropped) {
+    now = briefing.now();
+    proposals.clear();
+    var known = new HashSet<String>();
+    for (Briefing.NodeView view : briefing.nodes()) {
+      nodes.computeIfAbsent(view.info().id(), _ -> new NodePlan(view)).update(view);
+      known.add(view.info().id());
+    }
+    for (String name : briefing.dropped()) {
+      CollectionPlan gone = collections.remove(name);
+      if (gone != null) {
+        unbook(gone);
+        dropped.accept(gone);
+      }
+    }
+    var changed = new ArrayList<CollectionPlan>();
+    for (Briefing.CollectionView view : briefing.changed()) {
+      CollectionPlan collection =
+          collections.computeIfAbsent(view.state().spec().name(), _ -> new CollectionPlan(view));
+      List<Copy> before = collection.placement().following();
+      collection.update(view);
+      if (!view.demand().isEmpty() && hasRoomFor(collection)) {
+        collection.countDemand();
+      }
+      book(collection, before);
+      changed.add(collection);
+    }
+    nodes.values().removeIf(node -> !known.contains(node.id()) && node.collectionCount() == 0);
+    nodes.values().forEach(NodePlan::reconcile);
+    countDomains();
+    long silent = nodes().stream().filter(node -> !node.isLive() && !node.view().lost()).count();
+    outage = silent > Math.max(2, nodes.size() / 50);
+    return changed;
   }
 
-  void review() {
-    long now = planner.now();
-    // A node that is down counts, as it may be back soon.
+  /** A node that is down counts, as it may be back soon. */
+  private void countDomains() {
     for (Domain domain : Domain.values()) {
-      domains.put(
-          domain,
-          (int)
-              planner.nodes().stream()
-                  .filter(node -> !node.isDraining())
-                  .map(domain::of)
-                  .distinct()
-                  .count());
+      Stream<NodePlan> staying = nodes().stream().filter(node -> !node.view().draining());
+      domains.put(domain, (int) staying.map(domain::of).distinct().count());
     }
-    long silent = planner.nodes().stream().filter(node -> !node.isLive() && !isLost(node)).count();
-    outage = silent > Math.max(2, planner.nodes().size() / 50);
-    stuckSince.keySet().removeIf(node -> !node.isLive() || !ledgers.of(node).isStuck());
-    planner.nodes().stream()
-        .filter(node -> node.isLive() && ledgers.of(node).isStuck())
-        .forEach(node -> stuckSince.putIfAbsent(node, now));
-    clearedAt.values().removeIf(at -> now - at > STUCK_MS);
-    failedAt.values().removeIf(at -> now - at > 2 * planner.settings().replaceAfterMs());
+  }
+
+  /**
+   * Whether moving shards can be expected to make room for a refused write. Moves for one that fits
+   * nowhere would only fill the other nodes to their lines.
+   */
+  private boolean hasRoomFor(CollectionPlan collection) {
+    List<Content> demand = collection.view().demand();
+    ShardSet all = collection.spec().allShards();
+    long largestShard =
+        all.stream()
+            .mapToObj(ShardSet::of)
+            .mapToLong(shard -> collection.saved(shard) + Footprint.charge(demand, shard))
+            .max()
+            .orElseThrow();
+    long room = 0;
+    int largeEnough = 0;
+    for (NodePlan node : nodes().stream().filter(this::takesCopies).toList()) {
+      long line = node.view().line();
+      room += (long) (PACKING * line) - node.view().kept() + node.total().leaving();
+      largeEnough += largestShard <= line ? 1 : 0;
+    }
+    return largeEnough >= collection.copies()
+        && collection.copies() * Footprint.charge(demand, all) <= room;
+  }
+
+  private void unbook(CollectionPlan collection) {
+    collection.placement().following().forEach(copy -> node(copy).book(collection, null));
+  }
+
+  /** Books a collection on its nodes, and takes it off those of {@code before} that it has left. */
+  private void book(CollectionPlan collection, List<Copy> before) {
+    List<String> entries = collection.placement().entries();
+    for (Copy copy : before) {
+      if (!entries.contains(copy.node())) {
+        node(copy).book(collection, null);
+      }
+    }
+    for (Copy copy : collection.placement().following()) {
+      node(copy).book(collection, collection.loadOn(node(copy)));
+    }
+  }
+
+  /** Proposes that some nodes serve other shards of a collection, all or none of them. */
+  void propose(CollectionPlan collection, List<Copy> assignments, boolean overdraws) {
+    proposals.add(
+        new Advice.Proposal(collection.spec(), collection.serving(), assignments, overdraws));
+    List<Copy> before = collection.placement().following();
+    collection.place(collection.placement().assign(assignments));
+    book(collection, before);
+  }
+
+  /** Those since the last briefing. */
+  List<Advice.Proposal> proposals() {
+    return proposals;
+  }
+
+  long now() {
+    return now;
+  }
+
+  Collection<NodePlan> nodes() {
+    return nodes.values();
+  }
+
+  NodePlan node(Copy copy) {
+    return Objects.requireNonNull(nodes.get(copy.node()), copy.node());
   }
 
   int count(Domain domain) {
@@ -70,82 +155,44 @@ final class Cluster {
     return outage;
   }
 
-  boolean isLost(NodeState node) {
-    return !node.isLive() && node.downMs(planner.now()) >= planner.settings().replaceAfterMs();
+  /** A drain that does not fit gives way, so its node still takes the copies that are needed. */
+  boolean takesCopies(NodePlan node) {
+    return node.isOpen() || (node.isLive() && lackToDrain(node) > 0);
   }
 
-  boolean isStuck(NodeState node) {
-    return planner.now() - stuckSince.getOrDefault(node, planner.now()) >= STUCK_MS;
-  }
-
-  /** Whether it has to give up copies that the user asked for. */
-  boolean isCornered(NodeState node) {
-    return isStuck(node) && ledgers.of(node).isCornered();
-  }
-
-  /** Whether a replica's loads have kept stalling for as long as a node may be down. */
-  boolean isFailing(ReplicaState replica) {
-    return replica.stalledMs() >= planner.settings().replaceAfterMs();
-  }
-
-  void failed(NodeState node) {
-    failedAt.put(node, planner.now());
-  }
-
-  /** Whether a copy was lately taken from the node because it could not load it. */
-  boolean hasFailed(NodeState node) {
-    return failedAt.containsKey(node);
-  }
-
-  void clearing(NodeState node) {
-    clearedAt.put(node, planner.now());
-  }
-
-  /** Whether the room that comes free on a node is meant for a shard that fits nowhere else. */
-  boolean isBeingCleared(NodeState node) {
-    return clearedAt.containsKey(node);
-  }
-
-  /** Whether a node is loading as many new copies as it may. */
-  boolean isSaturated(NodeState node) {
-    int incoming = 0;
-    for (ReplicaState replica : node.replicas()) {
-      ShardSet served = replica.servedShards();
-      incoming +=
-          served.isEmpty()
-                  || replica.canServe(
-                      replica.collection().state().current(), new Copy(node.id(), served))
-              ? 0
-              : 1;
-    }
-    return incoming >= MAX_INCOMING;
+  /** How many bytes the other nodes lack to take all of a draining node's copies, or 0. */
+  long lackToDrain(NodePlan node) {
+    long room =
+        nodes().stream()
+            .filter(NodePlan::isOpen)
+            .mapToLong(other -> Math.max(0, other.spareRoom()))
+            .sum();
+    return Math.max(0, node.planned() - room);
   }
 
   /** The nodes that take copies, emptiest first. */
-  List<NodeState> byFill() {
-    record Ranked(NodeState node, double fill) {}
-    return planner.nodes().stream()
-        .filter(ledgers::takesCopies)
+  List<NodePlan> byFill() {
+    record Ranked(NodePlan node, double fill) {}
+    return nodes().stream()
+        .filter(this::takesCopies)
         .map(
             node ->
-                new Ranked(
-                    node,
-                    (double) (ledgers.of(node).total().planned() + ledgers.of(node).total().extra())
-                        / node.info().budgetBytes()))
+                new Ranked(node, (double) (node.planned() + node.total().extra()) / node.budget()))
         .sorted(
             Comparator.comparingDouble(Ranked::fill)
-                .thenComparingInt(each -> each.node().replicas().size()))
+                .thenComparingInt(each -> each.node().collectionCount()))
         .map(Ranked::node)
         .toList();
   }
 
   /** Of nodes in order, the first few of each zone that pass {@code test}. */
-  static List<NodeState> firstOfEachZone(List<NodeState> nodes, Predicate<NodeState> test) {
+  static List<NodePlan> firstOfEachZone(List<NodePlan> nodes, Predicate<NodePlan> test) {
     var taken = new HashMap<String, Integer>();
-    var first = new ArrayList<NodeState>();
-    for (NodeState node : nodes) {
-      if (taken.getOrDefault(node.info().zone(), 0) < TARGETS_PER_ZONE && test.test(node)) {
-        taken.merge(node.info().zone(), 1, Integer::sum);
+    var first = new ArrayList<NodePlan>();
+    for (NodePlan node : nodes) {
+      String zone = Domain.ZONE.of(node);
+      if (taken.getOrDefault(zone, 0) < TARGETS_PER_ZONE && test.test(node)) {
+        taken.merge(zone, 1, Integer::sum);
         first.add(node);
       }
     }

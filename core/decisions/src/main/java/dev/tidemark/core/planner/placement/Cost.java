@@ -1,7 +1,5 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.memory.Ledger;
-import dev.tidemark.core.planner.memory.Right;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,35 +9,38 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("EnumOrdinal") // The order of the terms is their meaning.
 final class Cost {
-  /** The terms, most serious first, each with the right to memory of a move that lowers it. */
+  /** How much of a node's room a move may take. See {@link NodePlan}. */
+  enum Urgency {
+    NEEDED,
+    CAN_WAIT,
+    OPTIONAL
+  }
+
+  /** The terms, most serious first, each with the urgency of a move that lowers it. */
   enum Term {
     /** Shards that no copy can serve. */
-    UNSERVED(Right.SERVE),
-    /** Bytes past the growth line, or that a change lacks. */
-    OVERFLOW(Right.COPY),
+    UNSERVED(Urgency.NEEDED),
+    /** Bytes past a node's line, or that a change lacks there. */
+    OVERFLOW(Urgency.NEEDED),
     /** Copies of shards that the user asked for, and that have no node. */
-    MISSING(Right.COPY),
+    MISSING(Urgency.NEEDED),
     /** Those whose node has long been down, cannot load them, or has no room for them. */
-    FAILING(Right.DRAIN),
+    FAILING(Urgency.CAN_WAIT),
     /** Copies of shards that share a machine. */
-    MACHINE(Right.SPREAD),
+    MACHINE(Urgency.OPTIONAL),
     /** Copies of shards on draining nodes. */
-    DRAINING(Right.DRAIN),
-    /** Bytes of extra copies that are in the way of a higher right. */
-    IN_THE_WAY(Right.SPREAD),
+    DRAINING(Urgency.CAN_WAIT),
     /** Copies of shards that share a zone. */
-    ZONE(Right.SPREAD),
+    ZONE(Urgency.OPTIONAL),
     /** Copies of shards beyond those that are wanted. */
-    SURPLUS(Right.SPREAD),
-    /** Copies of shards that heat calls for, and that have no node. */
-    HEAT(Right.SPREAD),
+    SURPLUS(Urgency.OPTIONAL),
     /** How unevenly the nodes are filled, with a price for each split copy and each byte moved. */
-    IMBALANCE(Right.SPREAD);
+    IMBALANCE(Urgency.OPTIONAL);
 
-    final Right right;
+    final Urgency urgency;
 
-    Term(Right right) {
-      this.right = right;
+    Term(Urgency urgency) {
+      this.urgency = urgency;
     }
   }
 
@@ -77,9 +78,9 @@ final class Cost {
     return null;
   }
 
-  /** Orders changes by the harm that they do on the side. Fewer copies for heat are none. */
+  /** Orders changes by the harm that they do on the side, but for imbalance. */
   static int compareHarm(Cost a, Cost b) {
-    for (int at = 0; at < Term.HEAT.ordinal(); at++) {
+    for (int at = 0; at < Term.IMBALANCE.ordinal(); at++) {
       int order = Double.compare(Math.max(0, a.amounts[at]), Math.max(0, b.amounts[at]));
       if (order != 0) {
         return order;
@@ -89,29 +90,23 @@ final class Cost {
   }
 
   /** Adds what a node's terms change by when it gains these bytes, which may be negative. */
-  void addNode(Ledger ledger, long askedBytes, long extraBytes) {
-    long before = ledger.excess();
-    long after = before + askedBytes;
-    add(Term.OVERFLOW, (double) (Math.max(0, after) - Math.max(0, before)));
-    add(
-        Term.IN_THE_WAY,
-        (double) (ledger.inTheWay(askedBytes, extraBytes) - ledger.inTheWay(0, 0)));
-    long planned = ledger.total().planned() + (askedBytes == 0 ? ledger.total().extra() : 0);
-    long bytes = askedBytes + extraBytes;
+  void addNode(NodePlan node, long bytes) {
+    long excess = node.excess();
+    add(Term.OVERFLOW, (double) (Math.max(0, excess + bytes) - Math.max(0, excess)));
+    long planned = node.planned();
     add(
         Term.IMBALANCE,
-        ledger.budget() * (strain(fill(ledger, planned + bytes)) - strain(fill(ledger, planned)))
+        node.budget() * (strain(fill(node, planned + bytes)) - strain(fill(node, planned)))
             + PRICE_OF_MOVING * Math.max(0, bytes));
   }
 
   /** Whether moving even the first byte from one node to another would lower the imbalance. */
-  static boolean isUneven(Ledger from, Ledger to) {
-    return slope(fill(from, from.total().planned())) - slope(fill(to, to.total().planned()))
-        > PRICE_OF_MOVING;
+  static boolean isUneven(NodePlan from, NodePlan to) {
+    return slope(fill(from, from.planned())) - slope(fill(to, to.planned())) > PRICE_OF_MOVING;
   }
 
-  private static double fill(Ledger ledger, long bytes) {
-    return Math.clamp((double) bytes / (ledger.budget() - ledger.step()), 1e-9, 1 - 1e-9);
+  private static double fill(NodePlan node, long bytes) {
+    return Math.clamp((double) bytes / (node.budget() - node.view().step()), 1e-9, 1 - 1e-9);
   }
 
   /** It is steep at both ends, so an empty node draws copies and a full one sheds them. */

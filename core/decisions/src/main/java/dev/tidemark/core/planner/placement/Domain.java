@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.model.NodeInfo;
 import java.util.Locale;
 
 /** A kind of place whose nodes fail together. */
@@ -8,8 +8,9 @@ public enum Domain {
   MACHINE,
   ZONE;
 
-  public String of(NodeState node) {
-    return this == MACHINE ? node.info().machine() : node.info().zone();
+  String of(NodePlan node) {
+    NodeInfo info = node.view().info();
+    return this == MACHINE ? info.machine() : info.zone();
   }
 
   public String noun() {

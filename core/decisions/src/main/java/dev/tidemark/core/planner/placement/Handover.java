@@ -2,10 +2,11 @@ package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
-import dev.tidemark.core.planner.state.Coverage;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Sees moves through: load the new copy, switch the route, and only then release the old one. */
-record Handover(PlannerState planner, Runtimes runtimes, Cluster cluster) {
+record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
   /** Takes the collection's moves a step further. */
   void advance(CollectionRuntime runtime) {
     ReplicaSet collection = runtime.replicas();
@@ -46,7 +47,7 @@ record Handover(PlannerState planner, Runtimes runtimes, Cluster cluster) {
     for (Copy copy : placement.moving()) {
       if (isReplaced(collection, copy)) {
         place(runtime, collection.placement().leave(copy));
-      } else if (cluster.isStuck(collection.of(copy).node())) {
+      } else if (ledgers.of(collection.of(copy).node()).stuckMs() >= Allocator.STUCK_MS) {
         cutDown(runtime, copy);
       }
     }
@@ -87,16 +88,14 @@ record Handover(PlannerState planner, Runtimes runtimes, Cluster cluster) {
     if (node.isLive() && !collection.of(moving).active().contains(moving)) {
       return true; // It has no room, and would only compete for some with the copies that stay.
     }
-    boolean useless = !inSync.contains(moving) && (node.isLive() || cluster.isLost(node));
+    boolean useless = !inSync.contains(moving) && (node.isLive() || isLost(node));
     Coverage ready = Coverage.of(serving.stream().filter(inSync::contains).toList());
 
     Coverage awaited =
         Coverage.of(
             useless
                 ? List.of()
-                : serving.stream()
-                    .filter(copy -> !cluster.isLost(collection.of(copy).node()))
-                    .toList());
+                : serving.stream().filter(copy -> !isLost(collection.of(copy).node())).toList());
     return ready.atLeast(1).containsAll(moving.shards())
         && IntStream.rangeClosed(2, collection.state().spec().copies())
             .allMatch(
@@ -104,6 +103,11 @@ record Handover(PlannerState planner, Runtimes runtimes, Cluster cluster) {
                     ready
                         .atLeast(count)
                         .containsAll(awaited.atLeast(count).intersection(moving.shards())));
+  }
+
+  /** Whether a node has been down for so long that its copies are made again elsewhere. */
+  boolean isLost(NodeState node) {
+    return !node.isLive() && node.downMs(planner.now()) >= planner.settings().replaceAfterMs();
   }
 
   static void place(CollectionRuntime runtime, Placement placement) {

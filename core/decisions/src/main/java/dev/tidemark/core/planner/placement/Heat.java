@@ -1,20 +1,15 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.runtime.Runtimes;
-import dev.tidemark.core.planner.state.Coverage;
-import dev.tidemark.core.planner.state.NodeState;
-import dev.tidemark.core.planner.state.PlannerState;
-import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.model.Copy;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Says how many copies beyond its spec's a hot collection should have. */
@@ -32,180 +27,121 @@ final class Heat {
 
   private static final long COOL_FOR_MS = 30_000;
 
-  /** Lets new copies take their load, and the reports show it, before more are added. */
-  private static final long SETTLE_MS = 2_000;
-
   /** Every copy loads every seal, so there is a limit to what more of them can gain. */
   private static final int MAX_COPIES = 32;
 
-  /** So many copies come first, and then they double. The first few are what ends the overload. */
-  private static final int FIRST_WAVE = 4;
+  /** {@code askedCopies} is what the spec had then. A user who changes that starts afresh. */
+  private record Widened(int askedCopies, int copies, long hotAt) {}
 
-  private record Widened(int copies, long hotAt, long widenAt) {}
+  private final Cluster cluster;
+  private final Map<CollectionPlan, Widened> widened = new LinkedHashMap<>();
+  private Set<NodePlan> busy = Set.of();
 
-  private final PlannerState planner;
-  private final Runtimes runtimes;
-  private final Map<CollectionRuntime, Widened> widened = new LinkedHashMap<>();
-  private Set<NodeState> busy = Set.of();
-
-  /** A new planner takes the copies that it finds beyond a spec's to be there for heat. */
-  Heat(PlannerState planner, Runtimes runtimes) {
-    this.planner = planner;
-    this.runtimes = runtimes;
-    runtimes.all().forEach(runtime -> want(runtime, placedCopies(runtime), 0));
+  Heat(Cluster cluster) {
+    this.cluster = cluster;
   }
 
-  int wantedCopies(CollectionRuntime runtime) {
-    Widened extra = widened.get(runtime);
-    return extra == null ? runtime.state().spec().copies() : extra.copies();
+  /** A new adviser takes the copies that it finds beyond a spec's to be there for heat. */
+  void inherit(CollectionPlan collection) {
+    want(collection, collection.placedCopies());
   }
 
-  /** How many of the wanted copies should be placed by now. */
-  int copiesToPlace(CollectionRuntime runtime) {
-    int copies = runtime.state().spec().copies();
-    if (!widened.containsKey(runtime)) {
-      return copies;
-    }
-    int inSync = Coverage.of(runtime.replicas().inSync()).fewest(runtime.replicas().allShards());
-    return Math.min(
-        wantedCopies(runtime), inSync < copies + FIRST_WAVE ? copies + FIRST_WAVE : 2 * inSync);
-  }
-
-  boolean isPastFirstWave(CollectionRuntime runtime) {
-    return placedCopies(runtime) >= runtime.state().spec().copies() + FIRST_WAVE;
+  int wantedCopies(CollectionPlan collection) {
+    Widened extra = widened.get(collection);
+    return extra == null || extra.askedCopies() != collection.copies()
+        ? collection.copies()
+        : extra.copies();
   }
 
   /** Whether searches keep a node or its machine so busy that new copies are better elsewhere. */
-  boolean isBusy(NodeState node) {
+  boolean isBusy(NodePlan node) {
     return busy.contains(node);
   }
 
-  List<CollectionRuntime> widened() {
-    return List.copyOf(widened.keySet());
+  void forget(CollectionPlan collection) {
+    widened.remove(collection);
   }
 
-  void forget(CollectionRuntime runtime) {
-    widened.remove(runtime);
-  }
-
-  /** Returns the collections that now want more copies: the hottest of each hot node. */
-  List<CollectionRuntime> widen() {
-    if (planner.nodes().stream().noneMatch(node -> node.load() > HOT)) {
-      busy = Set.of();
-      return List.of();
+  /**
+   * Follows the nodes' reports, and returns the collections that are hot or just were.
+   *
+   * @param roomWanted whether a hot collection lacks room, so that others keep only what they need
+   */
+  Set<CollectionPlan> review(boolean roomWanted) {
+    var concerned = new LinkedHashSet<>(widened.keySet());
+    concerned.forEach(collection -> cool(collection, roomWanted));
+    List<NodePlan> nodes = cluster.nodes().stream().filter(NodePlan::isOpen).toList();
+    double calm = ABOVE_MEAN * nodes.stream().mapToDouble(Heat::load).average().orElse(0);
+    markBusy(nodes, calm);
+    for (NodePlan node : nodes) {
+      if (load(node) > Math.max(HOT, calm)) {
+        node.collections().stream()
+            .max(Comparator.comparingDouble(node::loadOf))
+            .filter(hottest -> node.loadOf(hottest) > COOL)
+            .ifPresent(hottest -> widen(hottest, nodes.size()));
+      }
     }
-    List<NodeState> nodes = planner.nodes().stream().filter(NodeState::isOpen).toList();
-    markBusy(nodes);
-    double limit = Math.max(HOT, ABOVE_MEAN * meanLoad(nodes));
-    return nodes.stream()
-        .filter(node -> node.load() > limit)
-        .flatMap(
-            node -> node.replicas().stream().max(Comparator.comparingDouble(Heat::load)).stream())
-        .filter(replica -> load(replica) > COOL)
-        .map(runtimes::of)
-        .distinct()
-        .filter(runtime -> widen(runtime, nodes.size()))
-        .toList();
+    concerned.addAll(widened.keySet());
+    return concerned;
   }
 
-  /**
-   * Goes straight to as many copies as the heat needs. That may be more than the first reports say,
-   * as they are in part of the time before it began.
-   */
-  private boolean widen(CollectionRuntime runtime, int nodes) {
-    int wanted = wantedCopies(runtime);
-    Widened old = widened.get(runtime);
-    boolean settled =
-        placedCopies(runtime) == wanted
-            && runtime.replicas().inSync().containsAll(runtime.replicas().placement().serving());
-    long widenAt = !settled ? planner.now() + SETTLE_MS : old == null ? 0 : old.widenAt();
-    int copies =
-        Math.min(
-            Math.max(needed(runtime, WARM), wanted + (planner.now() >= widenAt ? 1 : 0)),
-            Math.min(nodes, MAX_COPIES));
-    want(runtime, Math.max(copies, wanted), copies > wanted ? planner.now() + SETTLE_MS : widenAt);
-    return wantedCopies(runtime) > wanted;
+  /** Goes straight to as many copies as the heat needs. */
+  private void widen(CollectionPlan collection, int nodes) {
+    int copies = Math.min(needed(collection, WARM), Math.min(nodes, MAX_COPIES));
+    want(collection, Math.max(copies, wantedCopies(collection)));
   }
 
-  /**
-   * Returns the collections that now want fewer copies. They go at once if a hot one lacks room.
-   */
-  List<CollectionRuntime> cool(Predicate<CollectionRuntime> findsNoRoom) {
-    long now = planner.now();
-    widened.replaceAll(
-        (runtime, old) ->
-            needed(runtime, COOL) >= old.copies()
-                ? new Widened(old.copies(), now, old.widenAt())
-                : old);
-    boolean roomWanted =
-        widened.entrySet().stream()
-            .anyMatch(
-                each ->
-                    each.getValue().hotAt() == now
-                        && findsNoRoom.test(each.getKey())
-                        && placedCopies(each.getKey()) < each.getValue().copies());
-    List<CollectionRuntime> cooled =
-        widened.entrySet().stream()
-            .filter(
-                each ->
-                    now - each.getValue().hotAt() >= COOL_FOR_MS
-                        || (roomWanted
-                            && needed(each.getKey(), WARM) < placedCopies(each.getKey())))
-            .map(Map.Entry::getKey)
-            .toList();
-    cooled.forEach(runtime -> want(runtime, needed(runtime, roomWanted ? WARM : COOL), 0));
-    return cooled;
+  private void cool(CollectionPlan collection, boolean roomWanted) {
+    Widened old = Objects.requireNonNull(widened.get(collection));
+    if (old.askedCopies() != collection.copies()) {
+      forget(collection);
+    } else if (roomWanted && needed(collection, WARM) < collection.placedCopies()) {
+      want(collection, needed(collection, WARM));
+    } else if (needed(collection, COOL) >= old.copies()) {
+      want(collection, old.copies());
+    } else if (cluster.now() - old.hotAt() >= COOL_FOR_MS) {
+      want(collection, needed(collection, COOL));
+    }
   }
 
-  private void want(CollectionRuntime runtime, int copies, long widenAt) {
-    if (copies > runtime.state().spec().copies() && !runtime.replicas().isDraft()) {
-      widened.put(runtime, new Widened(copies, planner.now(), widenAt));
+  private void want(CollectionPlan collection, int copies) {
+    if (copies > collection.copies()) {
+      widened.put(collection, new Widened(collection.copies(), copies, cluster.now()));
     } else {
-      widened.remove(runtime);
+      forget(collection);
     }
-    runtime.replicas().wake();
-  }
-
-  private static int placedCopies(CollectionRuntime runtime) {
-    return Coverage.of(runtime.replicas().placement().serving())
-        .fewest(runtime.replicas().allShards());
   }
 
   /** How many copies would each use {@code share} of their nodes. */
-  private static int needed(CollectionRuntime runtime, double share) {
+  private int needed(CollectionPlan collection, double share) {
     // The parts of a split copy count as one, at their mean load.
-    double total =
-        runtime.replicas().placement().serving().stream()
-            .mapToDouble(copy -> load(runtime.replicas().of(copy)) * copy.shards().size())
-            .sum();
-    return (int) Math.ceil(total / runtime.state().spec().shards() / share);
+    double total = 0;
+    for (Copy copy : collection.serving()) {
+      total += cluster.node(copy).loadOf(collection) * copy.shards().size();
+    }
+    return (int) Math.ceil(total / collection.spec().shards() / share);
   }
 
   /** Nodes that share a machine share its cores, whatever each was told that it has. */
-  private void markBusy(List<NodeState> nodes) {
-    double calm = ABOVE_MEAN * meanLoad(nodes);
+  private void markBusy(List<NodePlan> nodes, double calm) {
     Map<String, DoubleSummaryStatistics> machines =
         nodes.stream()
             .collect(
                 Collectors.groupingBy(
-                    Domain.MACHINE::of, Collectors.summarizingDouble(NodeState::load)));
+                    Domain.MACHINE::of, Collectors.summarizingDouble(Heat::load)));
     busy =
         nodes.stream()
             .filter(
                 node -> {
                   DoubleSummaryStatistics loads =
                       Objects.requireNonNull(machines.get(Domain.MACHINE.of(node)));
-                  return node.load() > Math.max(HOT, calm)
+                  return load(node) > Math.max(HOT, calm)
                       || (loads.getSum() > HOT && loads.getAverage() > calm);
                 })
             .collect(Collectors.toSet());
   }
 
-  private static double meanLoad(List<NodeState> nodes) {
-    return nodes.stream().mapToDouble(NodeState::load).average().orElse(0);
-  }
-
-  private static double load(ReplicaState replica) {
-    return replica.node().loadOf(replica.collection().name());
+  private static double load(NodePlan node) {
+    return node.view().load();
   }
 }

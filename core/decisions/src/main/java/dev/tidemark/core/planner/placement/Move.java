@@ -1,16 +1,17 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.catalog.Placement;
-import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes shards from one node, gives them to another, or both. */
 record Move(
-    CollectionRuntime runtime, @Nullable NodeState from, @Nullable NodeState to, ShardSet shards) {
+    CollectionPlan collection, @Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
+
   /**
    * A move, and what it does to the cost.
    *
@@ -31,11 +32,15 @@ record Move(
     }
   }
 
-  /** The collection's placement after it. */
-  Placement result() {
-    Placement now = runtime.replicas().placement();
-    Placement taken =
-        from == null ? now : now.assign(from.id(), now.servedBy(from.id()).minus(shards));
-    return to == null ? taken : taken.assign(to.id(), taken.servedBy(to.id()).union(shards));
+  /** What its nodes serve after it. */
+  List<Copy> assignments() {
+    var copies = new ArrayList<Copy>(2);
+    if (from != null) {
+      copies.add(new Copy(from.id(), collection.servedOn(from).minus(shards)));
+    }
+    if (to != null) {
+      copies.add(new Copy(to.id(), collection.servedOn(to).union(shards)));
+    }
+    return copies;
   }
 }

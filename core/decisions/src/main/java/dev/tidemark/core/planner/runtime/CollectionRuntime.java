@@ -2,7 +2,6 @@ package dev.tidemark.core.planner.runtime;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.barrier.Barrier;
-import dev.tidemark.core.planner.barrier.PinReclaimer;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.compaction.Workers;
@@ -32,7 +31,6 @@ public record CollectionRuntime(
     Promotion promotion,
     Losses losses,
     Barrier barrier,
-    PinReclaimer pins,
     Compaction compaction) {
 
   static CollectionRuntime of(
@@ -40,8 +38,8 @@ public record CollectionRuntime(
     var replicas = new ReplicaSet(planner, name);
     var reservations = new Reservations(replicas, ledgers);
     var barrier = new Barrier(replicas, routes);
-    var pins = new PinReclaimer(replicas, barrier);
-    var accounts = new Accounts(replicas, reservations, ledgers, pins::isPinned);
+
+    var accounts = new Accounts(replicas, reservations, ledgers);
     var promotion = new Promotion(replicas, reservations);
     var losses = new Losses(replicas, reservations, promotion, ledgers);
     return new CollectionRuntime(
@@ -53,12 +51,11 @@ public record CollectionRuntime(
         promotion,
         losses,
         barrier,
-        pins,
         new Compaction(planner, replicas, reservations, losses, ledgers, workers));
   }
 
   /**
-   * Takes the collection as far as it can go now. Memory is handed out in its order of rights. What
+   * Takes the collection as far as it can go now. Copies get their memory before changes do. What
    * the last step releases wakes whoever waits for it, this collection included.
    *
    * @param served is told how long each seal that this puts in service has waited
@@ -71,9 +68,7 @@ public record CollectionRuntime(
     losses.discardOvertaken();
     promotion.promote(served);
     if (serving && !replicas.state().waiting().isEmpty()) {
-      reservations
-          .reserve(losses.lost().keySet(), barrier.isPinnedBySilentEntry())
-          .forEach(compaction::unfit);
+      reservations.reserve(losses.lost().keySet()).forEach(compaction::unfit);
     }
     if (serving) {
       promotion.choose();

@@ -1,12 +1,9 @@
 package dev.tidemark.core.planner.runtime;
 
-import dev.tidemark.core.planner.barrier.PinReclaimer;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Workers;
-import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
-import dev.tidemark.core.planner.memory.Waitlist;
-import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
@@ -16,10 +13,8 @@ import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -45,10 +40,12 @@ public final class Runtimes {
     this.ledgers = ledgers;
     this.workers = workers;
     this.routes = new RouteIds(planner.catalog().term());
-    planner
-        .catalog()
-        .collections()
-        .forEach(state -> add(state.spec().name()).replicas().wakeAtNextTick());
+    for (CollectionState state : planner.catalog().collections()) {
+      CollectionRuntime runtime = add(state.spec().name());
+      // Writes are admitted from the catalog's charges, before any node has reported.
+      runtime.accounts().book();
+      runtime.replicas().wakeAtNextTick();
+    }
   }
 
   /** For a collection that the catalog has. */
@@ -97,31 +94,6 @@ public final class Runtimes {
       unvisited.removeFirst().wake();
     }
 
-    planner.nodes().forEach(this::reclaimPins);
-  }
-
-  /** Ends as few readers' pins as give up what a node's waitlist may ask: old ones, then large. */
-  private void reclaimPins(NodeState node) {
-    Ledger ledger = ledgers.of(node);
-    if (ledger.waitlist().wantedFromPins(Long.MAX_VALUE, true) == 0) {
-      return;
-    }
-    List<PinReclaimer.Pinned> all =
-        node.replicas().stream()
-            .flatMap(replica -> of(replica).pins().pinnedOn(replica).stream())
-            .sorted(
-                Comparator.comparing(PinReclaimer.Pinned::isEnding)
-                    .thenComparing(each -> each.ageMs() >= Waitlist.READING_MS)
-                    .thenComparingLong(PinReclaimer.Pinned::bytes)
-                    .reversed())
-            .toList();
-    long coming = 0;
-    for (PinReclaimer.Pinned each : all) {
-      if (!each.isEnding()
-          && coming < ledger.waitlist().wantedFromPins(each.ageMs(), ledger.isTight())) {
-        each.end();
-      }
-      coming += each.bytes();
-    }
+    ledgers.tick();
   }
 }

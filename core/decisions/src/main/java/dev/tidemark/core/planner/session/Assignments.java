@@ -29,7 +29,7 @@ final class Assignments {
                 replica,
                 (state.draft() != null || !state.placement().leaving().isEmpty())
                     && runtime.admission().awaitsRoom());
-    List<Long> ended = runtime.pins().ended();
+    List<Long> ended = List.of();
     HeldObjects held = replica.held();
     List<HeldObjects.Stage> stages = held.stages();
     if (offer == null

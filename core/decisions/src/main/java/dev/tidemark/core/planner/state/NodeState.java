@@ -122,12 +122,17 @@ public final class NodeState {
     return memory;
   }
 
+  /** By collection, the CPU microseconds a second that its searches take. It is never modified. */
+  public Map<String, Long> heat() {
+    return heat;
+  }
+
   /** The share of its cores that searches use. */
   public double load() {
     return load;
   }
 
-  public double loadOf(String collection) {
+  private double loadOf(String collection) {
     return heat.getOrDefault(collection, 0L) / (1e6 * info().cores());
   }
 }

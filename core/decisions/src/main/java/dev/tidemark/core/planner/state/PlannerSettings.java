@@ -5,26 +5,18 @@ package dev.tidemark.core.planner.state;
  *
  * @param replaceAfterMs how long a node may be down before its copies are made again elsewhere
  * @param epochMs the length of an upload epoch. Uploads last ten of them, and receipts twenty.
- * @param gatherAt how many small segments a collection collects before they are gathered
- * @param spanBytes compaction puts neighbouring shards into one segment up to this charge
  * @param maxSegmentBytes the largest charge that workers give a segment, however large the nodes
  *     and the workers' heaps
  * @param checkpointBytes how much of a coordinator's heap all checkpoints may take
  */
 public record PlannerSettings(
-    long replaceAfterMs,
-    long epochMs,
-    int gatherAt,
-    long spanBytes,
-    long maxSegmentBytes,
-    long checkpointBytes) {
-  public static final PlannerSettings DEFAULTS =
-      new PlannerSettings(30_000, 60_000, 4, 4L << 20, 512L << 20);
+    long replaceAfterMs, long epochMs, long maxSegmentBytes, long checkpointBytes) {
+
+  public static final PlannerSettings DEFAULTS = new PlannerSettings(30_000, 60_000, 512L << 20);
 
   /** With the checkpoints that a heap of 2 GiB has room for. */
-  public PlannerSettings(
-      long replaceAfterMs, long epochMs, int gatherAt, long spanBytes, long maxSegmentBytes) {
-    this(replaceAfterMs, epochMs, gatherAt, spanBytes, maxSegmentBytes, checkpointsIn(2L << 30));
+  public PlannerSettings(long replaceAfterMs, long epochMs, long maxSegmentBytes) {
+    this(replaceAfterMs, epochMs, maxSegmentBytes, checkpointsIn(2L << 30));
   }
 
   /** An eighth, since a restore has several encoded copies on the heap beside the catalog. */

@@ -95,23 +95,11 @@ public final class ReplicaState {
               placement,
               copies,
               served,
-              asked(placement.serving(), copies),
+              shardsAmong(placement.asked(copies)),
               served.union(shardsAmong(placement.moving())),
               !shardsAmong(placement.leaving()).isEmpty());
     }
     return role;
-  }
-
-  private ShardSet asked(List<Copy> serving, int copies) {
-    for (int at = 0; at < serving.size(); at++) {
-      if (owns(serving.get(at))) {
-        ShardSet shards = serving.get(at).shards();
-        return at < copies
-            ? shards
-            : shards.minus(Coverage.of(serving.subList(0, at)).atLeast(copies));
-      }
-    }
-    return ShardSet.EMPTY;
   }
 
   /** The shards that it is meant to keep, and the ones that are moving away. */

@@ -1,12 +1,11 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Placement;
-import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.placement.Crowding;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
-import dev.tidemark.core.planner.state.Coverage;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
@@ -20,8 +19,7 @@ import java.math.RoundingMode;
 import java.util.List;
 
 /** The waits that concern placement: copies that are down, missing, moving or crowded. */
-record CopyWaits(
-    CollectionRuntime runtime, Allocator allocator, Ledgers ledgers, Findings findings) {
+record CopyWaits(CollectionRuntime runtime, Allocator allocator, Findings findings) {
   void add(List<Crowding> crowding) {
     copies();
     moves();
@@ -102,7 +100,7 @@ record CopyWaits(
             0,
             0);
       } else if (node.isDraining()) {
-        long lack = ledgers.lackToDrain(node);
+        long lack = allocator.lackToDrain(node);
         String message =
             "shards %s wait for a node to take them from %s, which is draining"
                 .formatted(copy.shards(), copy.node());

@@ -67,7 +67,7 @@ public final class Statuses {
     ReplicaSet collection = runtime.replicas();
     List<Crowding> crowding = allocator.crowding(runtime);
     var findings = new Findings();
-    new CopyWaits(runtime, allocator, ledgers, findings).add(crowding);
+    new CopyWaits(runtime, allocator, findings).add(crowding);
     new Waits(runtime, !workers.ids().isEmpty(), findings).add();
     new BarrierWaits(runtime, sessions, findings).add();
     var copies = new ArrayList<CopyStatus>();

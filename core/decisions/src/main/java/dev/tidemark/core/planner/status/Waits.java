@@ -4,7 +4,6 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
-import dev.tidemark.core.planner.memory.Right;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -139,7 +138,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
     if (shortage.lasting()) {
       findings.add(
           Weight.blockingIf(
-              (shortage.blocks() || shortage.right() == Right.DRAFT) && waited >= BLOCKED_AFTER_MS),
+              (shortage.blocks() || shortage.isOptional()) && waited >= BLOCKED_AFTER_MS),
           Cause.MEMORY,
           "node %s lacks %d bytes for the next change".formatted(node, shortage.bytes()),
           MORE_MEMORY,
@@ -195,7 +194,14 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
 
   private void jobs() {
     Compaction compaction = runtime.compaction();
-    if (compaction.runningJobs() == 0 && !compaction.survey().hasWork()) {
+    if (!compaction.hasWork()) {
+      if (!compaction.isSurveyed()) {
+        findings.add(
+            Weight.PASSING,
+            Cause.BUILDING,
+            "its newest segments have yet to be weighed for compaction",
+            "nothing");
+      }
       return;
     }
     if (hasWorkers) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** One node of 1,000 bytes, so its lines are at 920, 940, 960 and 980. */
+/** One node of 1,000 bytes, so its lines are at 960 and 980. */
 class LedgerTest {
 
   private final ReplicaState replica;
@@ -40,89 +40,93 @@ class LedgerTest {
     ledger = new Ledgers(planner).of(planner.node("n1"));
   }
 
-  private void hold(long steady, long superseded, long extra) {
+  private void hold(long steady, long superseded, long optional) {
     ledger.book(
-        replica,
-        new Share(steady + superseded, 0, superseded, steady, steady - extra, 0, extra, 0),
-        0);
+        replica, new Share(steady + superseded, 0, steady, optional, steady - optional, 0), 0);
   }
 
-  private static Need replacement(Right right, long bytes) {
-    return new Need(right, bytes, 0, 0, 0, Need.Pace.QUEUED);
+  private static Claim replacement(long bytes) {
+    return new Claim(Claim.Kind.PASSING, Ledger.Line.DELETES, bytes, 0, 0, true);
   }
 
-  private void await(Right right, boolean holdsRows, long bytes, long since) {
-    ledger.waitlist().add(new Shortage(replica, 0, right, holdsRows, 150, bytes, false, since));
+  private static Claim rows(Claim.Kind kind, long bytes) {
+    return new Claim(kind, Ledger.Line.DELETES, bytes, bytes, 0, false);
+  }
+
+  private void await(Claim claim, long since) {
+    ledger.await(new Shortage(replica, 0, Shortage.Subject.REPLACEMENT, claim, 40, false, since));
   }
 
   @Test
-  void eachRightStopsAtItsLine() {
+  void rowsAndDeletesStopAtTheirLines() {
     hold(900, 0, 0);
-    assertThat(
-            Stream.of(Right.SERVE, Right.TURN, Right.SAVED, Right.WRITE, Right.SPREAD, Right.DRAIN)
-                .map(right -> ledger.room(right, 0)))
-        .containsExactly(100L, 80L, 60L, 60L, 40L, 20L);
-    assertThat(ledger.lack(Need.of(Right.SAVED, 70, 0))).isEqualTo(10);
-    assertThat(ledger.lack(Need.of(Right.TURN, 70, 0))).isZero();
+    assertThat(Stream.of(Ledger.Line.values()).map(line -> ledger.room(line, 0)))
+        .containsExactly(60L, 80L, 100L);
+    assertThat(ledger.lack(rows(Claim.Kind.KEPT, 80))).isZero();
+    assertThat(ledger.lack(rows(Claim.Kind.KEPT, 90))).isEqualTo(10);
   }
 
   @Test
-  void aLargeSegmentEnlargesTheReserve() {
+  void aLargeSegmentEnlargesTheSlot() {
     hold(800, 0, 0);
-    assertThat(ledger.room(Right.SAVED, 100)).isEqualTo(80);
+    assertThat(ledger.room(Ledger.Line.ROWS, 100)).isEqualTo(80);
   }
 
   @Test
-  void extraCopiesCountAgainstNoHigherRight() {
-    hold(940, 0, 200);
-    assertThat(ledger.room(Right.SPREAD, 0)).isZero();
-    assertThat(ledger.room(Right.WRITE, 0)).isEqualTo(220);
+  void optionalClaimsTakeOnlySpareRoomAndCountAgainstNoOther() {
+    hold(950, 0, 200);
+    assertThat(ledger.lack(rows(Claim.Kind.KEPT, 30).asOptional())).isEqualTo(20);
+    assertThat(ledger.room(Ledger.Line.ROWS, 0)).isEqualTo(210);
+    assertThat(ledger.lack(rows(Claim.Kind.KEPT, 210))).isZero();
   }
 
   @Test
-  void aReplacementAlwaysFitsAtTheHardLimitButWaitsForFrees() {
+  void optionalClaimsGoForASavedWriteAndForAReplacementThatNeedsMoreThanTheSlot() {
+    hold(950, 0, 200);
+    await(replacement(40), 1);
+    assertThat(ledger.spare()).isEqualTo(10);
+    await(replacement(60), 2);
+    assertThat(ledger.spare()).isEqualTo(-10);
+
+    ledger.waitlist().remove(replica.collection());
+    ledger.add(replica, Share.ofSaved(15));
+    assertThat(ledger.spare()).isEqualTo(-5);
+  }
+
+  @Test
+  void aReplacementAlwaysFitsAtTheSecondLineButWaitsForFrees() {
     hold(980, 15, 0);
-    assertThat(ledger.lack(replacement(Right.TURN, 20))).isZero();
-    assertThat(ledger.delay(replacement(Right.TURN, 20), 1)).isPositive();
+    assertThat(ledger.lack(replacement(20))).isZero();
+    assertThat(ledger.delay(replacement(20), 1)).isPositive();
     hold(980, 0, 0);
-    assertThat(ledger.delay(replacement(Right.TURN, 20), 1)).isZero();
+    assertThat(ledger.delay(replacement(20), 1)).isZero();
   }
 
   @Test
-  void aWaitingClaimHoldsBackOnlyThoseBehindIt() {
+  void replacementsLeaveSealsTwoStepsOrHalfOfLess() {
+    ledger.book(replica, new Share(900, 100, 800, 0, 800, 0), 0);
+    assertThat(ledger.delay(replacement(60), 1)).isZero();
+    assertThat(ledger.delay(replacement(61), 1)).isOne();
+    ledger.book(replica, new Share(970, 10, 960, 0, 960, 0), 0);
+    assertThat(ledger.delay(replacement(10), 1)).isZero();
+    assertThat(ledger.delay(replacement(11), 1)).isOne();
+  }
+
+  @Test
+  void aWaitingClaimHoldsBackOnlyTheReplacementsBehindIt() {
     hold(800, 90, 0);
-    await(Right.TURN, false, 40, 5);
-    assertThat(ledger.delay(replacement(Right.TURN, 10), 4)).isZero();
-    assertThat(ledger.delay(replacement(Right.TURN, 10), 6)).isPositive();
-    assertThat(ledger.delay(replacement(Right.TIDY, 10), 4)).isPositive();
-    assertThat(ledger.delay(Need.of(Right.SAVED, 10, 0), 6)).isZero();
+    await(replacement(150), 5);
+    assertThat(ledger.delay(replacement(10), 4)).isZero();
+    assertThat(ledger.delay(replacement(10), 6)).isPositive();
+    assertThat(ledger.delay(rows(Claim.Kind.KEPT, 10), 6)).isZero();
   }
 
   @Test
-  void youngPinsGiveWayOnlyToRowsOrOnATightNode() {
-    Waitlist waitlist = ledger.waitlist();
-    await(Right.TURN, false, 70, 0);
-    assertThat(waitlist.wantedFromPins(5_000, false)).isZero();
-    assertThat(waitlist.wantedFromPins(5_000, true)).isEqualTo(70);
-    assertThat(waitlist.wantedFromPins(20_000, false)).isEqualTo(70);
-    await(Right.SAVED, true, 40, 0);
-    assertThat(waitlist.wantedFromPins(5_000, false)).isEqualTo(40);
-    assertThat(waitlist.wantedFromPins(500, true)).isZero();
-  }
-
-  @Test
-  void extraCopiesGiveWayToPins() {
-    hold(900, 0, 200);
-    assertThat(ledger.toShed()).isZero();
-    hold(900, 80, 200);
-    assertThat(ledger.toShed()).isEqualTo(20);
-    assertThat(ledger.excess()).isNegative();
-  }
-
-  @Test
-  void aRewriteThatGrowsLeavesWritesWhatItsRestMayTakeUpToAStep() {
+  void aRewriteThatGrowsStopsAtTheFirstLine() {
     hold(945, 0, 0);
-    assertThat(ledger.lack(new Need(Right.REBUILD, 20, 1, 10, 0, Need.Pace.QUEUED))).isZero();
-    assertThat(ledger.lack(new Need(Right.REBUILD, 20, 5, 100, 0, Need.Pace.QUEUED))).isEqualTo(10);
+    assertThat(ledger.lack(new Claim(Claim.Kind.PASSING, Ledger.Line.ROWS, 40, 15, 0, true)))
+        .isZero();
+    assertThat(ledger.lack(new Claim(Claim.Kind.PASSING, Ledger.Line.ROWS, 40, 25, 0, true)))
+        .isEqualTo(10);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tidemark.core.planner.state;
+package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;

@@ -1,0 +1,39 @@
+package dev.tidemark.core.planner.compaction;
+
+import dev.tidemark.core.planner.memory.Ledger;
+
+/**
+ * How short of memory a collection's fullest node is, and so what a rewrite must yield. The less
+ * room is left, the more bytes are worth spending to gain one.
+ *
+ * @param bytesPerByteFreed a segment is due once this many times its waste is its length
+ */
+record Pressure(int bytesPerByteFreed) {
+  static final Pressure NONE = new Pressure(5);
+  private static final int AT_THE_LINE = 32;
+
+  /** Writes are being refused, so any waste at all is worth it. */
+  private static final Pressure DEMAND = new Pressure(Integer.MAX_VALUE);
+
+  /** The price halves with each step of room, so waste settles well short of the line. */
+  static Pressure of(Ledger ledger) {
+    long room = ledger.room(Ledger.Line.ROWS, 0);
+    int steps = (int) Math.min(room / Math.max(1, ledger.step()), Integer.SIZE - 1);
+    return room <= 0 || ledger.isInDemand()
+        ? DEMAND
+        : new Pressure(Math.max(NONE.bytesPerByteFreed, AT_THE_LINE >> steps));
+  }
+
+  Pressure or(Pressure other) {
+    return other.bytesPerByteFreed > bytesPerByteFreed ? other : this;
+  }
+
+  /** Whether the node is within a step of its line. */
+  boolean isTight() {
+    return bytesPerByteFreed >= AT_THE_LINE;
+  }
+
+  boolean isWorth(long bytesFreed, long bytesRead) {
+    return bytesFreed > 0 && bytesFreed >= bytesRead / bytesPerByteFreed;
+  }
+}

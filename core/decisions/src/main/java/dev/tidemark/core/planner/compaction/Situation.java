@@ -1,0 +1,60 @@
+package dev.tidemark.core.planner.compaction;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * All that a {@link Surveyor} is told. It is immutable.
+ *
+ * @param waste what the nodes have reported since the last survey
+ * @param unfit the compactions that were discarded for lack of room since then
+ * @param lost the objects that the store has lost, and whether each is gone for good
+ * @param room what the fullest of its nodes may still grow by
+ * @param step the smallest step of their ledgers
+ * @param minorsPaused whether a minor compaction that only tidies up must wait
+ * @param bulkLoad whether the others that only tidy up must
+ * @param quietMs the time since the last seal
+ * @param summaryAgeMs the time since the last summary was begun
+ */
+record Situation(
+    CollectionState state,
+    BuildRules rules,
+    Conditions conditions,
+    List<Job> running,
+    List<ReplicaReport.Waste> waste,
+    List<Unfit> unfit,
+    Map<StoredObject, Boolean> lost,
+    long room,
+    long step,
+    boolean minorsPaused,
+    boolean bulkLoad,
+    long quietMs,
+    long summaryAgeMs) {
+
+  /**
+   * What calls for another survey when it changes, although the collection has not.
+   *
+   * @param logDue whether the seals that are only in the log must now go to the store
+   * @param reported whether every shard has a copy in sync, so that its waste is known
+   * @param patchedBytes the most that a node holds of rows that it has built from patches
+   */
+  record Conditions(
+      Pressure pressure,
+      boolean logDue,
+      boolean reported,
+      long maxSegmentBytes,
+      long patchedBytes) {}
+
+  /** A change that needed its fullest node to have so much room. */
+  record Unfit(Waiting change, long room) {}
+
+  boolean isGone(StoredObject object) {
+    return lost.getOrDefault(object, false);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tidemark.core.planner.compaction;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Works out one collection's jobs. Only the compaction adviser's thread uses it. */
+final class Surveyor {
+  /** Outputs wait in the store until there is room to stage them. This bounds how many. */
+  private static final int MAX_OUTSTANDING = 64;
+
+  /** A segment whose rewrite found no room is cut less finely, until its nodes have that room. */
+  private record Coarser(Cut finest, long room) {}
+
+  private final Map<Long, ReplicaReport.Waste> waste = new HashMap<>();
+  private final Map<Long, Coarser> coarser = new HashMap<>();
+
+  /** Searches do without a summary that found no room, until its nodes have this much. */
+  private long summaryRoom = Long.MIN_VALUE;
+
+  private long maxSegmentBytes = Long.MAX_VALUE;
+
+  /** Segments of up to this change may have been built for larger budgets. */
+  private long builtLargerThrough;
+
+  Survey survey(Situation now) {
+    remember(now);
+    CollectionState state = now.state();
+    Set<Long> taken = Compaction.taken(state, now.running());
+    var finest = new HashMap<Long, Cut>();
+    coarser.forEach((id, its) -> finest.put(id, its.finest()));
+    var policy = new CompactionPolicy(now, taken, waste, finest, builtLargerThrough);
+
+    var jobs = new ArrayList<Job>();
+    Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);
+    if (summary == Summaries.Need.NOW) {
+      jobs.add(Summaries.job(now));
+    }
+    boolean more = summary == Summaries.Need.SOON;
+    boolean tight = now.conditions().pressure().isTight();
+    long outstanding =
+        now.running().size() + state.behindNext().size() - state.sealsBehindNext().size();
+    long wantedBytes = 0;
+    for (Run run : policy.runs()) {
+      run.inputs().forEach(piece -> taken.add(piece.id()));
+      boolean paused = run.eager() && !tight && (run.minor() ? now.minorsPaused() : now.bulkLoad());
+      // Minor compactions are never held back by the others, since they are what ends a backlog.
+      if (paused || (!run.minor() && outstanding + jobs.size() >= MAX_OUTSTANDING)) {
+        more = true;
+      } else {
+        jobs.add(job(now, run, policy.debt() >= Jobs.FAR_BEHIND));
+        wantedBytes += tight ? run.freedBytes() : 0;
+      }
+    }
+    for (Piece piece : state.current().pieces()) {
+      for (Index index : piece.content().indexes()) {
+        boolean outdated =
+            !now.rules().spec().wants(index)
+                && !taken.contains(piece.id())
+                && !policy.isOrdered(piece);
+        // No version loads until all its lost indexes are rebuilt, however many they are.
+        boolean gone = now.isGone(index.object());
+        if (outdated && !gone && outstanding + jobs.size() >= MAX_OUTSTANDING) {
+          more = true;
+        } else if ((gone || outdated)
+            && !Compaction.isSwapping(state, now.running(), piece.id(), index.field())) {
+          boolean quick = piece.content().rowCount() <= Compaction.QUICK_ROWS / 4;
+          jobs.add(new Job.Rebuild(now.rules(), piece.segment(), index.field(), quick));
+        }
+      }
+    }
+    boolean awaitsRoom = !coarser.isEmpty() || now.room() < summaryRoom;
+    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes);
+  }
+
+  private void remember(Situation now) {
+    CollectionState state = now.state();
+    if (now.rules().maxSegmentBytes() < maxSegmentBytes) {
+      builtLargerThrough = state.counters().change();
+    }
+    maxSegmentBytes = now.rules().maxSegmentBytes();
+    now.unfit().forEach(this::remember);
+    for (ReplicaReport.Waste news : now.waste()) {
+      ReplicaReport.Waste old = waste.get(news.segment());
+      if (old == null || news.hiddenRows() > old.hiddenRows()) {
+        waste.put(news.segment(), news);
+        // Its rewrite is now smaller, and may fit.
+        coarser.computeIfPresent(
+            news.segment(), (_, its) -> its.finest() == Cut.NEVER ? null : its);
+      }
+    }
+    Predicate<Long> isGone =
+        id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
+    waste.keySet().removeIf(isGone);
+    coarser.keySet().removeIf(isGone);
+    coarser.values().removeIf(its -> its.room() <= now.room());
+  }
+
+  private void remember(Situation.Unfit unfit) {
+    List<Segment> outputs = unfit.change().added();
+    if (outputs.stream().anyMatch(segment -> segment.content().isSummary())) {
+      summaryRoom = unfit.room();
+      return;
+    }
+    List<Long> inputs = Footprint.inputs(unfit.change()).toList();
+    Cut tried =
+        outputs.size() < 2
+            ? Cut.WHOLE
+            : inputs.stream()
+                .flatMap(id -> Stream.ofNullable(coarser.get(id)))
+                .map(Coarser::finest)
+                .max(Comparator.naturalOrder())
+                .orElse(Cut.BY_GROUP);
+    inputs.forEach(id -> coarser.put(id, new Coarser(tried.coarser(), unfit.room())));
+  }
+
+  /** A collection that is {@code behind} keeps the quick lane for its minor compactions. */
+  private static Job job(Situation now, Run run, boolean behind) {
+    List<Piece> context = null;
+    if (run.cleans()) {
+      Set<Long> ids = run.inputs().stream().map(Piece::id).collect(Collectors.toSet());
+      ShardSet shards = run.parts().stream().reduce(ShardSet.EMPTY, ShardSet::union);
+      context =
+          now.state().current().piecesOf(shards).stream()
+              .filter(piece -> !piece.isSummary() && !ids.contains(piece.id()))
+              .toList();
+    }
+    boolean quick =
+        context == null
+            ? run.minor() || Compaction.isQuick(run.inputs().stream())
+            : Compaction.isQuick(Stream.concat(run.inputs().stream(), context.stream()));
+    // Several shards that are to stay one segment do so, even if it was built for a larger budget.
+    long largest =
+        run.inputs().stream()
+            .filter(piece -> piece.shards().size() > 1)
+            .mapToLong(piece -> piece.content().charge())
+            .max()
+            .orElse(0);
+    long usual = now.rules().maxSegmentBytes();
+    boolean staysWhole = run.parts().size() == 1 && largest > CompactionPolicy.maxRunBytes(usual);
+    return new Job.Compact(
+        now.rules().withMaxSegmentBytes(staysWhole ? 2 * largest : usual),
+        run.inputs(),
+        context,
+        run.parts(),
+        run.minor(),
+        quick && (run.minor() || !behind));
+  }
+}

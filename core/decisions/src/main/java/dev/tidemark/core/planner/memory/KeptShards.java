@@ -1,0 +1,54 @@
+package dev.tidemark.core.planner.memory;
+
+import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+
+/**
+ * Says which of a collection's replicas are kept, and which are optional. All of a draft's are
+ * optional. So is a copy beyond those asked for, while those can stand in for it.
+ *
+ * @param covered the shards whose asked-for copies are active, or may be once their node reports
+ */
+record KeptShards(ReplicaSet collection, ShardSet covered) {
+
+  static KeptShards of(ReplicaSet collection) {
+    ShardSet covered = ShardSet.EMPTY;
+    for (Copy copy : collection.placement().asked(collection.state().spec().copies())) {
+      ReplicaState replica = collection.of(copy);
+      if (!replica.active().isEmpty() || replica.node().presence() == NodeState.Presence.UNHEARD) {
+        covered = covered.union(copy.shards());
+      }
+    }
+    return new KeptShards(collection, covered);
+  }
+
+  /** Whether searches can do without a replica, since others of all its shards are in sync. */
+  static boolean isDispensable(ReplicaState replica) {
+    List<Copy> others =
+        replica.collection().routable().stream().filter(copy -> !replica.owns(copy)).toList();
+    return Copy.shardsOf(others).containsAll(replica.activeShards());
+  }
+
+  boolean isOptional(ReplicaState replica) {
+    return collection.isDraft() || isExtra(replica);
+  }
+
+  private boolean isExtra(ReplicaState replica) {
+    if (!replica.askedShards().isEmpty()) {
+      return false;
+    }
+    ShardSet served = replica.servedShards();
+    return !served.isEmpty() && covered.containsAll(served.union(replica.activeShards()));
+  }
+
+  /** The shards that a replica is charged for in full. A moving copy stays until it has moved. */
+  ShardSet on(ReplicaState replica) {
+    return isOptional(replica)
+        ? ShardSet.EMPTY
+        : replica.servedShards().union(replica.activeShards());
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tidemark.core.planner.placement;
+
+import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.planner.memory.Footprint;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The adviser's picture of one collection, with the moves that it has just proposed. */
+final class CollectionPlan {
+  private final Map<ShardSet, Long> saved = new HashMap<>();
+  private Briefing.CollectionView view;
+  private Placement placement;
+  private List<Copy> asked = List.of();
+  private List<Content> demand = List.of();
+
+  CollectionPlan(Briefing.CollectionView view) {
+    this.view = view;
+    placement = view.state().placement();
+  }
+
+  void update(Briefing.CollectionView newer) {
+    view = newer;
+    saved.clear();
+    demand = List.of();
+    place(newer.state().placement());
+  }
+
+  void place(Placement newer) {
+    placement = newer;
+    asked = placement.asked(copies());
+  }
+
+  /** Has the write that it was refused weigh as if it had been saved. */
+  void countDemand() {
+    demand = view.demand();
+  }
+
+  Briefing.CollectionView view() {
+    return view;
+  }
+
+  CollectionSpec spec() {
+    return view.state().spec();
+  }
+
+  String name() {
+    return spec().name();
+  }
+
+  /** How many copies were asked for. */
+  int copies() {
+    return spec().copies();
+  }
+
+  Placement placement() {
+    return placement;
+  }
+
+  List<Copy> serving() {
+    return placement.serving();
+  }
+
+  /** The copies that were asked for. */
+  List<Copy> asked() {
+    return asked;
+  }
+
+  /** The fewest serving copies that any shard has. */
+  int placedCopies() {
+    return Coverage.of(serving()).fewest(spec().allShards());
+  }
+
+  ShardSet servedOn(NodePlan node) {
+    return placement.servedBy(node.id());
+  }
+
+  ShardSet askedOn(NodePlan node) {
+    return shardsOn(node, asked);
+  }
+
+  /**
+   * The shards that cost a node nothing more. A moving copy that never found room is not among
+   * them, or shards would go back and forth between two nodes for free.
+   */
+  ShardSet heldOn(NodePlan node) {
+    return servedOn(node)
+        .union(shardsOn(node, view.active()).intersection(shardsOn(node, placement.moving())));
+  }
+
+  static ShardSet shardsOn(NodePlan node, List<Copy> copies) {
+    ShardSet shards = ShardSet.EMPTY;
+    for (Copy copy : copies) {
+      shards = copy.node().equals(node.id()) ? shards.union(copy.shards()) : shards;
+    }
+    return shards;
+  }
+
+  Briefing.@Nullable Trouble troubleOf(Copy copy) {
+    return view.troubles().get(copy);
+  }
+
+  /** What some shards come to with every saved seal, and with a refused one that counts. */
+  long saved(ShardSet shards) {
+    return shards.isEmpty()
+        ? 0
+        : saved.computeIfAbsent(shards, _ -> Footprint.saved(view.state(), shards))
+            + Footprint.charge(demand, shards);
+  }
+
+  /** That, or what they are expected to grow to. */
+  long planned(ShardSet shards) {
+    return Math.max(saved(shards), view.expectedBytes() * shards.size() / spec().shards());
+  }
+
+  /** What it puts on a node. */
+  NodePlan.Load loadOn(NodePlan node) {
+    ShardSet served = servedOn(node);
+    ShardSet held = heldOn(node);
+    int incoming = served.isEmpty() || shardsOn(node, view.inSync()).containsAll(served) ? 0 : 1;
+    if (!served.isEmpty() && askedOn(node).isEmpty()) {
+      return new NodePlan.Load(0, 0, 0, 0, saved(held), incoming);
+    }
+    return new NodePlan.Load(
+        saved(held),
+        Footprint.charge(demand, held),
+        saved(held) - saved(served),
+        planned(served) - saved(served),
+        0,
+        incoming);
+  }
+
+  /**
+   * The longest start or end of {@code shards} that is at most so large, or its one outer shard.
+   */
+  static ShardSet longestRun(
+      ShardSet shards, long bytes, boolean fromEnd, ToLongFunction<ShardSet> weigh) {
+    int[] all = shards.stream().toArray();
+    IntFunction<ShardSet> run =
+        count ->
+            shards.intersection(
+                fromEnd
+                    ? ShardSet.range(all[all.length - count], ShardSet.MAX_SHARDS)
+                    : ShardSet.range(0, all[count - 1] + 1));
+    int fits = 1;
+    for (int tooMany = all.length + 1; tooMany - fits > 1; ) {
+      int middle = (fits + tooMany) / 2;
+      if (weigh.applyAsLong(run.apply(middle)) <= bytes) {
+        fits = middle;
+      } else {
+        tooMany = middle;
+      }
+    }
+    return run.apply(fits);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.tidemark.core.planner.placement;
+
+import dev.tidemark.core.catalog.Coverage;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.ShardSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Places and drops the copies beyond those that were asked for. They are optional, so they are
+ * never moved, mended or searched for: one that is in any trouble goes, and another is placed.
+ */
+final class ExtraCopies {
+  /** So many copies come first, and then they double. The first few are what ends the overload. */
+  private static final int FIRST_WAVE = 4;
+
+  /** Each part of a copy costs every search a message, and every seal a load. */
+  private static final int MAX_PARTS = 4;
+
+  private final Cluster cluster;
+  private final Heat heat;
+
+  ExtraCopies(Cluster cluster, Heat heat) {
+    this.cluster = cluster;
+    this.heat = heat;
+  }
+
+  /** Drops the extra copies that are in trouble, and then the newest while there are too many. */
+  void trim(CollectionPlan collection) {
+    if (collection.asked().size() == collection.serving().size()) {
+      return;
+    }
+    var staying = new ArrayList<>(collection.serving());
+    var dropped = new ArrayList<Copy>();
+    for (boolean troubled : List.of(true, false)) {
+      int least = troubled ? collection.copies() : heat.wantedCopies(collection);
+      for (Copy copy : List.copyOf(staying.reversed())) {
+        NodePlan node = cluster.node(copy);
+        if (collection.askedOn(node).isEmpty()
+            && (!troubled || isInTrouble(collection, copy))
+            && isCoveredWithout(collection, staying, copy, least)) {
+          staying.remove(copy);
+          dropped.add(new Copy(copy.node(), ShardSet.EMPTY));
+        }
+      }
+    }
+    if (!dropped.isEmpty()) {
+      cluster.propose(collection, dropped, false);
+    }
+  }
+
+  /** Only copies that are in no trouble count, or an extra one could be a shard's last good one. */
+  private boolean isCoveredWithout(
+      CollectionPlan collection, List<Copy> copies, Copy gone, int times) {
+    var others = new Coverage();
+    for (Copy copy : copies) {
+      if (!copy.equals(gone) && (isInTrouble(collection, gone) || !isInTrouble(collection, copy))) {
+        others.add(copy.shards());
+      }
+    }
+    return others.atLeast(times).containsAll(gone.shards());
+  }
+
+  private boolean isInTrouble(CollectionPlan collection, Copy copy) {
+    NodePlan node = cluster.node(copy);
+    return node.view().lost()
+        || Layout.isFailing(collection.troubleOf(copy))
+        || node.view().draining();
+  }
+
+  /** Places the next wave of copies, each in one proposal. Says whether there was room for it. */
+  boolean add(CollectionPlan collection, Predicate<NodePlan> usable) {
+    ShardSet all = collection.spec().allShards();
+    int inSync = Coverage.of(collection.view().inSync()).fewest(all);
+    int first = collection.copies() + FIRST_WAVE;
+    int wave = Math.min(heat.wantedCopies(collection), inSync < first ? first : 2 * inSync);
+    for (int placed = collection.placedCopies(); placed < wave; placed++) {
+      if (placed < collection.copies()) {
+        return true; // A copy that was asked for is missing, and comes first.
+      }
+      ShardSet lacking = all.minus(Coverage.of(collection.serving()).atLeast(placed + 1));
+      // Later waves leave room for the first wave of the next collection to turn hot (HeatTest).
+      boolean later = placed >= first;
+      ToLongFunction<NodePlan> room = node -> node.unusedRoom() - (later ? node.view().step() : 0);
+      List<Copy> parts = parts(collection, lacking, targets(collection, usable), room);
+      if (parts.isEmpty()) {
+        return false;
+      }
+      cluster.propose(collection, parts, false);
+    }
+    return true;
+  }
+
+  /** The nodes without the collection, those on calm machines that have none of it first. */
+  private List<NodePlan> targets(CollectionPlan collection, Predicate<NodePlan> usable) {
+    List<NodePlan> own = collection.placement().following().stream().map(cluster::node).toList();
+    Set<String> machines = own.stream().map(Domain.MACHINE::of).collect(Collectors.toSet());
+    Set<NodePlan> taken = new HashSet<>(own);
+    return cluster.byFill().stream()
+        .filter(node -> node.isOpen() && !taken.contains(node) && !node.isSaturated())
+        .filter(usable)
+        .sorted(
+            Comparator.comparing(heat::isBusy)
+                .thenComparing(node -> machines.contains(Domain.MACHINE.of(node))))
+        .toList();
+  }
+
+  /**
+   * A whole copy if a node has room for one, else the longest runs that fit the roomiest nodes, or
+   * none. A run takes in all the shards of its last segment, since those weigh nothing more.
+   */
+  private static List<Copy> parts(
+      CollectionPlan collection,
+      ShardSet shards,
+      List<NodePlan> targets,
+      ToLongFunction<NodePlan> room) {
+    var parts = new ArrayList<Copy>();
+    var left = new ArrayList<>(targets);
+    for (ShardSet rest = shards; !rest.isEmpty(); rest = rest.minus(parts.getLast().shards())) {
+      long bytes = collection.planned(rest);
+      NodePlan node =
+          left.stream()
+              .filter(each -> bytes <= room.applyAsLong(each))
+              .findFirst()
+              .or(() -> left.stream().max(Comparator.comparingLong(room)))
+              .orElse(null);
+      if (node == null || parts.size() == MAX_PARTS) {
+        return List.of();
+      }
+      ShardSet run =
+          CollectionPlan.longestRun(rest, room.applyAsLong(node), false, collection::planned);
+      if (collection.planned(run) > room.applyAsLong(node)) {
+        return List.of();
+      }
+      left.remove(node);
+      parts.add(new Copy(node.id(), run));
+    }
+    return parts;
+  }
+}

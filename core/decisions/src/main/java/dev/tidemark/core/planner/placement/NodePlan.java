@@ -1,0 +1,137 @@
+package dev.tidemark.core.planner.placement;
+
+import dev.tidemark.core.planner.state.NodeState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The adviser's picture of one node, with the moves that it has just proposed. */
+final class NodePlan {
+  /**
+   * What one collection, or all of them, put on the node.
+   *
+   * @param kept the bytes of its copies that cannot be evicted, with a refused write's
+   * @param refused how much of {@code kept} is that write's
+   * @param leaving how much of {@code kept} stays only until its new copy is in sync
+   * @param expected what its copies are expected to grow by
+   * @param extra the bytes of copies beyond those asked for
+   * @param incoming how many of its copies are still being loaded
+   */
+  record Load(long kept, long refused, long leaving, long expected, long extra, int incoming) {
+    static final Load NONE = new Load(0, 0, 0, 0, 0, 0);
+
+    Load plus(Load other, int sign) {
+      return new Load(
+          kept + sign * other.kept,
+          refused + sign * other.refused,
+          leaving + sign * other.leaving,
+          expected + sign * other.expected,
+          extra + sign * other.extra,
+          incoming + sign * other.incoming);
+    }
+  }
+
+  /** How many copies a node loads at once. This is the one budget of moves. */
+  private static final int MAX_INCOMING = 4;
+
+  private final Map<CollectionPlan, Load> loads = new LinkedHashMap<>();
+  private Briefing.NodeView view;
+  private Load total = Load.NONE;
+
+  /** What the ledger has charged beyond the copies' versions, such as a rewrite that grows. */
+  private long unlisted;
+
+  NodePlan(Briefing.NodeView view) {
+    this.view = view;
+  }
+
+  void update(Briefing.NodeView newer) {
+    view = newer;
+  }
+
+  /** To be called once its collections are as of the same moment. */
+  void reconcile() {
+    unlisted = view.kept() - (total.kept() - total.refused());
+  }
+
+  void book(CollectionPlan collection, @Nullable Load load) {
+    Load old = load == null ? loads.remove(collection) : loads.put(collection, load);
+    total =
+        total
+            .plus(Objects.requireNonNullElse(load, Load.NONE), 1)
+            .plus(Objects.requireNonNullElse(old, Load.NONE), -1);
+  }
+
+  List<CollectionPlan> collections() {
+    return List.copyOf(loads.keySet());
+  }
+
+  int collectionCount() {
+    return loads.size();
+  }
+
+  Briefing.NodeView view() {
+    return view;
+  }
+
+  String id() {
+    return view.info().id();
+  }
+
+  long budget() {
+    return view.info().budgetBytes();
+  }
+
+  boolean isLive() {
+    return view.presence() == NodeState.Presence.LIVE;
+  }
+
+  boolean isOpen() {
+    return isLive() && !view.draining();
+  }
+
+  Load total() {
+    return total;
+  }
+
+  /** What it can take for a move that is needed. Extra copies would be evicted. */
+  long room() {
+    return view.line() - total.kept() - unlisted;
+  }
+
+  /**
+   * What it can take for a move that can wait. That leaves writes a step, since what has moved
+   * cannot give way later, and leaves alone what is expected.
+   */
+  long spareRoom() {
+    return room() - view.step() - total.expected();
+  }
+
+  /** The same, without evicting extra copies. */
+  long unusedRoom() {
+    return spareRoom() - total.extra();
+  }
+
+  /** What it is meant to keep once its moves are done. */
+  long planned() {
+    return total.kept() + unlisted - total.leaving() + total.expected();
+  }
+
+  /** What must move to other nodes. It is negative if there is that much to spare. */
+  long excess() {
+    long over = view.lacking() == 0 ? -room() : Math.max(-room(), view.lacking());
+    return over - total.leaving();
+  }
+
+  /** Whether it is loading as many new copies as it may. */
+  boolean isSaturated() {
+    return total.incoming() >= MAX_INCOMING;
+  }
+
+  /** The share of its cores that a collection's searches use. */
+  double loadOf(CollectionPlan collection) {
+    return view.heat().getOrDefault(collection.name(), 0L) / (1e6 * view.info().cores());
+  }
+}
