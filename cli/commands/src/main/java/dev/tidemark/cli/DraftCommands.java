@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
 /** The commands for drafts, checkpoints and rollback. */
 final class DraftCommands {
   /** A switch is saved only once it is loaded, which takes as long as its rows do. */
-  private static final Duration SWITCH_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration SWITCH_TIMEOUT = Duration.ofMinutes(1);
 
   private DraftCommands() {}
 

@@ -117,7 +117,7 @@ final class ImportCommand implements Callable<Integer> {
           };
       try (var source = new RowSource(file, read, bar, note)) {
         run(control, source, job, replacement, bar, note);
-        return 0;
+        return job.unknownIds().areAll() ? 1 : 0;
       } catch (ImportException e) {
         bar.clear();
         output.note("tidemark: " + e.getMessage());
@@ -183,7 +183,11 @@ final class ImportCommand implements Callable<Integer> {
       saved = replacement == null ? job.halt() : replacement.publish(job.halt());
     }
     bar.clear();
-    output.result(saved, replacement == null ? saved::describe : () -> replacement.describe(saved));
+    output.result(
+        saved,
+        replacement == null
+            ? () -> job.unknownIds().describe(saved)
+            : () -> replacement.describe(saved));
     awaitService(client, collection, saved.change(), output);
   }
 

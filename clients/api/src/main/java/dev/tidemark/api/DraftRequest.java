@@ -2,11 +2,13 @@ package dev.tidemark.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.Field;
-import dev.tidemark.model.IndexSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
@@ -57,8 +59,8 @@ public record DraftRequest(
     return shards != null || fields != null || indexes != null;
   }
 
-  /** A valid spec with the draft's shards, fields and indexes, or a {@code bad_request}. */
-  public CollectionSpec layoutFor(CollectionSpec collection) {
+  /** What it asks for, if that is valid, or else a {@code bad_request}. */
+  public DraftLayout layoutFor(CollectionSpec collection) {
     if (collection.opaque() && (fields != null || indexes != null)) {
       throw Checks.bad("a collection of an engine's own files has no fields or indexes");
     }
@@ -70,14 +72,9 @@ public record DraftRequest(
                 indexes,
                 0)
             .toSpec(collection.name());
-    for (Field field : collection.fields()) {
-      IndexSettings settings = collection.indexes().get(field.name());
-      if (settings != null
-          && layout.fields().contains(field)
-          && (indexes == null || !indexes.containsKey(field.name()))) {
-        layout = layout.withIndex(field.name(), settings);
-      }
-    }
-    return layout;
+    var asked = new TreeMap<>(layout.indexes());
+    asked.keySet().retainAll(indexes == null ? Set.of() : indexes.keySet());
+    return new DraftLayout(
+        shards, fields == null ? null : layout.fields(), asked, layout.indexes());
   }
 }

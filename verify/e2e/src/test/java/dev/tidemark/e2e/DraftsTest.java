@@ -14,7 +14,6 @@ import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.SourcePosition;
@@ -232,13 +231,14 @@ class DraftsTest {
   }
 
   @Test
-  void aFollowingDraftIsNotPublishedWithoutAFieldThatWasAddedSince() {
+  void aFollowingDraftGetsAFieldThatWasAddedSinceWithItsValues() {
     admin.createDraft(NAME, "next", DraftRequest.CURRENT.following().withShards(7));
     admin.addField(NAME, Field.of("colour", FieldType.KEYWORD));
+    client.write(NAME, new Batch().patch("r1", Map.of("colour", "red")));
 
-    assertThatThrownBy(() -> admin.publish(NAME, "next", PublishRequest.DEFAULTS))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
-        .hasMessageContaining("colour");
+    long change = admin.publish(NAME, "next", PublishRequest.DEFAULTS);
+    var red = SearchRequest.builder().filter(List.of(Filter.eq("colour", "red"))).minChange(change);
+    assertThat(client.search(NAME, red.build()).total()).isEqualTo(1);
   }
 
   private long found(String name, long change) {

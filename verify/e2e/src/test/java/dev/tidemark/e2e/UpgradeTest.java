@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.PublishRequest;
 import dev.tidemark.api.SearchRequest;
@@ -59,7 +60,11 @@ class UpgradeTest {
         .contains("plain", "patched");
 
     client.write(name, new Batch().patch("d", Map.of("w", 40)));
-    assertThat(rows(client, name, admin.publish(name, "wider", PublishRequest.DEFAULTS)))
+    // Such a draft does not know whether it began before its collection's last publish.
+    assertThatThrownBy(() -> admin.publish(name, "wider", PublishRequest.DEFAULTS))
+        .hasMessageContaining("from before 0.4.0");
+    PublishRequest asItIs = PublishRequest.DEFAULTS.discardingChanges();
+    assertThat(rows(client, name, admin.publish(name, "wider", asItIs)))
         .isEqualTo(Map.of("a", 10L, "c", 30L, "d", 40L));
     assertThat(rows(client, name, admin.rollback(name, "patched")))
         .isEqualTo(Map.of("a", 10L, "c", 3L, "d", 4L));

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
+import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
@@ -147,6 +148,7 @@ final class History {
       case CatalogRecord.Followed r -> follow(state(r.collection()));
       case CatalogRecord.Staged r -> create(state(r.name()));
       case CatalogRecord.Carried r -> carry(state(r.collection()), r.tombstones());
+      case CatalogRecord.Skipped r -> skip(state(r.collection()));
       case CatalogRecord.Lifted r -> lift(state(r.collection()));
       case CatalogRecord.Published r ->
           publish(state(r.collection()), state(r.draft()), r.discards());
@@ -181,6 +183,12 @@ final class History {
       if (!object.inLog() && !sim.store.hasFile(object.file())) {
         throw new Violation(Kind.LOST_DATA, object.file() + " was saved after it was deleted");
       }
+    }
+    Truth truth = truth(state.spec());
+    if (truth.beneath != null && state.trail().map(Trail::overlay).isEmpty()) {
+      truth.followed -= truth.onTop.size(); // A pipeline's change has made them the draft's own.
+      truth.onTop.clear();
+      truth.beneath = change instanceof Change.Seal ? truth.beneath : null;
     }
     switch (change) {
       case Change.Seal seal -> seal(state, seal);
@@ -332,6 +340,16 @@ final class History {
       throw new Violation(Kind.PROTOCOL, state.spec().name() + " keeps abandoning its next");
     }
     sim.tally.abandonedNexts++;
+  }
+
+  /** Only a draft may have a current that no node has opened. */
+  private void skip(CollectionState state) {
+    if (state.draft() == null) {
+      throw new Violation(Kind.EARLY_PROMOTION, state.spec().name() + " skipped a load");
+    }
+    checkNewest(state);
+    truth(state.spec()).published.put(state.current().number(), state.current());
+    truth(state.spec()).offeredAtMs.headMap(state.current().through(), true).clear();
   }
 
   private void promote(CollectionState state) {

@@ -53,6 +53,11 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
     return new Row(id, count, left, outcome, Math.max(revision, last), Mark.SETTLED, seal);
   }
 
+  /** The real engine keeps the steps that one seal has of an id in one row, which it cannot cut. */
+  boolean isStepOfOneRowWith(Row other) {
+    return id == other.id && seal == other.seal;
+  }
+
   boolean takesEffectAfter(@Nullable Row before) {
     boolean stale = revision > 0 && before != null && revision <= before.revision;
     return !stale && (kind != Kind.PATCH || (before != null && !before.delete()));

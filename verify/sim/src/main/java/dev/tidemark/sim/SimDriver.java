@@ -5,6 +5,7 @@ import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +140,7 @@ final class SimDriver {
           this::done);
     }
 
-    /** As a node does, it fills in what the request leaves out from the collection's definition. */
+    /** As a node does, it first asks for the definition, which may then change. */
     private void createDraft(Action.CreateDraft draft) {
       boolean redefines =
           draft.shards() != null || draft.fields() != null || draft.analyzer() != null;
@@ -149,7 +149,7 @@ final class SimDriver {
               sim.client.call(
                   new Call.Describe(owner),
                   rules -> {
-                    CollectionSpec layout = redefines ? layout(draft, rules.spec()) : null;
+                    DraftLayout layout = redefines ? layout(draft, rules.spec()) : null;
                     guarded(
                         new Call.CreateDraft(owner, name, layout, draft.copy(), draft.follow()),
                         outcome);
@@ -158,15 +158,14 @@ final class SimDriver {
           this::done);
     }
 
-    private CollectionSpec layout(Action.CreateDraft draft, CollectionSpec old) {
-      List<Field> fields = draft.fields() == null ? old.fields() : fields(draft.fields());
-      var indexes = new TreeMap<>(old.indexes());
-      indexes.keySet().retainAll(fields.stream().map(Field::name).toList());
-      if (draft.analyzer() != null) {
-        indexes.put(Schema.TITLE, new IndexSettings.Text(draft.analyzer()));
-      }
-      int shards = Objects.requireNonNullElse(draft.shards(), old.shards());
-      return new CollectionSpec(owner, 0, shards, old.copies(), fields, indexes);
+    private DraftLayout layout(Action.CreateDraft draft, CollectionSpec old) {
+      return new DraftLayout(
+          draft.shards(),
+          draft.fields() == null ? null : fields(draft.fields()),
+          draft.analyzer() == null
+              ? Map.of()
+              : Map.of(Schema.TITLE, new IndexSettings.Text(draft.analyzer())),
+          old.indexes());
     }
 
     /** An opaque one has a field too, since the model engine builds indexes only for fields. */

@@ -234,7 +234,9 @@ final class SimEngine {
         int from = 0;
         long charge = overhead();
         for (int at = 0; at < shard.size(); at++) {
-          if (at > from && charge + shard.get(at).bytes() > rules.maxSegmentBytes()) {
+          if (at > from
+              && charge + shard.get(at).bytes() > rules.maxSegmentBytes()
+              && !shard.get(at).isStepOfOneRowWith(shard.get(at - 1))) {
             segments.add(segment(shard.subList(from, at)));
             from = at;
             charge = overhead();

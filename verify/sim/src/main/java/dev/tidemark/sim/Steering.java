@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.status.CollectionStatus;
 import java.util.List;
@@ -28,7 +29,7 @@ final class Steering {
         new Call.CreateDraft(
             collection,
             DraftName.of(collection, draft),
-            Client.spec(collection, shards, 1),
+            DraftLayout.ofShards(shards),
             fromCurrent,
             follow));
   }

@@ -152,6 +152,11 @@ public final class RowSource implements Closeable {
     forEach(spec, action, onPause, _ -> spec);
   }
 
+  /** Whether its lines change fields of rows that exist. */
+  boolean patches() {
+    return options.patch;
+  }
+
   /**
    * Hands over every row with its line. A stream allows this once.
    *

@@ -164,6 +164,9 @@ public sealed interface CatalogRecord {
     }
   }
 
+  /** Makes these waiting changes current at once, in a draft that no node has room to load. */
+  record Skipped(String collection, List<Long> changes) implements OfCollection {}
+
   /** Forgets superseded versions that no entry retains. */
   record Retired(String collection, List<Long> versions) implements OfCollection {}
 }

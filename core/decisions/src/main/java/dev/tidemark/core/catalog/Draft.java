@@ -49,7 +49,10 @@ public record Draft(
 
   /** Whether it still notes the collection's writes. */
   public boolean takesWritesOf(CollectionState collection) {
-    return !overrun && (trail == null ? follows : trail.missed() == null && trail.isOf(collection));
+    return !overrun
+        && (trail == null
+            ? follows
+            : trail.isOf(collection) && (follows || trail.missed() == null));
   }
 
   /** Why publishing it would lose something that its collection has acknowledged, if it would. */

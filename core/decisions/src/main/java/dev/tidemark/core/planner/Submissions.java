@@ -5,7 +5,6 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.draft.Trails;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -44,8 +43,6 @@ record Submissions(PlannerState planner, Trails trails) {
         runtime
             .writes()
             .admit(call.writes().stream().map(Call.Write::key).toList(), segments, onlyDeletes);
-      } else {
-        Drafts.requireRoom(runtime);
       }
       runtime
           .compaction()

@@ -5,6 +5,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
@@ -136,13 +137,12 @@ public sealed interface Call<R> {
    * Makes a draft, and answers with its status.
    *
    * @param draft its whole {@link DraftName}
-   * @param layout a valid spec that gives its shards, fields and indexes, or null for the
-   *     collection's
+   * @param layout null for the collection's shards, fields and indexes
    */
   record CreateDraft(
       String collection,
       String draft,
-      @Nullable CollectionSpec layout,
+      @Nullable DraftLayout layout,
       boolean fromCurrent,
       boolean follow)
       implements OnCollection, Steer {}

@@ -9,7 +9,7 @@ import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.DraftName;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +90,7 @@ record DraftEndpoints(HttpService service) {
   private CompletableFuture<Reply> create(Request request) {
     DraftRequest draft = request.json(DraftRequest.class);
     String owner = DraftName.owner(request.collection());
-    Function<@Nullable CollectionSpec, CompletableFuture<Reply>> create =
+    Function<@Nullable DraftLayout, CompletableFuture<Reply>> create =
         layout ->
             change(
                 request,

@@ -5,11 +5,9 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.planner.compaction.Jobs;
-import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
-import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
@@ -17,7 +15,6 @@ import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,9 +38,6 @@ public final class Drafts {
   private static final int MAX_DRAFTS = 8;
   private static final int MAX_PENDING = 256;
 
-  /** A draft that has given way is back sooner than this if the room was needed only in passing. */
-  private static final long LACKING_MS = 3 * Timing.TICK_MS;
-
   private final PlannerState planner;
   private final Runtimes runtimes;
   private final Statuses statuses;
@@ -53,6 +47,8 @@ public final class Drafts {
   private final Rollbacks rollbacks;
   private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
   private final List<Pending> pending = new ArrayList<>();
+  private final Unloaded unloaded = new Unloaded();
+  private long tickedAt;
 
   public Drafts(
       PlannerState planner,
@@ -67,6 +63,7 @@ public final class Drafts {
     this.trails = new Trails(planner, runtimes);
     this.publishes = new Publishes(trails, checkpoints, jobs, drop);
     this.rollbacks = new Rollbacks(planner, runtimes, checkpoints, drop);
+    runtimes.withoutDrafts().flatMap(this::draftsOf).forEach(unloaded::watch);
   }
 
   public Checkpoints checkpoints() {
@@ -104,6 +101,10 @@ public final class Drafts {
   /** Tries the waiting calls again. */
   public void advance() {
     trails.advance();
+    if (planner.now() - tickedAt >= Timing.TICK_MS) {
+      tickedAt = planner.now();
+      unloaded.tick();
+    }
     if (!pending.isEmpty()) {
       List.copyOf(pending).forEach(this::attempt);
     }
@@ -150,7 +151,7 @@ public final class Drafts {
       planner.record(receipt);
     }
     return switch (call) {
-      case Call.CreateDraft create -> statusOnceServed(runtimes.get(create.draft()), waiting);
+      case Call.CreateDraft create -> statusOnceServed(create.draft(), waiting);
       case Call.SetCheckpoint _ -> checkpoints.list(collection);
       case Call.Rollback _ -> CallRules.savedBy(planner.catalog(), guarded);
       case Call.Publish _ ->
@@ -171,7 +172,7 @@ public final class Drafts {
   private void create(CollectionRuntime collection, Call.CreateDraft call) {
     CollectionSpec own = collection.state().newestSpec();
     CollectionSpec spec =
-        own.inEdition(0, Objects.requireNonNullElse(call.layout(), own)).named(call.draft());
+        own.inEdition(0, call.layout() == null ? own : call.layout().over(own)).named(call.draft());
     if (own.opaque() && (call.fromCurrent() || call.follow()) && !spec.readsSegmentsOf(own)) {
       throw new TidemarkException(
           ErrorCode.BAD_REQUEST,
@@ -193,17 +194,24 @@ public final class Drafts {
           "a collection has at most " + MAX_DRAFTS + " drafts; publish or discard one first");
     } else {
       planner.record(new CatalogRecord.Drafted(spec, call.fromCurrent(), call.follow()));
-      runtimes.add(call.draft()).replicas().wake();
+      CollectionRuntime draft = runtimes.add(call.draft());
+      unloaded.watch(draft);
+      draft.replicas().wake();
     }
   }
 
   /** A small draft can thus be searched at once, with all that it was copied from. */
-  private @Nullable Object statusOnceServed(CollectionRuntime draft, Pending waiting) {
+  private @Nullable Object statusOnceServed(String name, Pending waiting) {
+    if (waiting.made != null && runtimes.find(name).isEmpty()) {
+      return waiting.made; // Another call has published or discarded it meanwhile.
+    }
+    CollectionRuntime draft = runtimes.get(name);
+    waiting.made = waiting.made == null ? statuses.status(draft) : waiting.made;
     long filled = Objects.requireNonNull(draft.state().draft()).lastOwn();
     boolean ends =
         draft.isSearchableThrough(filled)
             || planner.now() >= waiting.deadline
-            || lackOf(draft) != null;
+            || Unloaded.lackOf(draft) != null;
     return ends ? statuses.status(draft) : null;
   }
 
@@ -213,34 +221,5 @@ public final class Drafts {
     return state.opening() == null
         && state.current().through() >= Objects.requireNonNull(state.draft()).lastOwn()
         && draft.replicas().isCoveredBy(draft.replicas().inSync());
-  }
-
-  /** Refuses to fill or publish a draft that lacks memory. */
-  public static void requireRoom(CollectionRuntime draft) {
-    Shortage lack = lackOf(draft);
-    if (lack != null) {
-      throw new TidemarkException(
-          ErrorCode.NO_ROOM,
-          "node %s lacks %d bytes for the draft, which takes only spare memory; add a node, or give it a larger budget"
-              .formatted(lack.node().id(), lack.bytes()));
-    }
-  }
-
-  /** What keeps its rows from being served, and will not pass by itself. */
-  private static @Nullable Shortage lackOf(CollectionRuntime draft) {
-    ReplicaSet replicas = draft.replicas();
-    ShardSet unheld = replicas.missingFrom(replicas.active());
-    Stream<Shortage> ofCopies =
-        replicas.placement().serving().stream()
-            .filter(copy -> copy.shards().intersects(unheld))
-            .flatMap(copy -> Stream.ofNullable(draft.admission().shortageOf(copy)));
-    Stream<Shortage> ofSeals =
-        replicas.backlog().seals().isEmpty()
-            ? Stream.empty()
-            : Stream.ofNullable(draft.reservations().shortage());
-    return Stream.concat(ofCopies, ofSeals)
-        .filter(each -> each.lasting() && replicas.now() - each.since() >= LACKING_MS)
-        .findFirst()
-        .orElse(null);
   }
 }

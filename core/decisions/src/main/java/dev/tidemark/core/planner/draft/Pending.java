@@ -2,6 +2,8 @@ package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Outcome;
+import dev.tidemark.model.status.CollectionStatus;
+import org.jspecify.annotations.Nullable;
 
 /** A call that waits for a draft. */
 final class Pending {
@@ -13,6 +15,9 @@ final class Pending {
   long holdAt = Long.MAX_VALUE;
 
   boolean holds;
+
+  /** The first status of the draft that it has made. */
+  @Nullable CollectionStatus made;
 
   Pending(Call.Guarded<?> call, Outcome<Object> outcome, long deadline) {
     this.call = call;

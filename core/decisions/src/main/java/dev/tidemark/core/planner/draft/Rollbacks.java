@@ -61,7 +61,7 @@ final class Rollbacks {
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
     try {
-      Drafts.requireRoom(stage);
+      Unloaded.requireRoom(stage);
       requireIntact(stage, rows);
       if (Drafts.isServed(stage)) {
         OptionalLong change = save(collection, checkpoint, rows);

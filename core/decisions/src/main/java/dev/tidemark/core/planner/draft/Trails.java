@@ -16,10 +16,12 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees to it that a publish overwrites only what its draft saw. Every change that a collection
@@ -35,7 +37,7 @@ public final class Trails {
   /** A publish. It outlasts one call, since carrying a long trail over may. */
   private static final class Publishing {
     final boolean discards;
-    long until;
+    long askedAt;
 
     /** The draft's newest seal once it had taken in all that was there when the publish began. */
     long bulk = UNKNOWN;
@@ -68,24 +70,24 @@ public final class Trails {
 
   /** To be called once a change has been saved. */
   public void saved(CollectionRuntime collection, Call.Submit call, Map<String, Long> sources) {
+    CollectionSpec source = collection.state().newestSpec();
     boolean seal = call.change() instanceof Change.Seal;
-    if (!seal && !call.external()) {
-      return;
+    if (!seal
+        && !source.opaque()
+        && !(call.external() && call.change() instanceof Change.Compact)) {
+      return; // The draft's own compactions and rebuilds come to the same rows.
     }
+    long change = collection.state().counters().change();
     for (String name : planner.catalog().draftsOf(collection.name())) {
       CollectionRuntime draft = runtimes.get(name);
-      CollectionSpec source = collection.state().newestSpec();
-      long change = collection.state().counters().change();
       if (!takesWrites(draft)) {
         continue;
       } else if (!seal) {
-        miss(draft, "a pipeline's compaction or swap, change " + change);
+        replace(draft, call.change(), change);
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
         inherit(draft);
-      }
-      if (seal && takesWrites(draft)) {
         boolean byFilter = call.writes().stream().anyMatch(Call.Write::byFilter);
         draft.replicas().record(new CatalogRecord.Followed(name, sources, byFilter));
         behind.add(draft);
@@ -94,10 +96,32 @@ public final class Trails {
     }
   }
 
+  /**
+   * Gives a draft a pipeline's compaction or swap. Only an opaque copy that follows can be known to
+   * have its inputs, since the cluster compacts any other draft by itself.
+   */
+  private void replace(CollectionRuntime draft, Change change, long number) {
+    CollectionState state = draft.state();
+    Optional<Change> own =
+        state.spec().opaque() && Objects.requireNonNull(state.draft()).mirrors()
+            ? new Replacements(collectionOf(draft), state).inDraft(change)
+            : Optional.empty();
+    if (own.isPresent()) {
+      Boolean external = change instanceof Change.Compact ? true : null;
+      draft
+          .replicas()
+          .record(
+              new CatalogRecord.Saved(
+                  draft.name(), own.get(), List.of(), 0, List.of(), Map.of(), external));
+    } else {
+      miss(draft, "a pipeline's compaction or swap, change " + number);
+    }
+  }
+
   /** Carries over what is due. */
   void advance() {
     if (!publishing.isEmpty()) {
-      publishing.values().removeIf(each -> each.until < planner.now());
+      publishing.values().removeIf(each -> planner.now() - each.askedAt > Drafts.RESUMABLE_MS);
     }
     if (!behind.isEmpty()) {
       behind.removeIf(draft -> draft.replicas().isDropped() || carry(draft));
@@ -109,11 +133,16 @@ public final class Trails {
    * with all but the newest writes in service.
    */
   boolean prepare(CollectionRuntime draft, boolean discards) {
-    Publishing its =
-        publishing.compute(
-            draft,
-            (_, old) -> old != null && old.discards == discards ? old : new Publishing(discards));
-    its.until = planner.now() + Drafts.RESUMABLE_MS;
+    Publishing its = publishing.get(draft);
+    if (its != null && its.discards && !discards && planner.now() - its.askedAt < QUIET_MS) {
+      // Two publishes would otherwise lay the trail on and lift it off by turns (SwitchesTest).
+      return false;
+    }
+    if (its == null || its.discards != discards) {
+      its = new Publishing(discards);
+      publishing.put(draft, its);
+    }
+    its.askedAt = planner.now();
     if (discards) {
       lift(draft);
     }
@@ -177,43 +206,52 @@ public final class Trails {
     if (trail == null || now.hasLayoutOf(trail.source())) {
       return;
     }
-    CollectionSpec was = trail.source();
-    CollectionSpec own = draft.state().newestSpec();
+    CollectionSpec had = draft.state().newestSpec();
+    CollectionSpec own = had;
     for (Field field : now.fields()) {
-      String name = field.name();
-      IndexSettings wanted = now.indexes().get(name);
-      boolean added = !was.fields().contains(field);
-      if (!added && Objects.equals(wanted, was.indexes().get(name))) {
-        continue;
-      }
-      Optional<Field> its = own.fields().stream().filter(f -> f.name().equals(name)).findFirst();
-      IndexSettings has = own.indexes().get(name);
-      CollectionSpec before = own;
-      if (its.isEmpty() && added && own.fields().size() < CollectionSpec.MAX_FIELDS) {
-        own = own.withField(field, wanted);
-      } else if (its.isEmpty() && !added) {
-        continue; // The draft was made without it.
-      } else if (its.equals(Optional.of(field)) && Objects.equals(has, wanted)) {
-        continue;
-      } else if (its.equals(Optional.of(field))
-          && wanted != null
-          && Objects.equals(has, was.indexes().get(name))) {
-        own = own.withIndex(name, wanted);
-      }
-      if (own.equals(before) || draft.state().opening() != null) {
-        miss(draft, (added ? "the new field " : "the new index settings of ") + name);
-        return;
+      CollectionSpec merged = merge(own, field, trail.source(), now);
+      if (merged == null || (!merged.equals(own) && draft.state().opening() != null)) {
+        miss(draft, "what the collection has since defined of field " + field.name());
+      } else {
+        own = merged;
       }
     }
-    if (!own.equals(draft.state().newestSpec())) {
+    if (!own.equals(had)) {
       replicas.record(new CatalogRecord.Redefined(draft.name(), own));
       replicas.wake();
     }
     replicas.record(new CatalogRecord.Inherited(draft.name()));
   }
 
+  /**
+   * A draft's definition with what its collection has changed of one field, or null if the draft
+   * has defined that otherwise.
+   */
+  private static @Nullable CollectionSpec merge(
+      CollectionSpec own, Field field, CollectionSpec was, CollectionSpec now) {
+    String name = field.name();
+    IndexSettings old = was.indexes().get(name);
+    IndexSettings wanted = now.indexes().get(name);
+    IndexSettings has = own.indexes().get(name);
+    boolean added = !was.fields().contains(field);
+    if (!added && Objects.equals(wanted, old)) {
+      return own;
+    }
+    if (now.fieldsNotIn(own).contains(name)) {
+      boolean fits = own.fields().size() < CollectionSpec.MAX_FIELDS;
+      return !added ? own : fits ? own.withField(field, wanted) : null;
+    }
+    if (!own.fields().contains(field)) {
+      return null;
+    }
+    if (wanted == null || wanted.equals(has)) {
+      return own;
+    }
+    return Objects.equals(has, old) ? own.withIndex(name, wanted) : null;
+  }
+
   private static void miss(CollectionRuntime draft, String what) {
-    if (draft.state().trail().isPresent()) {
+    if (draft.state().trail().filter(trail -> trail.missed() == null).isPresent()) {
       draft.replicas().record(new CatalogRecord.Missed(draft.name(), what));
     }
   }

@@ -3,11 +3,13 @@ package dev.tidemark.bench.chaos.check;
 import dev.tidemark.bench.chaos.history.Event;
 import dev.tidemark.bench.chaos.history.History;
 import dev.tidemark.bench.chaos.history.Turn;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Checks that every answer is wholly before or wholly after each publish and rollback. */
@@ -18,7 +20,11 @@ final class EditionCheck {
   private final Map<String, Map<Integer, List<Integer>>> checkpoints = new HashMap<>();
   private Map<Integer, List<Integer>> rows = new HashMap<>();
   private Map<Integer, List<Integer>> draft = new HashMap<>();
-  private boolean follows;
+  private boolean mirrors;
+
+  /** What the collection's writes since the draft began do to it at its publish. */
+  private final List<Consumer<Map<Integer, List<Integer>>>> owed = new ArrayList<>();
+
   private long newestVersion;
 
   private EditionCheck(Findings findings) {
@@ -35,20 +41,24 @@ final class EditionCheck {
 
   private void apply(Event.Turned turned) {
     switch (turned.turn()) {
-      case Turn.Put(int row, int value, boolean inDraft) ->
-          targets(inDraft).forEach(each -> each.put(row, List.of(value, value)));
+      case Turn.Put(int row, int value, boolean inDraft) when inDraft ->
+          draft.put(row, List.of(value, value));
+      case Turn.Put(int row, int value, boolean _) ->
+          write(each -> each.put(row, List.of(value, value)));
       case Turn.Patch(int row, int value) -> {
-        targets(false)
-            .forEach(
-                each -> each.computeIfPresent(row, (_, old) -> List.of(old.getFirst(), value)));
+        if (rows.containsKey(row)) {
+          write(each -> each.computeIfPresent(row, (_, old) -> List.of(old.getFirst(), value)));
+        }
         findings.count("patches");
       }
       case Turn.Draft made -> {
         draft = new HashMap<>(made.fromCurrent() ? rows : Map.of());
-        follows = made.follow();
+        mirrors = made.fromCurrent() && made.follow();
+        owed.clear();
       }
       case Turn.Publish _ -> {
         rows = new HashMap<>(draft);
+        owed.forEach(write -> write.accept(rows));
         findings.count("publishes");
       }
       case Turn.Checkpoint(String name) -> checkpoints.put(name, Map.copyOf(rows));
@@ -62,8 +72,13 @@ final class EditionCheck {
     }
   }
 
-  private List<Map<Integer, List<Integer>>> targets(boolean inDraft) {
-    return inDraft ? List.of(draft) : follows ? List.of(rows, draft) : List.of(rows);
+  private void write(Consumer<Map<Integer, List<Integer>>> write) {
+    write.accept(rows);
+    if (mirrors) {
+      write.accept(draft);
+    } else {
+      owed.add(write);
+    }
   }
 
   private void check(Event.Viewed viewed) {

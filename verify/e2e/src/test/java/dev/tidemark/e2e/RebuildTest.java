@@ -1,0 +1,179 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.DraftRequest;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.PublishRequest;
+import dev.tidemark.api.PublishResponse;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.client.Admin;
+import dev.tidemark.client.Batch;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.SourcePosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a publish carries over, with the real engine, and the commands that replace and patch. */
+class RebuildTest {
+  private static final String NAME = "rebuilt";
+  private static final String DRAFT = "rebuilt/next";
+  private static final Field PRICE = Field.of("price", FieldType.LONG);
+  private static final Field CODE = Field.of("code", FieldType.KEYWORD);
+  private static final PublishRequest ANY_SHARE = new PublishRequest(null, 0.0);
+
+  private final TidemarkClient client = Clusters.client(Clusters.shared());
+  private final Admin admin = client.admin();
+  private final Cli cli = Cli.of(Clusters.shared());
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void create() {
+    admin.create(NAME, CreateRequest.of(4, 1, List.of(PRICE, CODE)));
+  }
+
+  @AfterEach
+  void drop() {
+    admin.drop(NAME);
+    client.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 7})
+  void eachLineIsCarriedOverByItsOutcome(int shards) {
+    client.write(NAME, puts(1, "held", "failed", "patched", "dropped", "deleted", "passed"));
+    client.write(
+        NAME, new Batch().put("stale", 9, price(1)).put("older", 1, price(1)).delete("dead", 9));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY.withShards(shards));
+    client.write(
+        NAME,
+        new Batch()
+            .patch("held", priceIf(7, 1))
+            .patch("failed", priceIf(7, 2))
+            .patch("patched", price(7))
+            .patch("unknown", price(7))
+            .patch("dropped", price(7))
+            .put("stale", 8, price(7))
+            .put("older", 2, price(7))
+            .put("new", price(7))
+            .delete("deleted", 9));
+    client.write(NAME, new Batch().put("filtered", price(66)).put("passed", price(66)));
+    client.delete(NAME, List.of(Filter.eq("price", 66)));
+    client.write(NAME, new Batch().put("after", price(66)));
+    // So many that the trail is folded, with each condition resting on the patch before it.
+    client.write(NAME, puts(0, "counter"));
+    IntStream.range(0, 70)
+        .forEach(n -> client.write(NAME, new Batch().patch("counter", priceIf(n + 1, n))));
+    client.write(DRAFT, puts(2, "held", "failed", "patched", "unknown", "deleted", "stale"));
+    client.write(DRAFT, new Batch().put("older", 3, price(2)).put("matches", price(66)));
+
+    PublishResponse published = admin.publishAndCount(NAME, "next", ANY_SHARE);
+    client.write(NAME, new Batch().put("dead", 8, price(8)).put("deleted", 8, price(8)));
+
+    assertThat(prices())
+        .isEqualTo(
+            Map.of(
+                "held", 7L, "failed", 2L, "patched", 7L, "unknown", 2L, "stale", 2L, "older", 2L,
+                "new", 7L, "after", 66L, "counter", 70L));
+    assertThat(published.rows()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void positionsGoWithTheirRows(boolean discard) {
+    client.write(NAME, puts(1, "a"), SourcePosition.parse("idle=5"));
+    client.write(NAME, puts(1, "a"), SourcePosition.parse("busy=5"));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY);
+    client.write(NAME, puts(7, "a"), SourcePosition.parse("busy=6"));
+    client.write(NAME, puts(7, "b"), SourcePosition.parse("both=6"));
+    client.write(DRAFT, puts(2, "a", "b"), SourcePosition.parse("both=2"));
+    admin.publish(NAME, "next", discard ? ANY_SHARE.discardingChanges() : ANY_SHARE);
+
+    assertThat(prices().values()).containsOnly(discard ? 2L : 7L);
+    assertThat(admin.status(NAME).sources())
+        .isEqualTo(Map.of("idle", 5L, "busy", discard ? 5L : 6L, "both", 2L));
+  }
+
+  @Test
+  void aLineThatDoesNotFitTheDraftIsNamed() {
+    var fields = List.of(PRICE, Field.of("code", FieldType.LONG));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY.withFields(fields));
+    client.write(NAME, new Batch().put("odd", Map.of("price", 1, "code", "x1")));
+
+    assertThatThrownBy(() -> admin.publish(NAME, "next", ANY_SHARE))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("odd");
+    assertThat(prices()).containsOnlyKeys("odd");
+  }
+
+  @Test
+  void theCommandsDestroyNothingInSilence() throws IOException {
+    cli.ok("import", NAME, file("p", 100));
+    assertThat(cli.fails("import", NAME, file("p", 89), "--replace")).contains("89 rows");
+    admin.createDraft(NAME, "import-0123abcd", DraftRequest.EMPTY); // As a killed import leaves.
+    assertThat(cli.ok("import", NAME, file("p", 90), "--replace"))
+        .contains("There were 100 rows, and there are 90.");
+    assertThat(admin.drafts(NAME)).isEmpty();
+
+    assertThat(cli.ok("import", NAME, file("p", 100), "--patch"))
+        .contains("10 were ignored")
+        .doesNotContain("Saved");
+    Cli.Result none = cli.run("import", NAME, file("sku", 100), "--patch");
+    assertThat(none.exitCode()).isEqualTo(1);
+    assertThat(none.out()).contains("No row was patched");
+
+    cli.ok("draft", DRAFT, "--field", "price:double,size:long");
+    assertThat(admin.status(DRAFT).fields())
+        .extracting(Field::name)
+        .containsExactly("price", "code", "size");
+    cli.ok("draft", "rebuilt/less", "--drop-field", "code");
+    assertThat(admin.status("rebuilt/less").fields()).containsExactly(PRICE);
+    assertThat(cli.fails("draft", "rebuilt/typo", "--drop-field", "cod")).contains("no field");
+  }
+
+  private Path file(String prefix, int rows) throws IOException {
+    return Files.writeString(
+        folder.resolve(prefix + rows + ".csv"),
+        IntStream.range(0, rows)
+            .mapToObj(n -> prefix + n + ",1\n")
+            .collect(Collectors.joining("", "id,price\n", "")));
+  }
+
+  private static Map<String, ?> price(long price) {
+    return Map.of("price", price);
+  }
+
+  private static Map<String, ?> priceIf(long price, long was) {
+    return Map.of("price", price, "_if", List.of(Filter.eq("price", was)));
+  }
+
+  private static Batch puts(long price, String... ids) {
+    var batch = new Batch();
+    List.of(ids).forEach(id -> batch.put(id, price(price)));
+    return batch;
+  }
+
+  private Map<String, Long> prices() {
+    var all = SearchRequest.builder().limit(100).minChange(admin.status(NAME).saved());
+    return client.search(NAME, all.build()).hits().stream()
+        .collect(Collectors.toMap(Hit::id, hit -> hit.row().tree().get("price").asLong()));
+  }
+}

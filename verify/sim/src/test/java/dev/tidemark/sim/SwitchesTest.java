@@ -1,0 +1,212 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Trail;
+import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.DraftLayout;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A switch overwrites only what it saw, and is saved only when it can be served. {@link History}
+ * works out from the writers' own rows what each version must show.
+ */
+class SwitchesTest {
+  private static final long MB = 1 << 20;
+  private static final String SHOP = "shop";
+  private static final String DRAFT = "shop/x";
+  private static final Field COLOUR = Field.of("colour", FieldType.KEYWORD);
+
+  private final Simulation sim =
+      new Simulation(new Dice(1), new PlannerSettings(10_000, 5_000, 512 * MB));
+  private final Steering steering = new Steering(sim);
+
+  @BeforeEach
+  void start() {
+    sim.addNode(1_000 * MB);
+    sim.addNode(1_000 * MB);
+    sim.addWorker();
+    sim.clock.run(300);
+    sim.call(new Call.Create(Client.spec(SHOP, 4, 2), 0));
+    put(SHOP, 0, 100);
+    sim.convergence.require();
+  }
+
+  /** Writes one megabyte for each of some ids. */
+  private Client.Write put(String name, int from, int to) {
+    return write(name, sim.client.rows(IntStream.range(from, to), MB, false));
+  }
+
+  private Client.Write write(String name, List<Row> rows) {
+    Client.Write write = sim.client.write(name, rows);
+    sim.await(30_000, () -> write.ended() ? null : "a write");
+    return write;
+  }
+
+  private TidemarkException refusalOf(Call<?> call) {
+    var refusals = new ArrayList<TidemarkException>();
+    sim.client.call(call, _ -> {}, refusals::add);
+    sim.await(30_000, () -> refusals.isEmpty() ? "a refusal of " + call : null);
+    return refusals.getFirst();
+  }
+
+  private Trail trail() {
+    return sim.state(DRAFT).trail().orElseThrow();
+  }
+
+  /** The stream outlasts a trail that was not folded, and its ids are in both, one or neither. */
+  @ParameterizedTest
+  @CsvSource({"false, false, 4", "false, true, 7", "true, false, 7", "true, true, 4"})
+  void aRebuildBesideAStreamKeepsEveryWriteAndRefusesNone(
+      boolean copy, boolean follow, int shards) {
+    sim.call(steering.creation(SHOP, "x", shards, copy, follow));
+    var writing = new AtomicBoolean(true);
+    sim.clock.repeat(
+        () -> 25,
+        () -> {
+          Row.Kind kind = sim.dice.pick(List.of(Row.Kind.values()));
+          long revision = sim.dice.chance(0.3) ? sim.dice.between(1, 50) : 0;
+          int id = sim.dice.between(0, 160);
+          sim.client.write(SHOP, List.of(Row.written(id, 1, kind, sim.nextId(), revision)));
+          return writing.get();
+        });
+    for (int from = 20; from < 140; from += 40) {
+      put(DRAFT, from, from + 40);
+      sim.clock.run(4_000);
+      assertThat(trail().entries()).hasSizeLessThan(100);
+    }
+    sim.call(steering.publishing(DRAFT, 0));
+    sim.clock.run(1_000);
+    writing.set(false);
+    sim.convergence.require();
+
+    assertThat(sim.tally.publishes).isEqualTo(1);
+    assertThat(sim.tally.refusedWrites).isZero();
+  }
+
+  @Test
+  void whatARefusedPublishCarriedOverStaysOnTopOfLaterRows() {
+    sim.call(steering.creation(SHOP, "x", 4, false, false));
+    put(DRAFT, 0, 10);
+    put(SHOP, 50, 51);
+    assertThat(refusalOf(steering.publishing(DRAFT, 0.9))).hasMessageContaining("min_rows_share");
+    assertThat(trail().isBehind()).isFalse();
+
+    put(DRAFT, 10, 100);
+    assertThat(trail().isBehind()).isTrue();
+    sim.call(steering.publishing(DRAFT, 0.9));
+    sim.convergence.require();
+  }
+
+  @Test
+  void aDraftCannotUndoAnotherSwitchUnlessItsCallerAsks() {
+    sim.call(steering.creation(SHOP, "x", 8, true, true));
+    sim.call(steering.creation(SHOP, "y", 4, true, false));
+    long other = sim.call(steering.publishing("shop/y", 1)).change();
+
+    assertThat(refusalOf(steering.publishing(DRAFT, 0)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("as change " + other);
+    sim.call(steering.publishing(DRAFT, 0, true));
+    sim.convergence.require();
+  }
+
+  @Test
+  void ofTwoPublishesThatDisagreeOneIsSaved() {
+    sim.call(steering.creation(SHOP, "x", 4, false, false));
+    put(DRAFT, 0, 10);
+    put(SHOP, 50, 51);
+    sim.client.order(steering.publishing(DRAFT, 0, false));
+    sim.client.order(steering.publishing(DRAFT, 0, true));
+    sim.await(2_000, () -> sim.tally.publishes == 1 ? null : "a publish");
+    sim.convergence.require();
+  }
+
+  @Test
+  void settingsAreCarriedOverUnlessTheDraftHasItsOwn() {
+    Call<?> late = steering.creation(SHOP, "x", 8, false, false);
+    sim.call(new Call.AddField(SHOP, COLOUR, null));
+    sim.call(late);
+    var own = Map.<String, IndexSettings>of(Client.TEXT, new IndexSettings.Text("french"));
+    var layout = new DraftLayout(null, null, own, own);
+    sim.call(steering.guarded(new Call.CreateDraft(SHOP, "shop/y", layout, false, false)));
+    var english = new IndexSettings.Text("english");
+    sim.call(new Call.SetIndex(SHOP, Client.TEXT, english));
+    Field size = Field.of("size", FieldType.LONG);
+    sim.call(new Call.AddField(SHOP, size, null));
+
+    assertThat(refusalOf(steering.publishing("shop/y", 0))).hasMessageContaining("field title");
+    sim.call(steering.publishing(DRAFT, 0));
+    assertThat(sim.state(SHOP).newestSpec().fields()).contains(COLOUR, size);
+    assertThat(sim.state(SHOP).newestSpec().indexes()).containsEntry(Client.TEXT, english);
+  }
+
+  @Test
+  void aRollbackToLostRowsIsNotSaved() {
+    List<Piece> old = replaceAll();
+    sim.store.lose(old.getFirst().content().rows());
+
+    assertThat(refusalOf(steering.guarded(new Call.Rollback(SHOP, "good"))))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("has lost");
+    assertThat(sim.tally.rollbacks).isZero();
+    assertThat(put(SHOP, 0, 1).refusal).isNull();
+    sim.convergence.require();
+    assertThat(sim.log.catalog.draftsOf(SHOP)).isEmpty();
+  }
+
+  @Test
+  void noWriteIsSavedBehindASwitchThatBlocks() {
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
+    sim.nodes.forEach(SimNode::pause);
+    long change = sim.call(steering.guarded(new Call.Rollback(SHOP, "good"))).change();
+
+    assertThat(put(SHOP, 0, 1).refusal).hasMessageContaining("takes no writes");
+    sim.nodes.forEach(SimNode::resume);
+    sim.call(steering.guarded(new Call.Rollback(SHOP, "before-" + change)));
+    sim.convergence.require();
+    assertThat(put(SHOP, 0, 1).refusal).isNull();
+  }
+
+  /** Keeps checkpoint "good", and returns its pieces, which no node holds any longer. */
+  private List<Piece> replaceAll() {
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
+    List<Piece> old = sim.state(SHOP).current().rowPieces();
+    sim.call(steering.creation(SHOP, "x", 4, false, false));
+    put(DRAFT, 0, 100);
+    sim.call(steering.publishing(DRAFT, 0));
+    sim.convergence.require();
+    return old;
+  }
+
+  @Test
+  void aDraftNeedsRoomOnlyForWhatItsWritesComeTo() {
+    sim.call(steering.creation(SHOP, "x", 8, true, true));
+    for (int from = 100; from < 800; from += 100) {
+      assertThat(put(SHOP, from, from + 100).refusal).isNull();
+      sim.clock.run(2_000);
+    }
+    assertThat(sim.call(new Call.Status(DRAFT)).blocked()).isNotNull();
+    assertThat(put(DRAFT, 0, 10).refusal).isNull();
+    write(SHOP, sim.client.rows(IntStream.range(100, 800), MB, true));
+
+    sim.convergence.require();
+    sim.call(steering.publishing(DRAFT, 0.9));
+    sim.convergence.require();
+  }
+}
