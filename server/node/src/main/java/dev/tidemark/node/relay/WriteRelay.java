@@ -40,6 +40,9 @@ public final class WriteRelay {
   /** A worker builds at least this much a millisecond, so a large body is given longer. */
   private static final long BYTES_PER_MS = 500;
 
+  /** A large body that follows the last by this much will not find its worker busy with that. */
+  private static final long RARE_MS = 1_000;
+
   /** What a trace says of a write before it is relayed. */
   private record Received(String collection, int bytes, long micros) {}
 
@@ -51,6 +54,7 @@ public final class WriteRelay {
   private final TraceNotebook traces;
   private final Peers workers = new Peers();
   private final AtomicLong bodies = new AtomicLong();
+  private final AtomicLong lastBodyAtMs = new AtomicLong();
 
   public WriteRelay(Wire wire, Directory directory, TraceNotebook traces) {
     this.wire = wire;
@@ -70,7 +74,11 @@ public final class WriteRelay {
     if (responsive.isEmpty()) {
       return null;
     }
-    String worker = responsive.get(ThreadLocalRandom.current().nextInt(responsive.size()));
+    // Rare bodies keep to one worker, whose connection is up to speed. An import's take turns.
+    long nowMs = wire.nowMs();
+    boolean rare = nowMs - lastBodyAtMs.getAndSet(nowMs) > RARE_MS;
+    int turn = rare ? wire.id().hashCode() : ThreadLocalRandom.current().nextInt();
+    String worker = responsive.get(Math.floorMod(turn, responsive.size()));
     return new BodyRelay(
         wire.bulkConnection(worker), collection, new Lines.Ahead(worker, bodies.incrementAndGet()));
   }

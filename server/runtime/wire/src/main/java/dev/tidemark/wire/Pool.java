@@ -14,6 +14,9 @@ final class Pool {
   static final long SWEEP_SECONDS = 30;
   static final int IDLE_SWEEPS = 2;
 
+  /** A new connection takes 15 ms longer over a megabyte, and a node may send one a minute. */
+  static final int BULK_IDLE_SWEEPS = 20;
+
   private static final class Pooled {
     final Dialer dialer;
     volatile int idleSweeps;
@@ -23,13 +26,15 @@ final class Pool {
     }
   }
 
+  private final int maxIdleSweeps;
   private final Function<String, Pooled> dial;
   private final Map<String, Pooled> pooled = new ConcurrentHashMap<>();
 
   /** Out of the pool, but left open for a sweep in case a caller had just taken one. */
   private final List<Dialer> retired = new ArrayList<>();
 
-  Pool(Function<String, Dialer> dial) {
+  Pool(int maxIdleSweeps, Function<String, Dialer> dial) {
+    this.maxIdleSweeps = maxIdleSweeps;
     this.dial = dial.andThen(Pooled::new);
   }
 
@@ -46,7 +51,7 @@ final class Pool {
         (address, each) -> {
           int idle = each.idleSweeps + 1;
           each.idleSweeps = idle;
-          if (idle > IDLE_SWEEPS) {
+          if (idle > maxIdleSweeps) {
             pooled.remove(address);
             retired.add(each.dialer);
           }

@@ -110,7 +110,9 @@ final class Positional {
   }
 
   private static Codec<Object> lazily(Class<?> type) {
-    return Codec.of((value, out) -> write(type, value, out), in -> read(type, in));
+    return type.isRecord() || type.isSealed()
+        ? Codec.of((value, out) -> write(type, value, out), in -> read(type, in))
+        : BY_CLASS.get(type);
   }
 
   private static Codec<Object> ofGeneric(ParameterizedType type) {

@@ -90,10 +90,10 @@ public final class Wire implements AutoCloseable {
     eventLoops = newLoops(threads, "wire");
     linkLoops = newLoops(1, "link");
     for (EventExecutor loop : eventLoops) {
-      pools.put((EventLoop) loop, newPool((EventLoop) loop));
+      pools.put((EventLoop) loop, newPool((EventLoop) loop, Pool.IDLE_SWEEPS));
     }
-    linkPool = newPool(linkLoop());
-    bulkPool = newPool(bulkLoops.next());
+    linkPool = newPool(linkLoop(), Pool.IDLE_SWEEPS);
+    bulkPool = newPool(bulkLoops.next(), Pool.BULK_IDLE_SWEEPS);
     var _ = linkLoops.scheduleWithFixedDelay(health::review, 1, 1, TimeUnit.SECONDS);
     Path file = options.faultsFile();
     if (file != null) {
@@ -104,8 +104,8 @@ public final class Wire implements AutoCloseable {
     }
   }
 
-  private Pool newPool(EventLoop loop) {
-    var pool = new Pool(address -> dialer(address, loop, NO_HANDLERS));
+  private Pool newPool(EventLoop loop, int maxIdleSweeps) {
+    var pool = new Pool(maxIdleSweeps, address -> dialer(address, loop, NO_HANDLERS));
     var _ =
         loop.scheduleWithFixedDelay(
             pool::sweep, Pool.SWEEP_SECONDS, Pool.SWEEP_SECONDS, TimeUnit.SECONDS);

@@ -15,7 +15,8 @@ class PoolTest {
 
   @RegisterExtension final Processes processes = new Processes();
   private final Wire client = processes.start("client");
-  private final Pool pool = new Pool(to -> client.dialer(to, client.eventLoop(), new Handlers()));
+  private final Pool pool =
+      new Pool(Pool.IDLE_SWEEPS, to -> client.dialer(to, client.eventLoop(), new Handlers()));
   private final CompletableFuture<String> answer = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final String address =
