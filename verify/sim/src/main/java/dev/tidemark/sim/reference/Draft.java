@@ -130,11 +130,13 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     if (table == null || (misplaced && !log.stream().allMatch(Entry::own))) {
       return List.of();
     }
-    table = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
+    Table placed = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
+    if (made.copy()) {
+      // One that follows has saved the followed positions too, and may have done so last.
+      return made.follow() ? List.of(placed, table) : List.of(placed);
+    }
     // The rows that the collection "had deleted" may be those of either moment.
-    return made.copy()
-        ? List.of(table)
-        : List.of(table.withTombstonesOf(live), table.withTombstonesOf(origin));
+    return List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin));
   }
 
   /** Whether a publish may not be refused: nothing happened, or it is a rebuild beside writes. */
