@@ -103,7 +103,17 @@ public sealed interface Action {
    *
    * @param anyShare whether {@code min_rows_share} is 0, and not left at its default
    */
-  record Publish(boolean discardChanges, boolean anyShare) implements Action {}
+  record Publish(boolean discardChanges, boolean anyShare, @Nullable Long expectSaved)
+      implements Action {
+    @Override
+    public String toString() {
+      return "Publish%s%s%s"
+          .formatted(
+              discardChanges ? " discarding changes" : "",
+              anyShare ? "" : " if it has half the rows",
+              expectSaved == null ? "" : " if it has saved " + expectSaved);
+    }
+  }
 
   record Checkpoint(String name) implements Action {}
 

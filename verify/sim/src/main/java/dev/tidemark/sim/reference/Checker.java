@@ -37,8 +37,8 @@ final class Checker {
   private enum Part {
     /** The search of a delete by filter, which comes before its write. */
     SELECT,
-    /** An attempt that may have taken effect in a collection whose drop then took its key along. */
-    FORGOTTEN,
+    /** An attempt that may or may not have taken effect, whatever the reply says. */
+    UNKNOWN,
     WHOLE
   }
 
@@ -74,11 +74,12 @@ final class Checker {
       if (event.action() instanceof Action.DeleteWhere) {
         steps.add(new Step(event, Part.SELECT));
       }
-      boolean forgotten = calls.stream().anyMatch(other -> mayForget(other, event));
+      boolean fenced = event.reply().code() == Code.FENCED;
+      boolean forgotten = fenced || calls.stream().anyMatch(other -> mayForget(other, event));
       if (forgotten) {
-        steps.add(new Step(event, Part.FORGOTTEN));
+        steps.add(new Step(event, Part.UNKNOWN));
       }
-      if (!(forgotten && creates(event) && event.reply().code() == Code.NOT_FOUND)) {
+      if (!fenced && !(forgotten && creates(event) && event.reply().code() == Code.NOT_FOUND)) {
         steps.add(new Step(event, Part.WHOLE));
       }
     }
@@ -203,7 +204,7 @@ final class Checker {
         states.add(new State(state.saved, Maps.with(state.selected, number, found)));
       }
       return states.isEmpty() ? List.of(state) : states;
-    } else if (step.part == Part.FORGOTTEN) {
+    } else if (step.part == Part.UNKNOWN) {
       states.add(state);
       outcomes(event, state).forEach(each -> states.add(new State(each.next(), state.selected)));
       return states;

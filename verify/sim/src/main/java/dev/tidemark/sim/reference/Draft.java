@@ -22,10 +22,11 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    *
    * @param own whether it was made to the draft, and not to the collection
    * @param lines its own as they were sent, and the collection's by their outcome there
+   * @param change the draft's number for one of its own, if that is known
    */
-  record Entry(boolean own, Action action, List<Line> lines) {
+  record Entry(boolean own, Action action, List<Line> lines, long change) {
     static Entry of(Action action) {
-      return new Entry(false, action, List.of());
+      return new Entry(false, action, List.of(), 0);
     }
 
     boolean isWrite() {
@@ -137,6 +138,10 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     }
     // The rows that the collection "had deleted" may be those of either moment.
     return List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin));
+  }
+
+  boolean hasOwnWriteAfter(long change) {
+    return log.stream().anyMatch(it -> it.action instanceof Action.Write && it.change > change);
   }
 
   /** Whether a publish may not be refused: nothing happened, or it is a rebuild beside writes. */

@@ -23,9 +23,16 @@ public record Failure(Event event, String why) {
         history.stream()
             .filter(each -> each.sent() < event.ended() && !each.equals(event))
             .filter(each -> !(each.action() instanceof Action.Read))
-            .filter(each -> each.reply().code() == Reply.Code.DONE || each.overlaps(event))
+            .filter(each -> mayMatter(each) || each.overlaps(event))
             .toList();
     return lastOf(before) + event + "\n   ^ " + why;
+  }
+
+  /** A refused switch is shown too, since it would matter most if it had taken effect. */
+  private static boolean mayMatter(Event event) {
+    return event.reply().code() == Reply.Code.DONE
+        || event.reply().code() == Reply.Code.FENCED
+        || (event.action() instanceof Action.Publish && event.repeated());
   }
 
   static String lastOf(List<Event> events) {

@@ -25,6 +25,8 @@ public enum Feature {
   /** The collection is opaque, and its pipeline makes all its changes. */
   OPAQUE,
   DROPS,
+  /** Giving up on a call, and fencing it. */
+  FENCES,
   /** Sending an earlier call's idempotency key again, with the same body or another. */
   KEYS
 }

@@ -36,6 +36,7 @@ final class Generator {
   private final Set<String> checkpoints = new TreeSet<>();
   private final Set<String> addedFields = new TreeSet<>();
   private final Map<String, Long> positions = new HashMap<>();
+  private final Map<String, Long> lastRead = new HashMap<>();
   private final List<Request> keyed = new ArrayList<>();
 
   /** Of an opaque collection and its drafts: the ids that each file was last seen to hold. */
@@ -62,7 +63,7 @@ final class Generator {
 
   Request request(String draft, Action action) {
     number++;
-    return new Request(number, draft, action, number);
+    return new Request(number, draft, action, number, false);
   }
 
   /** The next call of one of the trial's users. */
@@ -90,7 +91,9 @@ final class Generator {
     offer(menu, 1, has(Feature.CHECKPOINTS) && !checkpoints.isEmpty(), this::rollback);
     offer(menu, 1, has(Feature.DROPS) && chance(0.5), () -> request(LIVE, new Action.Drop()));
     offer(menu, 2, has(Feature.KEYS) && !keyed.isEmpty(), this::reuseKey);
-    return pick(menu).get();
+    Request call = pick(menu).get();
+    boolean impatient = has(Feature.FENCES) && !(call.action() instanceof Read) && chance(0.1);
+    return new Request(call.number(), call.draft(), call.action(), call.key(), impatient);
   }
 
   private static void offer(
@@ -114,6 +117,8 @@ final class Generator {
       drafts.remove(request.draft());
     } else if (code == Reply.Code.NOT_FOUND) {
       exists &= !(request.action() instanceof Action.Edit || request.action() instanceof Read);
+    } else if (code == Reply.Code.FENCED) {
+      return;
     } else if (request.action() instanceof Action.Create) {
       exists = true;
     } else if (request.action() instanceof Action.CreateDraft) {
@@ -149,6 +154,7 @@ final class Generator {
                   held.computeIfAbsent(row.getOrDefault(Schema.FILE, ""), _ -> new ArrayList<>())
                       .add(id));
       files.put(request.draft(), held);
+      lastRead.put(request.draft(), answer.through());
     }
   }
 
@@ -290,9 +296,13 @@ final class Generator {
   }
 
   private Request publish() {
-    boolean discard = has(Feature.DISCARDS) && chance(0.3);
+    String draft = pick(drafts);
     return request(
-        pick(drafts), new Action.Publish(discard, !has(Feature.ROW_SHARES) || chance(0.6)));
+        draft,
+        new Action.Publish(
+            has(Feature.DISCARDS) && chance(0.3),
+            !has(Feature.ROW_SHARES) || chance(0.6),
+            chance(0.2) ? lastRead.get(draft) : null));
   }
 
   private Request checkpoint() {
@@ -315,7 +325,7 @@ final class Generator {
           case Action.Rollback _ when chance(0.5) -> new Action.Rollback(pick(checkpoints));
           default -> first.action();
         };
-    return new Request(++number, first.draft(), action, first.key());
+    return new Request(++number, first.draft(), action, first.key(), false);
   }
 
   boolean has(Feature feature) {

@@ -192,8 +192,8 @@ final class Reference {
     return List.of(
         done(
             draft == null
-                ? saved.changed(next, new Entry(false, edit, view.outcomeOf(lines)))
-                : saved.withDraft(request.draft(), draft.with(new Entry(true, edit, lines)))));
+                ? saved.changed(next, new Entry(false, edit, view.outcomeOf(lines), 0))
+                : saved.withDraft(request.draft(), draft.with(new Entry(true, edit, lines, event.change())))));
   }
 
   private List<Outcome> createDraft(Action.CreateDraft create) {
@@ -208,6 +208,10 @@ final class Reference {
 
   private List<Outcome> publish(Action.Publish publish) {
     Draft draft = Objects.requireNonNull(saved.drafts().get(request.draft()));
+    Long expected = publish.expectSaved();
+    if (expected != null && draft.hasOwnWriteAfter(expected)) {
+      return only(CONFLICT);
+    }
     var outcomes = new ArrayList<Outcome>();
     List<Table> results =
         publish.discardChanges() ? draft.withoutChanges() : draft.withChanges(live);
@@ -221,6 +225,7 @@ final class Reference {
       results.forEach(table -> outcomes.add(done(rest.switched(table, event))));
     }
     if (counts.stream().anyMatch(count -> count < fewest)
+        || expected != null
         || !(publish.discardChanges() || draft.mustCarry())) {
       outcomes.add(unchanged(CONFLICT));
     }

@@ -16,6 +16,8 @@ public sealed interface Reply {
     BAD_REQUEST,
     NOT_FOUND,
     CONFLICT,
+    /** Its user gave up, and has had the reply to a fence. */
+    FENCED,
     /** The driver found nothing to send, such as no segment for a pipeline to compact. */
     NOT_SENT,
     /** No final reply came in time, or one that no call may get. */

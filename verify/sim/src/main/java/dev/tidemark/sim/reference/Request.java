@@ -5,8 +5,9 @@ package dev.tidemark.sim.reference;
  *
  * @param draft the draft that it is about, or {@link #LIVE} for the collection itself
  * @param key the number of the call that first used its idempotency key
+ * @param impatient whether its user gives up if no reply comes at once, and fences it
  */
-public record Request(int number, String draft, Action action, int key) {
+public record Request(int number, String draft, Action action, int key, boolean impatient) {
   public static final String LIVE = "";
 
   public boolean isLive() {

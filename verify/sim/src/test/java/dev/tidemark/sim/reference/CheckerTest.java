@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** The checker passes what the docs allow, and blames the right call for what they do not. */
 class CheckerTest {
   private static final Action EMPTY = new Action.CreateDraft(false, false, null, null, null);
-  private static final Action PUBLISH = new Action.Publish(false, true);
+  private static final Action PUBLISH = new Action.Publish(false, true, null);
   private static final Reply DONE = Reply.done(0);
   private static final Reply CONFLICT = Reply.of(Code.CONFLICT, "");
 
@@ -64,8 +64,8 @@ class CheckerTest {
 
   @Test
   void writesThatOverlapTakeEffectInTheOrderOfTheirNumbers() {
-    history.add(new Event(new Request(8, LIVE, put("a", "1"), 8), 10, 13, Reply.done(2), false));
-    history.add(new Event(new Request(9, LIVE, put("a", "2"), 9), 11, 14, Reply.done(1), false));
+    history.add(new Event(new Request(8, LIVE, put("a", "1"), 8, false), 10, 13, Reply.done(2), false));
+    history.add(new Event(new Request(9, LIVE, put("a", "2"), 9, false), 11, 14, Reply.done(1), false));
     time = 20;
 
     assertThat(afterReading(2, "a", "1")).isEmpty();
@@ -94,6 +94,16 @@ class CheckerTest {
   }
 
   @Test
+  void aFencedWriteHasTakenEffectOrNeverWill() {
+    call(LIVE, put("a", "1"), Reply.of(Code.FENCED, ""));
+    assertThat(afterReading(0)).isEmpty();
+    assertThat(afterReading(1, "a", "1")).isEmpty();
+
+    call(LIVE, put("a", "2"), Reply.done(1));
+    assertThat(afterReading(2, "a", "1")).isPresent();
+  }
+
+  @Test
   void oneVersionHasOneAnswer() {
     for (double score : List.of(1.0, 2.0)) {
       var matches = new Reply.Matches(Map.of("a", score), Map.of());
@@ -110,7 +120,7 @@ class CheckerTest {
 
   private void call(String draft, Action action, Reply reply) {
     int sent = ++time;
-    history.add(new Event(new Request(sent, draft, action, sent), sent, ++time, reply, false));
+    history.add(new Event(new Request(sent, draft, action, sent, false), sent, ++time, reply, false));
   }
 
   /** What is wrong if the history ends with a read of these ids, each followed by its stock. */

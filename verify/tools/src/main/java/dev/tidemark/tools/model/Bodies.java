@@ -46,6 +46,9 @@ final class Bodies {
     if (publish.discardChanges()) {
       body.put("discard_changes", true);
     }
+    if (publish.expectSaved() != null) {
+      body.put("expect_saved", publish.expectSaved());
+    }
     if (publish.anyShare()) {
       body.put("min_rows_share", 0);
     }

@@ -21,6 +21,7 @@ import tools.jackson.databind.JsonNode;
  * our clients' code. Every request and reply is given to a recorder.
  */
 final class Exchanges {
+  private static final String TOKEN = "Tidemark-Write-Token";
   private static final Duration ATTEMPT_LIMIT = Duration.ofSeconds(15);
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final HttpClient HTTP =
@@ -74,20 +75,34 @@ final class Exchanges {
   Response change(String method, String path, String body, Map<String, String> given)
       throws InterruptedException {
     var headers = new HashMap<>(given);
-    headers.put("Tidemark-Write-Token", "none");
+    headers.put(TOKEN, "none");
     while (true) {
       Response response = once(method, path, body, headers);
       if (response.status == 412) {
-        headers.put("Tidemark-Write-Token", response.body.at("/error/write_token").asString());
+        headers.put(TOKEN, response.body.at("/error/write_token").asString());
         if (Instant.now().isAfter(deadline)) {
           return response;
         }
       } else if (!response.isRetryable() || !mayTryAgain()) {
         return response;
       } else {
-        repeated |= !"none".equals(headers.get("Tidemark-Write-Token"));
+        repeated |= !"none".equals(headers.get(TOKEN));
       }
     }
+  }
+
+  /** Sends a call with a good token, and hangs up if its reply takes more than a few ms. */
+  Response changeImpatiently(String method, String path, String body, Map<String, String> given)
+      throws InterruptedException {
+    var headers = new HashMap<>(given);
+    headers.put(TOKEN, "none");
+    Response first = once(method, path, body, headers);
+    if (first.status != 412) {
+      return first;
+    }
+    headers.put(TOKEN, first.body.at("/error/write_token").asString());
+    Duration limit = Duration.ofMillis(ThreadLocalRandom.current().nextInt(1, 30));
+    return once(method, path, body, headers, limit);
   }
 
   Response get(String path) throws InterruptedException {
@@ -105,10 +120,16 @@ final class Exchanges {
   /** One attempt, at any node. */
   Response once(String method, String path, String body, Map<String, String> headers)
       throws InterruptedException {
+    return once(method, path, body, headers, ATTEMPT_LIMIT);
+  }
+
+  private Response once(
+      String method, String path, String body, Map<String, String> headers, Duration limit)
+      throws InterruptedException {
     URI uri = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())).resolve(path);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(uri)
-            .timeout(ATTEMPT_LIMIT)
+            .timeout(limit)
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     headers.forEach(request::header);
     recorder.accept("> %s %s %s %s".formatted(method, uri, headers, body.strip()));

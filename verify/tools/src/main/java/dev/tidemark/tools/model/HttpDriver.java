@@ -135,11 +135,25 @@ final class HttpDriver {
 
     private Reply send(String method, String below, String body) throws InterruptedException {
       var headers = new HashMap<String, String>();
-      headers.put("Idempotency-Key", trial.collection() + "-" + request.key());
+      String key = trial.collection() + "-" + request.key();
+      headers.put("Idempotency-Key", key);
       if (request.action() instanceof Action.Edit edit && edit.position() != null) {
         headers.put("Tidemark-Source", edit.position().toString());
       }
-      return replyOf(http.change(method, path + below, body, headers));
+      if (!request.impatient()) {
+        return replyOf(http.change(method, path + below, body, headers));
+      }
+      Response response = http.changeImpatiently(method, path + below, body, headers);
+      return response.isRetryable() || response.status() == 412 ? fence(key) : replyOf(response);
+    }
+
+    /** A fence holds even if there is no such collection. */
+    private Reply fence(String key) throws InterruptedException {
+      String body = Bodies.of(Map.of("keys", List.of(key)));
+      Response fenced = http.ask("POST", "/v1/collections/" + trial.collection() + "/fence", body);
+      return fenced.ok() || fenced.status() == 404
+          ? Reply.of(Reply.Code.FENCED, "")
+          : Reply.of(Reply.Code.BROKEN, "its fence got " + fenced.message());
     }
   }
 }
