@@ -1,6 +1,8 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.write.Arrival;
+import dev.tidemark.core.write.Hindsight;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +37,41 @@ final class SimDriver {
 
   private static final int PAUSE_MS = 100;
 
+  private static final Arrival.Caller NEVER_HANGS_UP =
+      new Arrival.Caller() {
+        @Override
+        public void hasHungUp(Consumer<Boolean> answer) {
+          answer.accept(false);
+        }
+
+        @Override
+        public void closeAfterReply() {}
+      };
+
   final SimSealer sealer;
   private final Simulation sim;
   private final Trial trial;
   private final SimPipeline pipeline;
+  private final Hindsight hindsight;
 
   SimDriver(Simulation sim, Trial trial) {
     this.sim = sim;
     this.trial = trial;
     sealer = sim.join(new SimSealer(sim, "sealer"));
     pipeline = new SimPipeline(sim);
+    hindsight =
+        new Hindsight(
+            new Hindsight.Clock() {
+              @Override
+              public long nowMs() {
+                return sim.clock.nowMs();
+              }
+
+              @Override
+              public void after(long delayMs, Runnable task) {
+                sim.clock.after(delayMs, task);
+              }
+            });
   }
 
   void make(Request request, Consumer<Reply> then) {
@@ -85,7 +113,9 @@ final class SimDriver {
         case Action.SetCopies set -> guarded(new Call.SetCopies(name, set.copies()));
         case Action.CreateDraft draft -> createDraft(draft);
         case Action.Publish publish ->
-            guarded(new Call.Publish(owner, name, null, 0.0, publish.discardChanges(), true));
+            guarded(
+                new Call.Publish(
+                    owner, name, publish.expectSaved(), 0.0, publish.discardChanges(), true));
         case Action.Checkpoint(String kept) -> guarded(new Call.SetCheckpoint(name, kept, true));
         case Action.DeleteCheckpoint(String kept) ->
             guarded(new Call.SetCheckpoint(name, kept, false));
@@ -104,14 +134,15 @@ final class SimDriver {
 
     private void write(Action.Write write) {
       List<Row> rows = pipeline.offer(name, write);
-      this.<Call.Saved>repeat(
-          outcome -> sealer.seal(new SimSealer.Batch(name, identity(), rows), outcome), this::done);
+      this.<Call.Saved>change(
+          (borne, outcome) ->
+              sealer.seal(new SimSealer.Batch(name, identity(borne), rows), outcome));
     }
 
-    private Call.Write identity() {
+    private Call.Write identity(WriteToken borne) {
       Action.Position at = request.action() instanceof Action.Edit edit ? edit.position() : null;
       return new Call.Write(
-          key, digest(), token, at == null ? null : SourcePosition.parse(at.toString()));
+          key, digest(), borne, at == null ? null : SourcePosition.parse(at.toString()));
     }
 
     private void buildAndSubmit() {
@@ -135,27 +166,27 @@ final class SimDriver {
 
     private void submit(BuildRules rules, Change change) {
       sim.store.upload(change);
-      this.<Call.Saved>repeat(
-          outcome -> call(Call.Submit.of(rules.spec(), List.of(identity()), change, true), outcome),
-          this::done);
+      this.<Call.Saved>change(
+          (borne, outcome) ->
+              call(Call.Submit.of(rules.spec(), List.of(identity(borne)), change, true), outcome));
     }
 
     /** As a node does, it first asks for the definition, which may then change. */
     private void createDraft(Action.CreateDraft draft) {
       boolean redefines =
           draft.shards() != null || draft.fields() != null || draft.analyzer() != null;
-      this.<CollectionStatus>repeat(
-          outcome ->
+      this.<CollectionStatus>change(
+          (borne, outcome) ->
               sim.client.call(
                   new Call.Describe(owner),
                   rules -> {
                     DraftLayout layout = redefines ? layout(draft, rules.spec()) : null;
                     guarded(
                         new Call.CreateDraft(owner, name, layout, draft.copy(), draft.follow()),
+                        borne,
                         outcome);
                   },
-                  outcome.refused()),
-          this::done);
+                  outcome.refused()));
     }
 
     private DraftLayout layout(Action.CreateDraft draft, CollectionSpec old) {
@@ -183,11 +214,11 @@ final class SimDriver {
     }
 
     private <R> void guarded(Call<R> call) {
-      this.<R>repeat(outcome -> guarded(call, outcome), this::done);
+      this.<R>change((borne, outcome) -> guarded(call, borne, outcome));
     }
 
-    private <R> void guarded(Call<R> call, Outcome<R> outcome) {
-      call(new Call.Guarded<>(call, key, digest(), token), outcome);
+    private <R> void guarded(Call<R> call, WriteToken borne, Outcome<R> outcome) {
+      call(new Call.Guarded<>(call, key, digest(), borne), outcome);
     }
 
     private long digest() {
@@ -196,6 +227,38 @@ final class SimDriver {
 
     private <R> void call(Call<R> call, Outcome<R> outcome) {
       sim.client.call(call, outcome.done(), outcome.refused());
+    }
+
+    /** Passes each attempt on as a node does, which fences a call before it refuses it for good. */
+    private <R> void change(BiConsumer<WriteToken, Outcome<R>> attempt) {
+      if (request.impatient()) {
+        sim.clock.after(sim.dice.spread(2, 200), this::giveUp);
+      }
+      this.<R>repeat(
+          outcome ->
+              new Arrival(key, digest(), token, 0, 0, NEVER_HANGS_UP)
+                  .send(hindsight, attempt, this::fence, outcome),
+          this::done);
+    }
+
+    private void fence(Outcome<Call.Fenced> outcome) {
+      call(new Call.Fence(owner, List.of(key)), outcome);
+    }
+
+    /** Its attempts are left wherever they are, for the fence alone to stop. */
+    private void giveUp() {
+      if (!ended) {
+        ended = true;
+        fenceAndEnd();
+      }
+    }
+
+    private void fenceAndEnd() {
+      Runnable fenced = () -> then.accept(Reply.of(Reply.Code.FENCED, ""));
+      fence(
+          new Outcome<>(
+              _ -> fenced.run(),
+              why -> sim.clock.after(1, why.code().retryable() ? this::fenceAndEnd : fenced)));
     }
 
     private <R> void repeat(Consumer<Outcome<R>> attempt, Consumer<R> done) {

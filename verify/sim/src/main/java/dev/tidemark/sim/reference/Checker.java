@@ -96,8 +96,7 @@ final class Checker {
   /** Checks a history, which is in the order of sending. */
   static Optional<Failure> check(
       List<Event> all, BiFunction<String, Table.Row, Map<String, String>> shown) {
-    List<Event> history =
-        all.stream().filter(each -> each.reply().code() != Code.NOT_SENT).toList();
+    List<Event> history = all.stream().filter(each -> !saysNothing(each, all)).toList();
     var answers = new Answers(history, shown);
     var checker = new Checker(history, answers);
     return history.stream()
@@ -106,6 +105,15 @@ final class Checker {
         .map(each -> new Failure(each, "every call must get one of the documented final replies"))
         .or(answers::contradiction)
         .or(() -> checker.completesFrom(null) ? Optional.empty() : checker.blame());
+  }
+
+  /** A read's {@code min_change} may be of a collection that is dropped before the search. */
+  private static boolean saysNothing(Event event, List<Event> all) {
+    return event.reply().code() == Code.NOT_SENT
+        || (event.action() instanceof Action.Read
+            && event.reply().code() == Code.CONFLICT
+            && all.stream()
+                .anyMatch(it -> it.action() instanceof Action.Drop && it.overlaps(event)));
   }
 
   /** What a call was about may go before the call is repeated, and take the call's key along. */

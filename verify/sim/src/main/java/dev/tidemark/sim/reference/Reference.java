@@ -193,7 +193,8 @@ final class Reference {
         done(
             draft == null
                 ? saved.changed(next, new Entry(false, edit, view.outcomeOf(lines), 0))
-                : saved.withDraft(request.draft(), draft.with(new Entry(true, edit, lines, event.change())))));
+                : saved.withDraft(
+                    request.draft(), draft.with(new Entry(true, edit, lines, event.change())))));
   }
 
   private List<Outcome> createDraft(Action.CreateDraft create) {

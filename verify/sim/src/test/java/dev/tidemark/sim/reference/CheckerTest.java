@@ -64,8 +64,10 @@ class CheckerTest {
 
   @Test
   void writesThatOverlapTakeEffectInTheOrderOfTheirNumbers() {
-    history.add(new Event(new Request(8, LIVE, put("a", "1"), 8, false), 10, 13, Reply.done(2), false));
-    history.add(new Event(new Request(9, LIVE, put("a", "2"), 9, false), 11, 14, Reply.done(1), false));
+    history.add(
+        new Event(new Request(8, LIVE, put("a", "1"), 8, false), 10, 13, Reply.done(2), false));
+    history.add(
+        new Event(new Request(9, LIVE, put("a", "2"), 9, false), 11, 14, Reply.done(1), false));
     time = 20;
 
     assertThat(afterReading(2, "a", "1")).isEmpty();
@@ -120,7 +122,8 @@ class CheckerTest {
 
   private void call(String draft, Action action, Reply reply) {
     int sent = ++time;
-    history.add(new Event(new Request(sent, draft, action, sent, false), sent, ++time, reply, false));
+    history.add(
+        new Event(new Request(sent, draft, action, sent, false), sent, ++time, reply, false));
   }
 
   /** What is wrong if the history ends with a read of these ids, each followed by its stock. */

@@ -1,0 +1,51 @@
+# One model for every call
+
+In 0.3.0 promotion and the barrier held in every fault history, and the features around them did not. Each feature had its own test and its own checker, and each checker had been written from the code. The simulator's `History` took a publish to be "the draft's rows replace the collection's", so it passed every publish that lost writes. [The model-based test](../docs/model.md) judges replies by the docs instead, and makes all the calls together.
+
+## Choices
+
+| question | chosen | why not the other |
+| --- | --- | --- |
+| What gives the order of concurrent calls? | A search for any order that explains the replies | Following the log is cheaper, but a real client has no log, and a checker that reads records takes the code's word for what they mean. |
+| One long history, or many short ones? | About 80 calls on one collection, with a random few features | A failure is then readable as it is. A history from real processes cannot be replayed, and so cannot be shrunk. |
+| What is a draft in the model? | Its origin and a list of changes, from which its rows are worked out on demand | A second table that is kept up to date has to decide at each write what the docs decide only at the publish. |
+| How does a pipeline's compaction show? | An opaque row's one value is the name of its file | With the built-in engine a lost compaction changes no answer, and with an engine that sums, a wrong total does not say which change went. |
+| Where do the docs allow several outcomes? | The model returns each, and the search tries them | Picking the one that the code has would make the model a copy of the code. |
+
+## What failed
+
+- **A backup as part of the state.** The model first held a saved copy for the restore. A backup takes seconds and overlaps 30 or more calls, so every later state existed once for each moment that it might have had. One history of 80 calls was not decided in 100 s. A backup is now a read: it fits a state if the calls after the restore have an order from there. Reads, refusals and backups change nothing, so they are taken as soon as they fit. 400 simulated seeds then took about 5 CPU minutes, with their checks.
+- **Change numbers as a total order.** A restore brings old numbers back, and 3 of the first 24 trials failed for that alone.
+- **Blaming the deepest dead end.** It often named a harmless read beside the call at fault. The checker now names the first call to end that no order has room for, and any other that no order took.
+- **Calling the catalog directly in the simulator.** A publish got 409, and a twin that the network had held back then took effect. That is real only without the node's fence, which the driver had left out. It now goes through the production `Arrival`.
+
+## What it finds in 0.3.0
+
+On real processes, without `discard_changes` and fences, which 0.3.0 lacks. With all other features, 65 of 96 seeds failed. Two of those were the driver's fault. Without drafts and reused keys, 23 of 144 failed. A trial stops at its first fault, so common faults hide rare ones. Failures are matched to causes by their histories, and were not each traced in the code.
+
+| known fault | found |
+| --- | --- |
+| A publish loses later writes and patches | yes, in about a third of all seeds |
+| A publish erases source positions | yes |
+| A publish undoes another publish or a rollback | yes, 14 of 96 |
+| A pipeline's compaction or swap is missing from a checkpoint, draft or backup | yes, 7 of 144 without drafts |
+| A version lacks its synonyms after a switch | yes, 14 of 144, through rollbacks too |
+| Regrouped synonyms never take effect | probably: 2 settled answers had the wrong group |
+| An object that a draft shares never opens | yes, 4 of 96 |
+| A reused key is acknowledged and ignored, also a publish's | yes, 4 of 96 |
+| A lost change is not refused in a collection that was created again | in the simulator, 8 of 400 seeds, before it was mended |
+| Copies differ on a patch, an added field's analyzer, a final 400 for a new field, a refused write that is saved | within reach, but not seen in these 240 seeds |
+| A rollback that cannot load, a discarded compaction, cursors, calls that are abandoned without a fence, cells, the coordinators' group, limits, the command line's defaults | out of reach: no lost files, cursors, cells, large data or commands |
+
+It also found two faults that nobody had listed:
+
+- A publish silently undid an added field, or a change of analyzer, that the collection had acknowledged since the draft began.
+- A plain write got a final 409 that told it to "fetch the build rules", if the analyzer changed and changed back while it was built.
+
+## What it found in the cures
+
+FOUND
+
+Real processes passed 96 seeds on a commit at which the simulator failed 2% of its seeds. The simulator finds races of a few milliseconds, and real processes are there for the rows' values and words, and for the HTTP layer.
+
+Three of the model's own rules were too strict, where the docs were silent: a swap of a file that a waiting compaction replaces may be acknowledged, a draft may stop following once it cannot be published, and a copy that follows may take a source's position in order of arrival.
