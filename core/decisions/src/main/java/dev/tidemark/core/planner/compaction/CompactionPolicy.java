@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import java.util.function.Predicate;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -69,6 +70,7 @@ final class CompactionPolicy {
   private final Map<Long, ReplicaReport.Waste> waste;
   private final Map<Long, Cut> finest;
   private final long builtLargerThrough;
+  private final Predicate<Piece> keptItsDeletes;
   private final List<Piece> pieces;
   private final List<ShardSet> nodeRuns;
   private final List<ShardSet> groups;
@@ -83,13 +85,15 @@ final class CompactionPolicy {
    * @param taken the segments that a job or a waiting change has already
    * @param finest for the segments whose last rewrite found no room, the finest cut left to try
    * @param builtLargerThrough the last change that may have been built for larger budgets
+   * @param keptItsDeletes whether a job has looked at a segment's deletes, and could drop none
    */
   CompactionPolicy(
       Situation now,
       Set<Long> taken,
       Map<Long, ReplicaReport.Waste> waste,
       Map<Long, Cut> finest,
-      long builtLargerThrough) {
+      long builtLargerThrough, Predicate<Piece> keptItsDeletes) {
+    this.keptItsDeletes = keptItsDeletes;
     this.now = now;
     this.taken = taken;
     this.waste = waste;
@@ -379,11 +383,11 @@ final class CompactionPolicy {
   }
 
   /**
-   * The least that a piece's deletes which hide nothing come to. Each of the others hides a row of
+   * About what a piece's deletes which hide nothing come to. Each of the others hides a row of
    * another segment, and nodes report those once they are a thirty-second of it.
    */
   private long idleDeleteBytes(Piece piece) {
-    long idle = now.conditions().reported() ? piece.content().deleteCount() : 0;
+    long idle = now.conditions().reported() && !keptItsDeletes.test(piece) ? piece.content().deleteCount() : 0;
     for (Iterator<Piece> others = pieces.iterator(); idle > 0 && others.hasNext(); ) {
       Piece other = others.next();
       if (other.id() != piece.id() && other.shards().intersects(piece.shards())) {

@@ -26,11 +26,23 @@ final class Surveyor {
   /** A segment whose rewrite found no room is cut less finely, until its nodes have that room. */
   private record Coarser(Cut finest, long room) {}
 
+  private record Deletes(ShardSet shards, int count) {
+    static Deletes of(Piece piece) {
+      return new Deletes(piece.shards(), piece.content().deleteCount());
+    }
+  }
+
   private final Map<Long, ReplicaReport.Waste> waste = new HashMap<>();
   private final Map<Long, Coarser> coarser = new HashMap<>();
 
   /** Searches do without a summary that found no room, until its nodes have this much. */
   private long summaryRoom = Long.MIN_VALUE;
+
+  /**
+   * The segment that had so many deletes when it was proposed for cleaning. Whether deletes can go
+   * is only estimated, and a job that dropped none would otherwise be repeated for ever.
+   */
+  private final Map<Deletes, Long> cleaned = new HashMap<>();
 
   private long maxSegmentBytes = Long.MAX_VALUE;
 
@@ -43,7 +55,7 @@ final class Surveyor {
     Set<Long> taken = Compaction.taken(state, now.running());
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
-    var policy = new CompactionPolicy(now, taken, waste, finest, builtLargerThrough);
+    var policy = new CompactionPolicy(now, taken, waste, finest, builtLargerThrough, this::keptItsDeletes);
 
     var jobs = new ArrayList<Job>();
     Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);
@@ -63,6 +75,9 @@ final class Surveyor {
         more = true;
       } else {
         jobs.add(job(now, run, policy.debt() >= Jobs.FAR_BEHIND));
+        if (run.cleans() && run.inputs().size() == 1) {
+          cleaned.put(Deletes.of(run.inputs().getFirst()), run.inputs().getFirst().id());
+        }
         wantedBytes += tight ? run.freedBytes() : 0;
       }
     }
@@ -87,6 +102,10 @@ final class Surveyor {
     return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes);
   }
 
+  private boolean keptItsDeletes(Piece piece) {
+    return cleaned.getOrDefault(Deletes.of(piece), piece.id()) < piece.id();
+  }
+
   private void remember(Situation now) {
     CollectionState state = now.state();
     if (now.rules().maxSegmentBytes() < maxSegmentBytes) {
@@ -106,6 +125,9 @@ final class Surveyor {
     Predicate<Long> isGone =
         id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
     waste.keySet().removeIf(isGone);
+    if (!cleaned.isEmpty()) {
+      cleaned.keySet().retainAll(state.current().pieces().stream().map(Deletes::of).collect(Collectors.toSet()));
+    }
     coarser.keySet().removeIf(isGone);
     coarser.values().removeIf(its -> its.room() <= now.room());
   }
