@@ -148,7 +148,7 @@ class MoveFailuresTest extends Script {
   void aFrozenRouterIsRefusedAndThenRefreshes() {
     threeNodes();
     startMove();
-Runnable thaw = holdBack(router, _ -> true);
+    Runnable thaw = holdBack(router, _ -> true);
 
     until(30 * SECOND, "the release", () -> !holdsAny(from, moved));
     assertThat(outcome(search(router, 0L).start()).refusal.code())

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.compaction;
 
-import java.util.function.Predicate;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +92,8 @@ final class CompactionPolicy {
       Set<Long> taken,
       Map<Long, ReplicaReport.Waste> waste,
       Map<Long, Cut> finest,
-      long builtLargerThrough, Predicate<Piece> keptItsDeletes) {
+      long builtLargerThrough,
+      Predicate<Piece> keptItsDeletes) {
     this.keptItsDeletes = keptItsDeletes;
     this.now = now;
     this.taken = taken;
@@ -387,7 +388,10 @@ final class CompactionPolicy {
    * another segment, and nodes report those once they are a thirty-second of it.
    */
   private long idleDeleteBytes(Piece piece) {
-    long idle = now.conditions().reported() && !keptItsDeletes.test(piece) ? piece.content().deleteCount() : 0;
+    long idle =
+        now.conditions().reported() && !keptItsDeletes.test(piece)
+            ? piece.content().deleteCount()
+            : 0;
     for (Iterator<Piece> others = pieces.iterator(); idle > 0 && others.hasNext(); ) {
       Piece other = others.next();
       if (other.id() != piece.id() && other.shards().intersects(piece.shards())) {

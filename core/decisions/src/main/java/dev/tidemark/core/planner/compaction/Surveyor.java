@@ -55,7 +55,8 @@ final class Surveyor {
     Set<Long> taken = Compaction.taken(state, now.running());
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
-    var policy = new CompactionPolicy(now, taken, waste, finest, builtLargerThrough, this::keptItsDeletes);
+    var policy =
+        new CompactionPolicy(now, taken, waste, finest, builtLargerThrough, this::keptItsDeletes);
 
     var jobs = new ArrayList<Job>();
     Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);
@@ -126,7 +127,10 @@ final class Surveyor {
         id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
     waste.keySet().removeIf(isGone);
     if (!cleaned.isEmpty()) {
-      cleaned.keySet().retainAll(state.current().pieces().stream().map(Deletes::of).collect(Collectors.toSet()));
+      cleaned
+          .keySet()
+          .retainAll(
+              state.current().pieces().stream().map(Deletes::of).collect(Collectors.toSet()));
     }
     coarser.keySet().removeIf(isGone);
     coarser.values().removeIf(its -> its.room() <= now.room());

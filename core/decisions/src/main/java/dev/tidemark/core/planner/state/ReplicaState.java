@@ -144,6 +144,9 @@ public final class ReplicaState {
    * that it is still opening counts too, since a route may name a follower ahead of its report.
    */
   public void inherit() {
+    // A node is told to let go of a copy that was taken from it meanwhile. If it is given that copy
+    // again, its first report proves nothing (MoveFailuresTest).
+    long askedIn = isPlaced() ? -1 : Long.MAX_VALUE;
     if (report == null) {
       return;
     }
@@ -151,7 +154,7 @@ public final class ReplicaState {
       collection.state().versions().stream()
           .filter(id::isOf)
           .findFirst()
-          .ifPresent(version -> held.add(version, id.shards()).askedIn(-1));
+          .ifPresent(version -> held.add(version, id.shards()).askedIn(askedIn));
     }
   }
 
