@@ -696,6 +696,29 @@ paths:
         '200': {$ref: '#/components/responses/Saved'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/drafts/{draft}/fields/{field}:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+      - $ref: '#/components/parameters/draft'
+      - $ref: '#/components/parameters/field'
+    put:
+      operationId: draft_add_field
+      tags: [Drafts]
+      summary: Add a field to a draft that began empty and does not follow
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/write_token'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/Field'}
+            example: {type: keyword}
+      responses:
+        '200': {$ref: '#/components/responses/CollectionStatus'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/collections/{collection}/drafts/{draft}/build-rules:
     parameters:
       - $ref: '#/components/parameters/collection'

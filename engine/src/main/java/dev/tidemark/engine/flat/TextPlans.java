@@ -65,7 +65,8 @@ final class TextPlans {
   private static void prefetch(Plan plan, OpenSegment segment, boolean buckets, Prefetch batch) {
     switch (plan) {
       case Term(int field, byte[] term) -> {
-        if (segment.texts[field] instanceof TextIndex index) {
+        TextIndex index = segment.texts[field];
+        if (index != null) {
           index.prefetch(term, buckets, batch);
         }
       }
@@ -168,8 +169,10 @@ final class TextPlans {
 
   private static @Nullable TextMatcher open(Plan plan, OpenSegment segment) {
     return switch (plan) {
-      case Term(int field, byte[] term) ->
-          segment.texts[field] instanceof TextIndex index ? index.rowsOf(term) : null;
+      case Term(int field, byte[] term) -> {
+        TextIndex index = segment.texts[field];
+        yield index == null ? null : index.rowsOf(term);
+      }
       case All(List<Plan> parts) -> {
         var matchers = new ArrayList<TextMatcher>(parts.size());
         for (Plan part : parts) {

@@ -47,6 +47,21 @@ class CommandsTest {
   }
 
   @Test
+  void laterFilesAddTheFieldsThatWereEmpty() throws IOException {
+    String header = "id,stock,rebate,width\n";
+    cli.ok("import", "cli-later", file(header + "1,4,,\n2,5,,\n"));
+    cli.ok("import", "cli-later", file(header + "1,4,10,\n2,5,9.5,\n"));
+    cli.ok("import", "cli-later", file(header + "1,4,10,8\n2,5,9.5,70\n"), "--replace");
+    cli.ok("import", "cli-later", file(header + "1,4.5,10,8\n2,5,9.5,70\n"), "--replace");
+    assertThat(cli.ok("status", "cli-later")).contains("stock:double,rebate:double,width:double");
+    assertThat(cli.ok("search", "cli-later", "--filter=rebate<10", "--filter=width>9"))
+        .startsWith("1 found");
+
+    cli.ok("draft", "cli-later/copy", "--follow");
+    assertThat(cli.fails("field", "cli-later/copy", "colour:keyword")).contains("began empty");
+  }
+
+  @Test
   void aFileWithABadLineSavesAndCreatesNothing() throws IOException {
     Cli.Result result =
         cli.run("import", "cli-bad", file(PRODUCTS + "4;Lamp;Elm;cheap\n"), "--id=sku");

@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
@@ -112,6 +113,12 @@ final class Lifecycle {
 
   CollectionRuntime addField(CollectionRuntime runtime, Call.AddField call) {
     requireNoOpening(runtime);
+    // Such a draft may share its collection's segments, whose fields are known by their places.
+    Draft draft = runtime.state().draft();
+    if (draft != null && (draft.fromCurrent() || draft.follows())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT, "only a draft that began empty and does not follow can gain a field");
+    }
     redefine(runtime, call.applyTo(runtime.state().spec()));
     return runtime;
   }

@@ -33,6 +33,7 @@ record DraftEndpoints(HttpService service) {
           "delete_rows",
           "submit",
           "build_rules",
+          "add_field",
           "pieces",
           "status");
 

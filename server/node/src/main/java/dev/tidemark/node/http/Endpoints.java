@@ -27,6 +27,7 @@ import dev.tidemark.api.WriteResponse;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
@@ -308,8 +309,11 @@ final class Endpoints {
 
   private CompletableFuture<Reply> addField(Request request) {
     String name = request.item();
-    CollectionSpec alone = request.json(FieldRequest.class).toSpec(request.collection(), name);
-    var add = new Call.AddField(alone.name(), alone.fields().getFirst(), alone.indexes().get(name));
+    CollectionSpec alone =
+        request.json(FieldRequest.class).toSpec(DraftName.owner(request.collection()), name);
+    var add =
+        new Call.AddField(
+            request.collection(), alone.fields().getFirst(), alone.indexes().get(name));
     return service.change(add, request.arrival()).thenApply(Reply::json);
   }
 
