@@ -22,7 +22,7 @@ public final class Outcomes {
   /** Like {@code thenApply}, but whoever fails the result has failed {@code call} too. */
   public static <T, R> CompletableFuture<R> map(CompletableFuture<T> call, Function<T, R> mapping) {
     CompletableFuture<R> result = call.thenApply(mapping);
-    failTogether(result, call);
+    var _ = failTogether(result, call);
     return result;
   }
 

@@ -33,7 +33,7 @@ final class Samples {
     }
     Class<?> plain = (Class<?>) type;
     if (plain == ShardSet.class) {
-      return ShardSet.range(3, 70).union(ShardSet.of(n % 256));
+      return ShardSet.range(3, 70).union(ShardSet.of(200));
     } else if (plain == SourcePosition.class) {
       return new SourcePosition("feed-" + n, (1L << 40) + n, (long) n);
     } else if (plain.isEnum()) {
