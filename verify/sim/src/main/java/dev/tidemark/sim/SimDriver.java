@@ -273,11 +273,19 @@ final class SimDriver {
       if (fresh != null) {
         token = fresh;
         sim.clock.after(1, again);
-      } else if (why.code().retryable()) {
+      } else if (why.code().retryable() || blamesDamagedReads(why)) {
         sim.clock.after(PAUSE_MS, again);
       } else {
         end(Reply.of(codeOf(why.code()), Objects.toString(why.getMessage())));
       }
+    }
+
+    /** While reads are damaged, the store may seem to have lost a checkpoint's rows. */
+    private boolean blamesDamagedReads(TidemarkException why) {
+      return request.action() instanceof Action.Rollback
+          && why.code() == ErrorCode.CONFLICT
+          && !request.reusesKey()
+          && sim.store.errors > 0;
     }
 
     private void done(Object value) {

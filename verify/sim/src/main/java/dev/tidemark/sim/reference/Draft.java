@@ -54,6 +54,25 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return new Draft(made, origin, longer, overtaken);
   }
 
+  /**
+   * What an opaque draft may be once its pipeline has compacted or swapped in it. That has seen the
+   * collection's files that the draft showed, which are then its own.
+   */
+  List<Draft> adopting() {
+    var drafts = new ArrayList<>(List.of(this));
+    var adopted = new ArrayList<>(log);
+    for (int at = 0; at < log.size() && !isCopyThatFollows(); at++) {
+      if (!log.get(at).own && log.get(at).action instanceof Action.Write write) {
+        var seal = new Action.Write(write.lines(), write.path(), null);
+        adopted.set(at, new Entry(true, seal, write.lines(), 0));
+        drafts.add(new Draft(made, origin, List.copyOf(adopted), true));
+      } else if (!log.get(at).own) {
+        break;
+      }
+    }
+    return drafts;
+  }
+
   Draft overtake() {
     return new Draft(made, origin, log, true);
   }
@@ -67,21 +86,22 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   List<Table> views(boolean tried) {
     var views = new ArrayList<Table>();
     for (Table start : starts()) {
-      views.addAll(views(start, made.follow() || tried ? log.size() : 0));
+      views.addAll(views(start, made.follow() || tried ? log.size() : 0, false));
       for (int stop = 0; stop < log.size() && isCopyThatFollows(); stop++) {
         if (!log.get(stop).own && !log.get(stop).isWrite()) {
-          views.addAll(views(start, stop));
+          views.addAll(views(start, stop, false));
+          views.addAll(views(start, stop, start.isOpaque()));
         }
       }
     }
     return views.stream().distinct().toList().reversed();
   }
 
-  private List<Table> views(Table start, int stop) {
+  private List<Table> views(Table start, int stop, boolean sealsGoOn) {
     var tables = new ArrayList<>(List.of(start));
     for (int at = 0; at < log.size(); at++) {
       Entry entry = log.get(at);
-      if (entry.own || (at < stop && !entry.defines())) {
+      if (entry.own || (at < stop ? !entry.defines() : sealsGoOn && entry.isWrite())) {
         Table next = Objects.requireNonNullElse(after(tables.getLast(), entry), tables.getLast());
         if (entry.own) {
           tables.clear();

@@ -82,8 +82,8 @@ final class Generator {
     offer(menu, 1, has(Feature.SYNONYMS), this::setSynonyms);
     offer(menu, 1, has(Feature.UPKEEP), () -> request(LIVE, Action.Rewrite.COMPACT));
     offer(menu, 1, has(Feature.UPKEEP), () -> request(LIVE, new Action.SetCopies(between(1, 3))));
-    offer(menu, 1, has(Feature.PIPELINE), () -> request(LIVE, Action.Rewrite.PIPELINE_COMPACT));
-    offer(menu, 1, has(Feature.PIPELINE), () -> request(LIVE, Action.Rewrite.PIPELINE_SWAP));
+    offer(menu, 1, has(Feature.PIPELINE), () -> request(target(), Action.Rewrite.PIPELINE_COMPACT));
+    offer(menu, 1, has(Feature.PIPELINE), () -> request(target(), Action.Rewrite.PIPELINE_SWAP));
     offer(menu, drafts.isEmpty() ? 5 : 1, has(Feature.DRAFTS), this::createDraft);
     offer(menu, 3, !drafts.isEmpty(), this::publish);
     offer(menu, 1, !drafts.isEmpty(), () -> request(pick(drafts), new Action.Drop()));

@@ -148,7 +148,7 @@ final class Reference {
 
   /** After a pipeline's change that no answer shows. */
   private Saved rewritten() {
-    return saved.changed(live, Entry.of(Action.Rewrite.PIPELINE_SWAP));
+    return request.isLive() ? saved.changed(live, Entry.of(Action.Rewrite.PIPELINE_SWAP)) : saved;
   }
 
   private Saved setting(Table table) {
@@ -184,17 +184,17 @@ final class Reference {
         };
     if (next == null && edit instanceof Action.Swap) {
       // Its file is in current until what replaces it is served, and the index then goes with it.
-      return List.of(done(request.isLive() ? rewritten() : saved));
+      return List.of(done(rewritten()));
     } else if (next == null || !refusals.isEmpty()) {
       return refusals;
     }
     Draft draft = saved.drafts().get(request.draft());
-    return List.of(
-        done(
-            draft == null
-                ? saved.changed(next, new Entry(false, edit, view.outcomeOf(lines), 0))
-                : saved.withDraft(
-                    request.draft(), draft.with(new Entry(true, edit, lines, event.change())))));
+    if (draft == null) {
+      return List.of(done(saved.changed(next, new Entry(false, edit, view.outcomeOf(lines), 0))));
+    }
+    var entry = new Entry(true, edit, lines, event.change());
+    return (entry.isWrite() ? List.of(draft) : draft.adopting())
+        .stream().map(each -> done(saved.withDraft(request.draft(), each.with(entry)))).toList();
   }
 
   private List<Outcome> createDraft(Action.CreateDraft create) {

@@ -14,7 +14,7 @@ public record Request(int number, String draft, Action action, int key, boolean 
     return draft.equals(LIVE);
   }
 
-  boolean reusesKey() {
+  public boolean reusesKey() {
     return key != number;
   }
 
