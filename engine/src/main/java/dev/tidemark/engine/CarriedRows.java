@@ -11,6 +11,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -67,11 +68,14 @@ public final class CarriedRows {
       throws IOException {
     PieceRows first = collection.open(delete, RowMerge.shardsOf(delete)).getFirst();
     var own = new RowParser(draftRules.spec());
-    // Each of its lines has the filter as its condition.
-    List<Filter> filter =
-        own.storedLine(Step.unpack(first.table().steps(0), number).getFirst().line())
-            .edit()
-            .condition();
+    List<Filter> filter;
+    try {
+      // Each of its lines has the filter as its condition.
+      byte[] line = Step.unpack(first.table().steps(0), number).getFirst().line();
+      filter = own.storedLine(line).edit().condition();
+    } catch (TidemarkException e) {
+      throw new MisfitException("a delete by filter", e);
+    }
     var deletes = new RowConverter(draftRules.spec(), draftRules.spec());
     ShardSet shards = RowMerge.shardsOf(draftRows);
     walk(

@@ -63,7 +63,7 @@ final class RowConverter implements RowMerge.Sink {
     }
   }
 
-  private SealedRow converted(SealedRow row) {
+  private SealedRow converted(SealedRow row) throws MisfitException {
     try {
       if (row.mark().kind() == RowMark.Kind.STEPS) {
         return Step.pack(
@@ -75,13 +75,7 @@ final class RowConverter implements RowMerge.Sink {
           row.fields() == null ? null : parser.stored(RowJson.of(row.fields(), kept));
       return new SealedRow(row.shard(), row.id(), row.seal(), fields, row.mark(), row.steps());
     } catch (TidemarkException e) {
-      throw new TidemarkException(
-          e.code(),
-          "row "
-              + Checks.quote(row.idText())
-              + " does not fit the draft's fields: "
-              + e.getMessage(),
-          e);
+      throw new MisfitException("row " + Checks.quote(row.idText()), e);
     }
   }
 

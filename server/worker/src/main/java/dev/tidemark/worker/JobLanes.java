@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.engine.MisfitException;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
@@ -18,7 +19,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,7 +92,9 @@ final class JobLanes implements AutoCloseable {
     try {
       (work.job().quick() ? quickLane : longLane).execute(() -> run(work));
     } catch (RejectedExecutionException _) {
-      ended(work, "the worker has no room for it", null);
+      ended(
+          work,
+          new FromPeer.JobEnded(work.term(), work.id(), "the worker has no room for it", null));
     }
   }
 
@@ -112,6 +114,7 @@ final class JobLanes implements AutoCloseable {
     long start = System.nanoTime();
     String failure = "the worker failed; see its log";
     StoredObject lost = null;
+    boolean misfit = false;
     try {
       runner.run(work.job());
       failure = null;
@@ -120,6 +123,7 @@ final class JobLanes implements AutoCloseable {
       lost = e.object();
     } catch (IOException | TidemarkException e) {
       failure = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      misfit = e instanceof MisfitException;
     } catch (RuntimeException e) {
       LOG.error("Job {} failed", work.id(), e);
     } finally {
@@ -131,7 +135,7 @@ final class JobLanes implements AutoCloseable {
             failure);
       }
       metrics.jobEnded(work.job(), failure == null, start);
-      ended(work, failure, lost);
+      ended(work, new FromPeer.JobEnded(work.term(), work.id(), failure, lost, misfit));
     }
   }
 
@@ -139,10 +143,9 @@ final class JobLanes implements AutoCloseable {
     return work.term() == term;
   }
 
-  private synchronized void ended(
-      ToPeer.Work work, @Nullable String failure, @Nullable StoredObject lost) {
+  private synchronized void ended(ToPeer.Work work, FromPeer.JobEnded news) {
     if (isOfThisTerm(work)) {
-      planner.accept(new FromPeer.JobEnded(work.term(), work.id(), failure, lost));
+      planner.accept(news);
       running.remove(work.id());
     }
   }

@@ -64,7 +64,18 @@ public sealed interface FromPeer {
    *
    * @param failure why it failed, if it did
    * @param lost the input that is missing or corrupt in the store, if that is why
+   * @param misfit whether it is because of a value that a draft's field does not take
    */
-  record JobEnded(long term, long id, @Nullable String failure, @Nullable StoredObject lost)
-      implements FromPeer {}
+  record JobEnded(
+      long term, long id, @Nullable String failure, @Nullable StoredObject lost, boolean misfit)
+      implements FromPeer {
+    public JobEnded(long term, long id, @Nullable String failure, @Nullable StoredObject lost) {
+      this(term, id, failure, lost, false);
+    }
+
+    /** Whether it failed for its inputs, so that no other worker or later try would do better. */
+    public boolean failedForGood() {
+      return misfit || lost != null;
+    }
+  }
 }

@@ -403,7 +403,6 @@ public final class Compaction {
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
   void ended(Job job, @Nullable String why, @Nullable StoredObject lost) {
     running.removeIf(each -> each == job);
-    conversions.ended(job, why);
     failure = why;
     retryAt = why == null ? retryAt : collection.now() + RETRY_MS;
     hasNews = true;

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
@@ -34,7 +35,7 @@ public final class Conversions {
   private final ReplicaSet collection;
 
   /** Why the last job for a seal failed, by the seal's first segment. */
-  private final Map<Long, String> failures = new HashMap<>();
+  private final Map<Long, FromPeer.JobEnded> failures = new HashMap<>();
 
   private long hurriedUntil;
   private long lastJobMs;
@@ -160,10 +161,10 @@ public final class Conversions {
     }
   }
 
-  void ended(Job job, @Nullable String failure) {
+  void ended(Job job, FromPeer.@Nullable JobEnded news) {
     if (job instanceof Job.Convert convert) {
       long id = convert.inputs().getFirst().id();
-      failures.compute(id, (_, _) -> failure);
+      failures.compute(id, (_, _) -> news == null || news.failure() == null ? null : news);
       Long since = startedAt.remove(id);
       lastJobMs = since == null ? lastJobMs : collection.now() - since;
     }
@@ -193,6 +194,15 @@ public final class Conversions {
 
   /** Why that one is not, if a job for it has failed. */
   public Optional<String> failure() {
+    return lastFailure().map(FromPeer.JobEnded::failure);
+  }
+
+  /** Whether that is for its rows, and so will not pass. */
+  public boolean failsForGood() {
+    return lastFailure().filter(FromPeer.JobEnded::failedForGood).isPresent();
+  }
+
+  private Optional<FromPeer.JobEnded> lastFailure() {
     return oldest().map(seal -> failures.get(idOf(seal)));
   }
 

@@ -75,7 +75,7 @@ public final class Jobs {
     if (worker != null
         && ended.term() == planner.catalog().term()
         && worker.running.containsKey(ended.id())) {
-      workers.judge(worker, ended.failure() == null || ended.lost() != null);
+      workers.judge(worker, ended.failure() == null || ended.failedForGood());
       end(worker, ended.id(), ended.failure() == null, ended);
     }
   }
@@ -91,6 +91,7 @@ public final class Jobs {
     Workers.Running job = Objects.requireNonNull(worker.running.remove(id));
     Compaction owner = job.owner();
     if (owner != null) {
+      owner.conversions().ended(job.job(), news);
       owner.ended(
           job.job(), news == null ? null : news.failure(), news == null ? null : news.lost());
       review(owner);

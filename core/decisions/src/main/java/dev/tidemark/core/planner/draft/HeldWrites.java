@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -52,7 +53,7 @@ public final class HeldWrites {
     for (CollectionRuntime collection :
         held.isEmpty() ? List.<CollectionRuntime>of() : List.copyOf(held.keySet())) {
       if (collection.replicas().isDropped() || !holds(collection)) {
-        held.remove(collection).forEach(Runnable::run);
+        Objects.requireNonNull(held.remove(collection)).forEach(Runnable::run);
       }
     }
   }

@@ -104,13 +104,14 @@ final class Publishes {
       return false;
     }
     String failure = conversions.failure().orElse(null);
-    if (failure == null) {
+    if (oldest == null || !conversions.failsForGood()) {
+      // A node repeats an unavailable call until its caller has gone, who would never hear why.
       throw new TidemarkException(
-          ErrorCode.UNAVAILABLE,
-          "the draft is not ready to be published: its status says what it waits for");
+          failure != null ? ErrorCode.BACKLOG : ErrorCode.UNAVAILABLE,
+          "the draft is not ready to be published: "
+              + Objects.requireNonNullElse(failure, "its status says what it waits for"));
     }
-    throw Objects.requireNonNull(Objects.requireNonNull(oldest).transfer()).kind()
-            == Transfer.Kind.COPY
+    throw Objects.requireNonNull(oldest.transfer()).kind() == Transfer.Kind.COPY
         ? new TidemarkException(ErrorCode.CONFLICT, "the draft cannot be published: " + failure)
         : PublishChecks.wouldLose("the collection's changes cannot be carried over: " + failure);
   }
