@@ -74,10 +74,10 @@ class WholeDaysTest extends ShelfTest {
   @Test
   void aConditionThatWasStoredWithABareDayStillMeansMidnight() {
     var parser = new RowParser(shelf.spec());
-    String line = "{'id':'%s','_delete':true,'_if':[{'field':'added','lte':'2024-02-29'}]}";
+    String line = "{'id':'ID','_delete':true,'_if':[{'field':'added','lte':'2024-02-29'}]}";
     shelf.seal(
         Stream.of("b", "c")
-            .map(id -> parser.storedLine(line.formatted(id).replace('\'', '"').getBytes(UTF_8)))
+            .map(id -> parser.storedLine(line.replace("ID", id).replace('\'', '"').getBytes(UTF_8)))
             .toList());
     assertThat(passing(Filter.exists("added", true))).isEqualTo("acd");
   }
