@@ -39,7 +39,6 @@ final class Definition {
     return new CreateRequest(shards, copies, allFields, null, 0, cell);
   }
 
-  /** Fields as {@code --field} takes them. */
   /** {@code existing} with each of {@code given} in place of any field of its name, or added. */
   static List<Field> overlay(List<Field> existing, List<Field> given) {
     var byName = new LinkedHashMap<String, Field>();
@@ -48,6 +47,7 @@ final class Definition {
     return List.copyOf(byName.values());
   }
 
+  /** Fields as {@code --field} takes them. */
   static String format(List<Field> fields) {
     return fields.stream()
         .map(

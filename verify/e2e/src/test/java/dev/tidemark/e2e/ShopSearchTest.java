@@ -71,7 +71,8 @@ class ShopSearchTest {
     assertThat(results.at("/1/matched").asString()).isEqualTo("with_typos");
     assertThat(results.at("/1/hits")).hasSize(3);
     assertThat(cli.ok("search", "page", "-q", "blue couhc", "--highlight", "--stats=price"))
-        .containsSubsequence("3 found, allowing for typos", "<mark>sofa</mark>", "price", "60", "62");
+        .containsSubsequence(
+            "3 found, allowing for typos", "<mark>sofa</mark>", "price", "60", "62");
   }
 
   @Test
