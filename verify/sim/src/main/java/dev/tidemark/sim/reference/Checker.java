@@ -79,7 +79,7 @@ final class Checker {
       if (forgotten) {
         steps.add(new Step(event, Part.UNKNOWN));
       }
-      if (!fenced && !(forgotten && creates(event) && event.reply().code() == Code.NOT_FOUND)) {
+      if (!fenced && !(forgotten && isAboutWhatWent(event))) {
         steps.add(new Step(event, Part.WHOLE));
       }
     }
@@ -127,6 +127,15 @@ final class Checker {
           case Action.Publish _ -> sameDraft && !(event.action() instanceof Action.Publish);
           default -> false;
         };
+  }
+
+  /** Whether its refusal may only say that what it was about has gone. */
+  private static boolean isAboutWhatWent(Event event) {
+    return event.reply().code() == Code.NOT_FOUND
+        ? creates(event)
+        : event.reply().code() == Code.CONFLICT
+            && event.repeated()
+            && Reference.keyOutlivesDrop(event.action());
   }
 
   /** It answers only once what it has made is served, and that may have gone by then. */

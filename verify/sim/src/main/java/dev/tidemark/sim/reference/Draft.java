@@ -1,9 +1,11 @@
 package dev.tidemark.sim.reference;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,10 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
 
     boolean isWrite() {
       return action instanceof Action.Write || action instanceof Action.DeleteWhere;
+    }
+
+    boolean isSwitch() {
+      return action instanceof Action.Publish || action instanceof Action.Rollback;
     }
 
     boolean defines() {
@@ -79,37 +85,40 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
 
   /**
    * What a search of it may show: all its own changes, and some first part of the collection's. It
-   * may stop following at any change but a write, since it may be unable to carry that over.
+   * may be unable to carry over any change but a write. It then stops following, or leaves out that
+   * compaction or swap.
    *
    * @param tried whether a publish of it may have been tried
    */
   List<Table> views(boolean tried) {
-    var views = new ArrayList<Table>();
-    for (Table start : starts()) {
-      views.addAll(views(start, made.follow() || tried ? log.size() : 0, false));
-      for (int stop = 0; stop < log.size() && isCopyThatFollows(); stop++) {
-        if (!log.get(stop).own && !log.get(stop).isWrite()) {
-          views.addAll(views(start, stop, false));
-          views.addAll(views(start, stop, start.isOpaque()));
+    Set<Table> following = new LinkedHashSet<>(starts());
+    Set<Table> stopped = new LinkedHashSet<>();
+    Set<Table> lagging = new LinkedHashSet<>();
+    for (Entry entry : log) {
+      if (entry.own) {
+        following = afterOrWithout(following, entry);
+        stopped = afterOrWithout(stopped, entry);
+        lagging.clear();
+      } else if (made.follow() || tried) {
+        (entry.isWrite() ? lagging : stopped).addAll(following);
+        if (entry.isWrite()) {
+          following = afterOrWithout(following, entry);
+        } else if (entry.action instanceof Action.Edit) {
+          following.addAll(afterOrWithout(following, entry));
+        } else if (entry.isSwitch()) {
+          following.clear();
         }
       }
     }
-    return views.stream().distinct().toList().reversed();
+    following.addAll(lagging);
+    following.addAll(stopped);
+    return List.copyOf(following);
   }
 
-  private List<Table> views(Table start, int stop, boolean sealsGoOn) {
-    var tables = new ArrayList<>(List.of(start));
-    for (int at = 0; at < log.size(); at++) {
-      Entry entry = log.get(at);
-      if (entry.own || (at < stop ? !entry.defines() : sealsGoOn && entry.isWrite())) {
-        Table next = Objects.requireNonNullElse(after(tables.getLast(), entry), tables.getLast());
-        if (entry.own) {
-          tables.clear();
-        }
-        tables.add(next);
-      }
-    }
-    return tables;
+  private Set<Table> afterOrWithout(Set<Table> tables, Entry entry) {
+    var next = new LinkedHashSet<Table>();
+    tables.forEach(table -> next.add(Objects.requireNonNullElse(after(table, entry), table)));
+    return next;
   }
 
   /** What it began with, and that with each of the collection's later definitions in turn. */
@@ -211,8 +220,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
               : null;
       case Action.SetAnalyzer(String field, String analyzer) ->
           table.analyzers().containsKey(field) ? table.withAnalyzer(field, analyzer) : table;
-      case Action.Rewrite _ -> table;
-      default -> null; // Another publish, or a rollback.
+      default -> entry.isSwitch() ? null : table;
     };
   }
 }

@@ -69,6 +69,13 @@ final class Reference {
     };
   }
 
+  /** Whether its key gets 409 in a later collection of the same name. */
+  static boolean keyOutlivesDrop(Action action) {
+    return !(action instanceof Action.Edit
+        || action instanceof Action.Publish
+        || action instanceof Action.Rollback);
+  }
+
   /** Whether the generator may send a call's key again. Only then need the model keep it. */
   static boolean keepsKey(Request request) {
     return switch (request.action()) {
@@ -99,7 +106,7 @@ final class Reference {
     }
     if (isFromPipeline(request.action())
         || !earlier.isEmpty()
-        || (request.reusesKey() && !(request.action() instanceof Action.Write))) {
+        || (request.reusesKey() && keyOutlivesDrop(request.action()))) {
       outcomes.add(unchanged(CONFLICT));
     }
     return outcomes;
