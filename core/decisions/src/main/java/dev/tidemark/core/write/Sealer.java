@@ -150,7 +150,11 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
       int tries,
       TidemarkException why,
       Outcome<Call.Saved> outcome) {
-    if (fresh.spec().equals(used.spec()) && fresh.uploadEpoch() == used.uploadEpoch()) {
+    // A write's own conflicts refuse its Admit too. Any other is with rules that have changed, even
+    // if they have since changed back. See SealerTest.
+    if (why.code() != ErrorCode.CONFLICT
+        && fresh.spec().equals(used.spec())
+        && fresh.uploadEpoch() == used.uploadEpoch()) {
       outcome.refused().accept(why);
     } else if (tries == MAX_TRIES) {
       outcome

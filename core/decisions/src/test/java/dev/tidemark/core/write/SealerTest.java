@@ -93,9 +93,18 @@ class SealerTest implements Sealer.Io<SealerTest.Batch, SealerTest.Batch>, Seale
     List.of("a", "b", "c").forEach(key -> write(key, key));
     save("a");
     refuse("bc", ErrorCode.CONFLICT);
-    refuse("b", ErrorCode.CONFLICT);
+    refuse("b", ErrorCode.TOO_LARGE);
     save("c");
-    assertThat(ended).isEqualTo(Map.of("a", 1L, "b", ErrorCode.CONFLICT, "c", 2L));
+    assertThat(ended).isEqualTo(Map.of("a", 1L, "b", ErrorCode.TOO_LARGE, "c", 2L));
+  }
+
+  @Test
+  void aWriteIsBuiltAgainIfItsRulesChangedAndChangedBack() {
+    write("a", "a");
+    refuse("a", ErrorCode.CONFLICT);
+    save("a");
+
+    assertThat(ended).isEqualTo(Map.of("a", 1L));
   }
 
   @Test
