@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -305,10 +306,12 @@ final class CompactionPolicy {
     long freed = inputs.stream().mapToLong(this::hiddenBytes).sum();
     if (redone && inputs.stream().noneMatch(piece -> isDue(piece, fresh))) {
       return false; // A job has cut these itself. It would do so again, for ever.
-    } else if (shards.size() > 1
-        && inputs.stream().anyMatch(this::isOversize)
-        && canSplit(inputs)) {
-      split(inputs, eager);
+    } else if (inputs.stream().anyMatch(this::isOversize)) {
+      // No finer than need be, since each segment has its overhead and the nodes may be full.
+      List<ShardSet> parts = Groups.bySize(nodeRuns, inputs, 2 * maxRunBytes);
+      runs.add(
+          new Run(
+              inputs, parts.stream().filter(shards::intersects).toList(), false, false, false, 0));
     } else if (!fresh) {
       long dirty = freed + inputs.stream().mapToLong(CompactionPolicy::unresolvedBytes).sum();
       boolean cleans = due || dirty * TIER >= length(inputs);
@@ -355,7 +358,7 @@ final class CompactionPolicy {
   private boolean isDue(Piece piece, boolean fresh) {
     return isOrdered(piece)
         || isWasteful(piece, fresh)
-        || (isOversize(piece) && (piece.shards().size() == 1 || canSplit(List.of(piece))))
+        || isOversize(piece)
         || (fresh
             ? now.conditions().logDue() && piece.content().loggedBytes() > 0
             : isUnrefined(piece));
@@ -367,9 +370,9 @@ final class CompactionPolicy {
 
   /** A segment from the days of a larger budget enlarges its nodes' slots, and moves only whole. */
   private boolean isOversize(Piece piece) {
-    return piece.content().charge() > 2 * now.rules().maxSegmentBytes()
-        && piece.segment().change() <= builtLargerThrough
-        && !finest.containsKey(piece.id());
+    return Ledger.isOversize(
+            piece.content().charge(), Math.max(now.step(), now.rules().maxSegmentBytes()))
+        && piece.segment().change() <= builtLargerThrough;
   }
 
   private boolean isWasteful(Piece piece, boolean fresh) {

@@ -169,7 +169,7 @@ final class Surveyor {
         context == null
             ? run.minor() || Compaction.isQuick(run.inputs().stream())
             : Compaction.isQuick(Stream.concat(run.inputs().stream(), context.stream()));
-    // Several shards that are to stay one segment do so, even if it was built for a larger budget.
+    // The worker would cut a part of several shards by shard if it were over the limit.
     long largest =
         run.inputs().stream()
             .filter(piece -> piece.shards().size() > 1)
@@ -177,9 +177,12 @@ final class Surveyor {
             .max()
             .orElse(0);
     long usual = now.rules().maxSegmentBytes();
-    boolean staysWhole = run.parts().size() == 1 && largest > CompactionPolicy.maxRunBytes(usual);
+    boolean spans =
+        largest > CompactionPolicy.maxRunBytes(usual)
+            && run.parts().stream().anyMatch(part -> part.size() > 1);
     return new Job.Compact(
-        now.rules().withMaxSegmentBytes(staysWhole ? 2 * largest : usual),
+        now.rules()
+            .withMaxSegmentBytes(!spans ? usual : 2 * (run.parts().size() == 1 ? largest : usual)),
         run.inputs(),
         context,
         run.parts(),

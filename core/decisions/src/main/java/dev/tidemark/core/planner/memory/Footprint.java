@@ -213,6 +213,14 @@ public final class Footprint {
     return (long) (edits * like.map(piece -> piece.content().lengthOf(1)).orElse(0L));
   }
 
+  long largestInput(Waiting change) {
+    return inputs(change)
+        .flatMap(id -> collection.state().current().piece(id).stream())
+        .mapToLong(piece -> piece.content().charge())
+        .max()
+        .orElse(0);
+  }
+
   /** The ids of the segments that a change replaces, in whole or in part. */
   public static Stream<Long> inputs(Waiting change) {
     return switch (change) {

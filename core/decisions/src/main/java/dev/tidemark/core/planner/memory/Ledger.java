@@ -37,7 +37,7 @@ public final class Ledger {
   public enum Line {
     ROWS,
     DELETES,
-    /** No line at all, for the one copy of a shard that must be served before anything turns. */
+    /** No line at all: for a shard's only copy, and for what gives the node its slot back. */
     BUDGET
   }
 
@@ -142,10 +142,12 @@ public final class Ledger {
     return waitlist.lacking(_ -> true);
   }
 
-  /** Whether it lacks room for the only copy of a shard, or for any compaction at all. */
+  /** Whether it lacks room for the only copy of a shard, or has lost a slot that it needs. */
   public boolean isCornered() {
     return capacity() - staying() < step()
-        || waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) > 0;
+        || waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) > 0
+        || (staying() > line(Line.DELETES, 0)
+            && waitlist.lacking(Shortage.Subject.REPLACEMENT::equals) > 0);
   }
 
   /** For how long a version has been unable to turn here, with nothing under way that may help. */
@@ -215,6 +217,11 @@ public final class Ledger {
   /** The distance between the lines. A segment of up to this size does not enlarge the slot. */
   public long step() {
     return budget() / STEPS;
+  }
+
+  /** Whether a segment enlarges the slot by so much that it is worth splitting. */
+  public static boolean isOversize(long charge, long step) {
+    return charge > 2 * step;
   }
 
   /** The part of the budget that rows may not use. */

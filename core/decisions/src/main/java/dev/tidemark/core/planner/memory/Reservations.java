@@ -80,12 +80,11 @@ public final class Reservations {
       if (mended == null && queues(change) && queued.intersects(shards)) {
         continue;
       }
-      boolean grows = mended == null && grows(change);
-      Map<ReplicaState, Claim> claims =
-          claims(change, grows ? Ledger.Line.ROWS : Ledger.Line.DELETES);
+      Ledger.Line line = mended == null ? lineOf(change) : Ledger.Line.DELETES;
+      Map<ReplicaState, Claim> claims = claims(change, line);
       long lack = awaitRoom(change, claims);
       if (lack > 0) {
-        if (grows && collection.state().isOwn(change)) {
+        if (line == Ledger.Line.ROWS && collection.state().isOwn(change)) {
           unfit.put(change, lack);
         }
       } else if (mended == null && awaitsTurn(change, claims)) {
@@ -123,13 +122,24 @@ public final class Reservations {
     }
   }
 
-  /** Whether a replacement takes more than it frees, on its nodes taken together. */
-  private boolean grows(Waiting change) {
+  /**
+   * A replacement that takes more than it frees, on its nodes taken together, stops where rows do.
+   * One that splits an oversize segment stops at no line, since that segment is what has lowered
+   * them (SmallerBudgetsTest).
+   */
+  private Ledger.Line lineOf(Waiting change) {
+    long input = footprint.largestInput(change);
+    boolean splits =
+        collection.state().isOwn(change)
+            && Footprint.largest(change.added(), collection.allShards()) < input;
     long growth = 0;
     for (ReplicaState replica : collection.replicas()) {
       growth += footprint.growth(change, replica.activeShards());
+      if (splits && Ledger.isOversize(input, ledgers.of(replica.node()).step())) {
+        return Ledger.Line.BUDGET;
+      }
     }
-    return growth > 0;
+    return growth > 0 ? Ledger.Line.ROWS : Ledger.Line.DELETES;
   }
 
   /** A minor compaction is in the seals' lane, since it is what keeps their number down. */
