@@ -31,6 +31,8 @@ The node does not ask the fence whether a twin came first. It sends the call aga
 
 The clients fence what they give up, and send no later change to that collection before the fence is through. Sending the keys along with the next call would save a request, but would leave other clients' writes open to the late attempt until this client happened to write again.
 
+A client ignores the refusal of an attempt whose token it has replaced, since the newer attempt is not fenced. The first version of that never ended when a refusal came later than the hedge: each refusal's fence made the hedge stale, the client renewed its token, and ignored the refusal. Each ignored refusal now makes it four times as patient.
+
 ## What cannot be promised
 
 A caller without a token, behind a proxy that keeps the connection open, looks like one that still waits. Its late write can overwrite a newer one. Its late drop used to be renewed too. Linux says when a socket's last bytes came, so a call that lay unread for 250 ms now gets 503 in place of a fresh token. That clock only adds refusals. Watching the node's own pauses would refuse every call near a long collection of garbage, and not only those that waited.

@@ -145,8 +145,7 @@ export class Transport {
 
   #attempts<T>(call: Call, until: number, retries?: RetryBudget): Promise<T> {
     const timeoutMs = Math.max(0, Math.round(until - performance.now()));
-    const patienceMs = call.patienceMs ?? 2000;
-    const longestGapMs = Math.max(patienceMs, LONGEST_GAP_MS);
+    let patienceMs = call.patienceMs ?? 2000;
     /** Oldest first. */
     const running = new Map<AbortController, string>();
     let failure = new TidemarkError("timeout", `no node answered within ${timeoutMs} ms`, true);
@@ -178,6 +177,7 @@ export class Transport {
         const control = new AbortController();
         running.set(control, url);
         // Each hedge waits longer, so that hedging adds little to an overload.
+        const longestGapMs = Math.max(patienceMs, LONGEST_GAP_MS);
         const gapMs = Math.min(patienceMs * (hedges + 1) ** 2, longestGapMs);
         next(attempt, allAsked() ? 2 * longestGapMs : gapMs);
         const borne = call.token?.forAttempt();
@@ -187,8 +187,14 @@ export class Transport {
             if (call.token?.renew(borne, error)) return attemptAt(url);
             return reject(new TidemarkError("unavailable", IN_DOUBT, true));
           }
-          // Its refusal says nothing of the attempts with a later token.
-          if (borne !== call.token?.value) return;
+          // Its refusal says nothing of the attempts with a later token. If it was final, its fence
+          // made a hedge stale, and as early a hedge would do the same in every round.
+          if (borne !== call.token?.value) {
+            if (error.retryable) return;
+            patienceMs = Math.min(4 * patienceMs, timeoutMs);
+            if (running.size > 0) next(attempt, patienceMs);
+            return;
+          }
           if (!error.retryable) return reject(error);
           failure = error;
           const pauseMs = Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS);

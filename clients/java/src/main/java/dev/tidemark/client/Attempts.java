@@ -127,10 +127,16 @@ final class Attempts {
           wait = patience;
           retryDue = false;
         }
-        case Failed(Attempt attempt, _)
-            when request.token() != null && request.token().hasReplaced(attempt.borne) ->
-            // Its refusal says nothing of the attempts with the later token.
-            running.remove(attempt);
+        case Failed(Attempt attempt, TidemarkException failure)
+            when request.token() != null && request.token().hasReplaced(attempt.borne) -> {
+          // Its refusal says nothing of the attempts with the later token. If it was final, its
+          // fence made a hedge stale, and as early a hedge would do the same in every round.
+          running.remove(attempt);
+          if (!failure.code().retryable()) {
+            patience = Math.min(4 * patience, timeout.toNanos());
+            wait = retryDue ? wait : patience;
+          }
+        }
         case Failed(Attempt attempt, TidemarkException failure) -> {
           running.remove(attempt);
           if (!failure.code().retryable()) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.ErrorBody;
+import dev.tidemark.api.Headers;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.WriteResponse;
@@ -27,9 +28,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +134,34 @@ class TidemarkClientTest {
     String fence = "{\"keys\":[\"old\"]}";
     assertThat(node.received.stream().skip(2).map(Received::body))
         .containsExactly(fence, fence, "{\"_delete\":true,\"id\":\"y\"}\n");
+  }
+
+  /** Each refusal comes after the hedge, and its fence has made that hedge stale first. */
+  @Test
+  void aSlowRefusalIsHeardThoughItMakesItsHedgeStale() throws IOException {
+    var fences = new ConcurrentHashMap<String, CompletableFuture<Void>>();
+    ScriptedNode.Step slow =
+        exchange -> {
+          String borne = exchange.getRequestHeaders().getFirst(Headers.WRITE_TOKEN);
+          var own = new CompletableFuture<Void>();
+          CompletableFuture<Void> twin = fences.putIfAbsent(borne, own);
+          if (twin == null) {
+            own.completeOnTimeout(null, 1_300, TimeUnit.MILLISECONDS).join();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+            refuse(ErrorCode.CONFLICT).take(exchange);
+          } else {
+            twin.join();
+            var fresh = new WriteToken(1, fences.size());
+            var stale = TidemarkException.withToken(ErrorCode.STALE_TOKEN, "fenced", fresh);
+            reply(412, ErrorBody.of(stale)).take(exchange);
+          }
+        };
+    TidemarkClient client =
+        client(settings(node(slow), node(slow), node(slow)).timeout(Duration.ofSeconds(15)));
+
+    assertThatThrownBy(() -> client.write("a", new Batch().delete("y")))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT));
   }
 
   @Test
