@@ -280,12 +280,11 @@ final class SimDriver {
       }
     }
 
-    /** While reads are damaged, the store may seem to have lost a checkpoint's rows. */
+    /** While reads are damaged, a checkpoint may seem lost. It is not, so that must not last. */
     private boolean blamesDamagedReads(TidemarkException why) {
       return request.action() instanceof Action.Rollback
           && why.code() == ErrorCode.CONFLICT
-          && !request.reusesKey()
-          && sim.store.errors > 0;
+          && !request.reusesKey();
     }
 
     private void done(Object value) {

@@ -66,14 +66,14 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    */
   List<Draft> adopting() {
     var drafts = new ArrayList<>(List.of(this));
-    var adopted = new ArrayList<>(log);
-    for (int at = 0; at < log.size() && !isCopyThatFollows(); at++) {
-      if (!log.get(at).own && log.get(at).action instanceof Action.Write write) {
+    Draft adopted = this;
+    for (Entry entry : isCopyThatFollows() ? List.<Entry>of() : log) {
+      if (!entry.own && entry.action instanceof Action.Write write) {
+        var rest = new ArrayList<>(adopted.log);
+        rest.remove(entry);
         var seal = new Action.Write(write.lines(), write.path(), null);
-        adopted.set(at, new Entry(true, seal, write.lines(), 0));
-        drafts.add(new Draft(made, origin, List.copyOf(adopted), true));
-      } else if (!log.get(at).own) {
-        break;
+        adopted = new Draft(made, origin, rest, true).with(new Entry(true, seal, entry.lines, 0));
+        drafts.add(adopted);
       }
     }
     return drafts;
@@ -91,7 +91,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    * @param tried whether a publish of it may have been tried
    */
   List<Table> views(boolean tried) {
-    Set<Table> following = new LinkedHashSet<>(starts());
+    Set<Table> following = starts();
     Set<Table> stopped = new LinkedHashSet<>();
     Set<Table> lagging = new LinkedHashSet<>();
     for (Entry entry : log) {
@@ -121,20 +121,20 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return next;
   }
 
-  /** What it began with, and that with each of the collection's later definitions in turn. */
-  private List<Table> starts() {
+  /** What it began with, before any of the collection's later definitions. */
+  private Table start() {
     Table table =
         (made.copy() ? origin : origin.emptied())
             .withShards(Objects.requireNonNullElse(made.shards(), origin.shards()))
             .withFields(Objects.requireNonNullElse(made.fields(), origin.fields()));
     String analyzer = made.analyzer();
-    var starts = new ArrayList<Table>();
-    starts.add(analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer));
-    for (Entry entry : log) {
-      if (entry.defines()) {
-        starts.add(Objects.requireNonNullElse(after(starts.getLast(), entry), starts.getLast()));
-      }
-    }
+    return analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer);
+  }
+
+  /** The same with any of those definitions, since it may be unable to take over each. */
+  private Set<Table> starts() {
+    var starts = new LinkedHashSet<>(List.of(start()));
+    log.stream().filter(Entry::defines).forEach(it -> starts.addAll(afterOrWithout(starts, it)));
     return starts;
   }
 
@@ -154,9 +154,9 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
 
   /** What a publish may give, which is nothing if some change cannot be carried over. */
   List<Table> withChanges(Table live) {
-    Table start = starts().getLast();
-    Table table = after(start, _ -> true);
-    boolean misplaced = start.isOpaque() && start.shards() != live.shards();
+    Table start = after(start(), Entry::defines);
+    Table table = start == null ? null : after(start, entry -> !entry.defines());
+    boolean misplaced = origin.isOpaque() && start().shards() != live.shards();
     if (table == null || (misplaced && !log.stream().allMatch(Entry::own))) {
       return List.of();
     }
@@ -175,7 +175,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
 
   /** Whether a publish may not be refused: nothing happened, or it is a rebuild beside writes. */
   boolean mustCarry() {
-    Table start = starts().getFirst();
+    Table start = start();
     Predicate<Entry> plainWrite =
         entry ->
             entry.action instanceof Action.Write write
