@@ -35,3 +35,16 @@ would be quicker, but nobody knows what state a failed free has left it in.
 A free also deletes the cached file, so the cache needs no eviction policy or size of its own. Almost
 everything that is freed has been replaced for good. The price is that a copy which moves away and
 back is fetched again.
+
+## How many at once
+
+With each request to the store slow, replacing 64 shards took 2.5 to 4 times the slowest load, since a lane ran only 12.
+
+| option | the replacement, over its slowest load | a 90 s seal on a full link, with another behind it |
+| --- | --- | --- |
+| fixed slots | 2.5 to 4 | 99.3 s |
+| up to 256 MiB at once while loads are slow ("Bound a lane by bytes while its loads are slow") | 1.1 | 113 s |
+| try four times as many, and keep them if they run at 0.6 of the first's speed | not run | 130 s |
+| try twice as many, then four times, and keep them at 0.8 | 1.1 | 99.8 s |
+
+The first column is from real processes, and the second from `ChurnTest`. Bytes were the wrong bound: on a full link every further load delays the oldest, however small it is. At 0.6 a staged lane took the link from the lane of next, because the slowdown was spread over both. A try costs half a second of a full link, so the lanes share what it finds until the slow loads have ended.

@@ -216,7 +216,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
                   .toList();
           VersionDelta whole = VersionDelta.between(null, current);
           assignments.add(
-              new Assignment("shop", SPEC, whole, null, slices, List.of(), route, true, List.of()));
+              new Assignment("shop", SPEC, whole, null, slices, List.of(), route, true));
         }
       }
       command(id, assignments, List.of(), directory);
@@ -234,8 +234,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
             List.of(SliceId.of(served, copy.shards()), SliceId.of(next, copy.shards())),
             List.of(),
             null,
-            true,
-            List.of());
+            true);
     command(copy.node(), List.of(assignment), List.of(), null);
   }
 

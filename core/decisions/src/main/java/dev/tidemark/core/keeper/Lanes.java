@@ -2,7 +2,6 @@ package dev.tidemark.core.keeper;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,43 +17,32 @@ import org.jspecify.annotations.Nullable;
  * Decides which load goes next. Each lane has its own slots, so a seal never queues behind a large
  * load and staged loads always have a share of the link. Within a lane, collections take turns, and
  * one with no load running may use a spare slot, so that another's slow or hung loads do not hold
- * it up.
- *
- * <p>While a lane's loads are slow, it is bounded by their bytes instead. If each request to the
- * store was slow, 64 shards otherwise took five rounds where one would do ({@code
- * ResidentLedgerTest}).
+ * it up. A lane whose loads are slow may get more slots: see {@link Width}.
  */
 final class Lanes {
   /** Up to this size a load is mostly the store's time to first byte, so many run at once. */
   static final long SMALL_BYTES = 8 << 20;
 
-  /** A load that is still getting bytes after this long is slow. */
-  static final long SLOW_MS = 1_000;
-
-  static final long SLOW_LANE_BYTES = 256 << 20;
-
-  /** Each has a thread. */
-  static final int SLOW_LANE_LOADS = 128;
-
   private static final long MINOR_BYTES = 512 << 10;
   private static final long TINY_BYTES = 64 << 10;
 
+  private static final Comparator<Resident> OLDEST_FIRST =
+      Comparator.comparingLong(resident -> resident.serial);
+
   static final class Lane {
-    private final int slots;
+    private final Width width;
     private final SequencedMap<Account, SequencedSet<Resident>> queues = new LinkedHashMap<>();
     private final Map<Account, Integer> runningOf = new HashMap<>();
-    private final Set<Load> running = new HashSet<>();
-    private long runningBytes;
-    private boolean slow;
+    private final Set<Load> running = new LinkedHashSet<>();
 
     /** Those that did not fit when their turn came. A free looks only at the smallest. */
     private final NavigableSet<Resident> awaitingRoom =
         new TreeSet<>(
             Comparator.comparingLong((Resident resident) -> resident.object.charge())
-                .thenComparingLong(resident -> resident.serial));
+                .thenComparing(OLDEST_FIRST));
 
-    private Lane(int slots) {
-      this.slots = slots;
+    private Lane(int slots, Width.Link link) {
+      this.width = new Width(slots, link);
     }
 
     /** Takes the next object that has a slot and fits into {@code room}, if there is one. */
@@ -76,16 +64,16 @@ final class Lanes {
     }
 
     private boolean hasSlotFor(Resident next) {
-      return running.size() < (runningOf.containsKey(next.account) ? slots : 2 * slots)
-          || (slow
-              && running.size() < SLOW_LANE_LOADS
-              && runningBytes + next.object.length() <= SLOW_LANE_BYTES);
+      return running.size() < Math.max(width.get(), usualSlots(next.account));
     }
 
-    void noteSpeed(long nowMs) {
-      slow =
-          running.stream()
-              .anyMatch(load -> load.isArriving() && nowMs - load.startedAtMs >= SLOW_MS);
+    private int usualSlots(Account account) {
+      return runningOf.containsKey(account) ? width.least : 2 * width.least;
+    }
+
+    /** Returns the loads that it should not have started. */
+    List<Load> review(long nowMs) {
+      return width.review(running, !queues.isEmpty(), nowMs);
     }
 
     private @Nullable Resident poll() {
@@ -105,29 +93,31 @@ final class Lanes {
     }
 
     void started(Load load) {
+      if (running.size() >= usualSlots(load.resident.account)) {
+        width.tryOut(load);
+      }
       running.add(load);
-      runningBytes += load.object().length();
       runningOf.merge(load.resident.account, 1, Integer::sum);
     }
 
     void ended(Load load) {
       running.remove(load);
-      runningBytes -= load.object().length();
       runningOf.computeIfPresent(
           load.resident.account, (_, count) -> count == 1 ? null : count - 1);
     }
   }
 
-  private final Lane smallNeeded = new Lane(32);
-  private final Lane largeNeeded = new Lane(8);
+  private final Width.Link link = new Width.Link();
+  private final Lane smallNeeded = new Lane(32, link);
+  private final Lane largeNeeded = new Lane(8, link);
   // A gather's output is staged too, and must not queue behind a wave of much larger ones.
-  private final Lane tinyStaged = new Lane(8);
-  private final Lane minorStaged = new Lane(8);
-  private final Lane smallStaged = new Lane(12);
-  private final Lane largeStaged = new Lane(2);
+  private final Lane tinyStaged = new Lane(8, link);
+  private final Lane minorStaged = new Lane(8, link);
+  private final Lane smallStaged = new Lane(12, link);
+  private final Lane largeStaged = new Lane(2, link);
 
   /** From the disk, and only once there is room. */
-  private final Lane pages = new Lane(1 << 20);
+  private final Lane pages = new Lane(1 << 20, link);
 
   /** In the order in which they get room. */
   final List<Lane> all =
@@ -136,7 +126,7 @@ final class Lanes {
   void add(Resident resident) {
     laneOf(resident)
         .queues
-        .computeIfAbsent(resident.account, _ -> new LinkedHashSet<>())
+        .computeIfAbsent(resident.account, _ -> new TreeSet<>(OLDEST_FIRST))
         .add(resident);
   }
 

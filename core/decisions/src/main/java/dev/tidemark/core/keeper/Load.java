@@ -15,7 +15,11 @@ public final class Load {
   /** The bytes that the keeper last saw, and when they last grew. */
   long seenBytes;
 
+  long grewAtMs;
+
+  /** The same, and later by any wait that a busy link excuses. */
   long seenAtMs;
+
   boolean cancelled;
   boolean timedOut;
 
@@ -45,7 +49,12 @@ public final class Load {
   }
 
   boolean isArriving() {
-    return bytes > 0 && bytes != FETCHED;
+    return seenBytes > 0 && bytes != FETCHED;
+  }
+
+  /** In bytes a millisecond. Bytes come in chunks, so it is taken up to when they last grew. */
+  double speed() {
+    return (double) seenBytes / Math.max(1, grewAtMs - startedAtMs);
   }
 
   long bytes() {

@@ -40,6 +40,7 @@ final class Stalls {
       busyWith = load;
     }
     load.seenBytes = bytes;
+    load.grewAtMs = nowMs;
     load.seenAtMs = nowMs;
     progress.reached(bytes, nowMs);
     return false;

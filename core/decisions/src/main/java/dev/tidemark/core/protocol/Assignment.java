@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param offer a route, always at {@code current}, to admit searches at from now on. It is sent
  *     once.
  * @param entry false once the node is to stop admitting searches
- * @param endCursorsAt pinned cursors of these versions are to end now, as their room is needed
  * @param nextSpec the definition of next, if that opens another edition
  */
 public record Assignment(
@@ -30,7 +29,6 @@ public record Assignment(
     List<Staged> staged,
     @Nullable Route offer,
     boolean entry,
-    List<Long> endCursorsAt,
     @Nullable CollectionSpec nextSpec) {
 
   /** One whose next, if any, is of current's edition. */
@@ -42,9 +40,8 @@ public record Assignment(
       List<SliceId> slices,
       List<Staged> staged,
       @Nullable Route offer,
-      boolean entry,
-      List<Long> endCursorsAt) {
-    this(collection, spec, current, next, slices, staged, offer, entry, endCursorsAt, null);
+      boolean entry) {
+    this(collection, spec, current, next, slices, staged, offer, entry, null);
   }
 
   /** This node's objects of a waiting change: a seal that loads ahead, or a staged replacement. */

@@ -25,11 +25,5 @@ public final class Timing {
   /** A silent entry's pins expire after this long. */
   public static final long PIN_EXPIRY_MS = LEASE_MS + MAX_DEADLINE_MS;
 
-  /** How long a pinned cursor outlasts its version's replacement. */
-  public static final long CURSOR_MS = 30_000;
-
-  /** How long it does so at least, when a change waits for the memory that it holds. */
-  public static final long CURSOR_GRACE_MS = 1_000;
-
   private Timing() {}
 }

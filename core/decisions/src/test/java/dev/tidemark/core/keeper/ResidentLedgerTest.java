@@ -12,6 +12,7 @@ import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.status.Memory;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -99,16 +100,35 @@ class ResidentLedgerTest {
   }
 
   @Test
-  void slowLoadsWidenTheirLaneUpToItsBytesAndHungOnesDoNot() {
+  void aLaneWidensWhileItsRequestsAreSlowButNotWhileTheyHang() {
     node.serve(version(1));
-    node.assign(version(1), null, staged(8, names("s", 200)), staged(9, names("L", 10)));
-    node.pass(Lanes.SLOW_MS);
-    assertThat(node.loads).hasSize(8 + 2);
+    node.assign(version(1), null, staged(9, names("L", 200)));
+    node.pass(Width.SLOW_MS);
+    assertThat(node.loads).hasSize(2);
 
-    node.loads.values().forEach(load -> load.progress(1));
-    node.pass(Timing.TICK_MS);
-    long large = Lanes.SLOW_LANE_BYTES / object("L").length();
-    assertThat(node.loads).hasSize(Lanes.SLOW_LANE_LOADS + (int) large);
+    transfer(5 * Width.SLOW_MS, () -> 1_000);
+    assertThat(node.loads).hasSize(Width.MOST);
+    assertThat(node.decided()).doesNotContain("cancel");
+  }
+
+  @Test
+  void onAFullLinkItCallsTheYoungerLoadsOffAndTheyKeepTheirPlace() {
+    node.serve(version(1));
+    node.assign(version(1), null, staged(9, names("L", 20)));
+    transfer(2 * Width.SLOW_MS, () -> 1_000 / node.loads.size());
+    assertThat(node.decided()).endsWith("cancel L3").doesNotContain("cancel L1");
+    IntStream.range(2, 4).forEach(n -> node.loadFailed("L" + n, false));
+
+    transfer(60_000, () -> 1_000 / node.loads.size());
+    node.loaded("L0");
+    assertThat(node.decided()).isEqualTo("load L2");
+  }
+
+  private void transfer(long ms, LongSupplier bytesEachTick) {
+    for (long left = ms; left > 0; left -= Timing.TICK_MS) {
+      node.loads.values().forEach(load -> load.progress(load.bytes() + bytesEachTick.getAsLong()));
+      node.pass(Timing.TICK_MS);
+    }
   }
 
   @Test

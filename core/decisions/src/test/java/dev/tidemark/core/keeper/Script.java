@@ -139,8 +139,7 @@ final class Script implements ViewKeeper.Io<String> {
                 slices,
                 List.of(staged),
                 new Route(++lastRoute, current.number(), List.of(new Copy("n1", BOTH))),
-                true,
-                List.of())));
+                true)));
   }
 
   /** A later assignment of the session, which leaves the definition out. */
@@ -155,8 +154,7 @@ final class Script implements ViewKeeper.Io<String> {
                 List.of(slices),
                 List.of(),
                 route,
-                true,
-                List.of())));
+                true)));
   }
 
   /** Brings a version into service, and forgets the decisions that it took. */

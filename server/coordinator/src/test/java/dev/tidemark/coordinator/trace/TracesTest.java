@@ -152,8 +152,7 @@ class TracesTest {
             List.of(SliceId.of(next == null ? current : next, ShardSet.all(1))),
             List.of(),
             offer ? new Route(1, current.number(), List.of()) : null,
-            true,
-            List.of());
+            true);
     traces.sent(
         node,
         new ToPeer.Command(Session.NONE, 0, List.of(assignment), List.of(), List.of(), null),

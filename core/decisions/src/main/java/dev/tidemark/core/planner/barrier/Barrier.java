@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One collection's version barrier: offers current to the entries, and lets a node drop a slice
  * only when no retained route uses it. Retained are current, next, and for each entry the route it
- * last acknowledged, the one offered to it since, and those its searches and cursors pin. Nothing
- * between them is, so a stalled reader holds its own version and no other.
+ * last acknowledged, the one offered to it since, and those its searches pin. Nothing between them
+ * is, so a stalled reader holds its own version and no other.
  *
  * <p>The barrier only spares searches a refusal. That a search never reads freed data rests on the
  * node's own reference counts, which is why a silent entry's pins may expire.
@@ -224,15 +224,6 @@ public final class Barrier {
     var pins = new ArrayList<Pin>();
     Optional.ofNullable(readers.get(entry)).ifPresent(reader -> reader.addTo(pins));
     return pins;
-  }
-
-  public boolean isPinnedBySilentEntry() {
-    for (ReplicaState entry : readers.keySet()) {
-      if (!entry.node().isLive() && !pinsOf(entry).isEmpty()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The route that an entry has acknowledged, if it is one of this planner's. */

@@ -29,14 +29,12 @@ final class Assignments {
                 replica,
                 (state.draft() != null || !state.placement().leaving().isEmpty())
                     && runtime.admission().awaitsRoom());
-    List<Long> ended = List.of();
     HeldObjects held = replica.held();
     List<HeldObjects.Stage> stages = held.stages();
     if (offer == null
         && last != null
         && last.entry() == replica.isEntry()
         && last.spec().equals(state.spec())
-        && last.endCursorsAt().containsAll(ended)
         && isSame(last.slices(), held.slices())
         && isSame(last.stages(), stages)) {
       return null;
@@ -45,13 +43,7 @@ final class Assignments {
     Version next = state.next() == null ? null : state.next().version();
     var told =
         new NodeSession.Told(
-            state.spec(),
-            current,
-            next,
-            List.copyOf(held.slices()),
-            stages,
-            replica.isEntry(),
-            ended);
+            state.spec(), current, next, List.copyOf(held.slices()), stages, replica.isEntry());
     session.told.put(replica, told);
     Version base =
         last == null ? null : isSame(last.next(), current) ? last.next() : last.current();
@@ -69,7 +61,6 @@ final class Assignments {
             .toList(),
         offer,
         told.entry(),
-        ended,
         next == null || state.opening() == null ? null : state.newestSpec());
   }
 

@@ -25,8 +25,7 @@ final class NodeSession {
       @Nullable Version next,
       List<HeldObjects.Slice> slices,
       List<HeldObjects.Stage> stages,
-      boolean entry,
-      List<Long> endCursorsAt) {}
+      boolean entry) {}
 
   final NodeState node;
   final Session id;
