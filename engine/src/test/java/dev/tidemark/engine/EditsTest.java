@@ -44,6 +44,30 @@ class EditsTest extends ShelfTest {
   }
 
   @Test
+  void deletesWithOneConditionStoreItOnce() throws IOException {
+    List<String> ids = IntStream.range(0, 2_000).mapToObj(n -> "é\\\\" + n).toList();
+    write(lines(ids, "'price':1"));
+    write(lines(ids.subList(0, 1), "'price':20"));
+    long before = storedBytes();
+    write(lines(ids, "'_delete':true,'_if':[{'field':'price','lt':10}]"));
+    long conditional = storedBytes() - before;
+    assertThat(all(shelf.slice())).hasSize(1);
+
+    write(lines(ids, "'_delete':true"));
+    assertThat(conditional).isLessThan((storedBytes() - before - conditional) * 3 / 2);
+    compactAll();
+    assertThat(all(shelf.slice())).isEmpty();
+  }
+
+  private static String[] lines(List<String> ids, String rest) {
+    return ids.stream().map(id -> "{'id':'" + id + "'," + rest + "}").toArray(String[]::new);
+  }
+
+  private long storedBytes() {
+    return shelf.pieces.stream().mapToLong(piece -> piece.content().rows().length()).sum();
+  }
+
+  @Test
   void aRevisionOutlivesItsRowForADayAndThenGoes() throws IOException {
     inEpoch(10);
     write("{'id':'a','_revision':17}");

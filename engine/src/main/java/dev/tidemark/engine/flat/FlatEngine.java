@@ -55,9 +55,11 @@ public final class FlatEngine implements Engine {
       throw new OtherDefinition("a rows object was built for fewer fields");
     }
     byte[] wanted =
-        header.format() == RowsHeader.FORMAT_2
-            ? RowsWriter.writeFormat2(spec, rows)
-            : writeRows(spec, rows);
+        switch (header.format()) {
+          case RowsHeader.FORMAT_2 -> RowsWriter.writeFormat2(spec, rows);
+          case RowsHeader.FORMAT -> RowsWriter.write(spec, rows, null);
+          default -> writeRows(spec, rows);
+        };
     require(
         ByteBuffer.wrap(wanted).equals(object),
         "a rows object is not laid out as its rows require");

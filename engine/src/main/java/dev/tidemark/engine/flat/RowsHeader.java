@@ -28,6 +28,9 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
 
   static final int FORMAT = 3;
 
+  /** Format 3 with steps that rows share. Only a segment that gains by it has it. */
+  static final int FORMAT_4 = 4;
+
   /** The parts that follow those of the fields. Format 2 has only its JSON there. */
   static final int SHAPES = 0;
 
@@ -48,8 +51,8 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     try {
       int format = in.getInt();
       require(
-          format == FORMAT || format == FORMAT_2,
-          "a rows object has format %d, and this release reads 2 and 3",
+          format >= FORMAT_2 && format <= FORMAT_4,
+          "a rows object has format %d, and this release reads 2 to 4",
           format);
       return new RowsHeader(format, in.getInt(), in.getLong(), readInts(in), readInts(in));
     } catch (IndexOutOfBoundsException | BufferUnderflowException e) {

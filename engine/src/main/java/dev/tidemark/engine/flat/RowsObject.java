@@ -56,7 +56,8 @@ final class RowsObject implements RowTable {
       columns = new Column[keptReaders(bytes, header)];
       int marksAt = header.lastPartAt(RowsHeader.MARKS);
       idFilter = header.lastPartAt(RowsHeader.ID_FILTER);
-      marks = marksAt == idFilter ? null : new StoredMarks(bytes, marksAt, size);
+      byte[] firstId = header.format() == RowsHeader.FORMAT_4 ? ids.get(0) : null;
+      marks = marksAt == idFilter ? null : new StoredMarks(bytes, marksAt, size, firstId);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new InvalidObjectException("a rows object is malformed", e);
     }
@@ -245,7 +246,7 @@ final class RowsObject implements RowTable {
 
   @Override
   public byte[] steps(int row) {
-    return marks == null ? RowTable.super.steps(row) : marks.steps(row);
+    return marks == null ? RowTable.super.steps(row) : marks.steps(row, this::id);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.Parts;
+import dev.tidemark.engine.RepeatedSteps;
 import dev.tidemark.engine.SealedRow;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link RowsObject}, one part after another. Each part reads just its own field of each
@@ -43,14 +45,19 @@ final class RowsWriter {
   }
 
   static byte[] write(CollectionSpec spec, List<SealedRow> rows) {
+    return write(spec, rows, StoredMarks.repeatedIn(rows));
+  }
+
+  /** It has format 3 if nothing is {@code repeated}. */
+  static byte[] write(CollectionSpec spec, List<SealedRow> rows, @Nullable RepeatedSteps repeated) {
     var writer = new RowsWriter(spec, rows);
     for (int place = 0; place < spec.fields().size(); place++) {
       writer.addField(place);
     }
     writer.parts.add(writer::writeShapes);
-    writer.parts.add(out -> StoredMarks.write(out, rows));
+    writer.parts.add(out -> StoredMarks.write(out, rows, repeated));
     writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
-    return writer.finish(RowsHeader.FORMAT);
+    return writer.finish(repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
   }
 
   /** What a pipeline that writes format 2 must have written. */

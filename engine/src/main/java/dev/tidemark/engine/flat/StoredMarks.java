@@ -1,14 +1,22 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.RepeatedSteps;
 import dev.tidemark.engine.RowMark;
 import dev.tidemark.engine.SealedRow;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each row's {@link RowMark} and steps. It takes no bytes in a segment whose rows are all plain.
+ *
+ * <p>In format 4 the first row has steps that are one delete. Any other row whose steps are the
+ * same but for its id stores none.
  */
 final class StoredMarks {
   final long newestEditEpoch;
@@ -16,16 +24,27 @@ final class StoredMarks {
   private final Numbers revisions;
   private final Numbers epochs;
   private final Strings steps;
+  private final @Nullable RepeatedSteps repeated;
 
-  StoredMarks(ByteBuffer bytes, int at, int rows) {
+  /** {@code firstId} is null unless the format is 4. */
+  StoredMarks(ByteBuffer bytes, int at, int rows, byte @Nullable [] firstId) {
     newestEditEpoch = bytes.getLong(at);
     kinds = Numbers.readWithWidth(bytes, at + Long.BYTES);
     revisions = Numbers.readWithWidth(bytes, kinds.end(rows));
     epochs = Numbers.readWithWidth(bytes, revisions.end(rows));
     steps = new Strings(bytes, epochs.end(rows));
+    repeated = firstId == null ? null : RepeatedSteps.of(firstId, steps.get(0)).orElse(null);
   }
 
-  static void write(ByteBuffersDataOutput out, List<SealedRow> rows) {
+  /** What the rows can share, if they are all of steps and the first is a delete. */
+  static @Nullable RepeatedSteps repeatedIn(List<SealedRow> rows) {
+    return rows.size() > 1 && rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.STEPS)
+        ? RepeatedSteps.of(rows.getFirst().id(), rows.getFirst().steps()).orElse(null)
+        : null;
+  }
+
+  static void write(
+      ByteBuffersDataOutput out, List<SealedRow> rows, @Nullable RepeatedSteps repeated) {
     if (rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.PLAIN)) {
       return;
     }
@@ -39,7 +58,15 @@ final class StoredMarks {
     write(out, rows, mark -> mark.kind().code());
     write(out, rows, mark -> mark.revision() + 1);
     write(out, rows, RowMark::epoch);
-    Strings.write(out, rows.stream().map(SealedRow::steps).toList());
+    var steps = new ArrayList<byte[]>(rows.size());
+    for (SealedRow row : rows) {
+      boolean repeats =
+          repeated != null
+              && !steps.isEmpty()
+              && Arrays.equals(row.steps(), repeated.forId(row.id()));
+      steps.add(repeats ? new byte[0] : row.steps());
+    }
+    Strings.write(out, steps);
   }
 
   private static void write(
@@ -54,7 +81,8 @@ final class StoredMarks {
         : new RowMark(kind, revisions.getLong(row) - 1, epochs.getLong(row));
   }
 
-  byte[] steps(int row) {
-    return steps.get(row);
+  byte[] steps(int row, IntFunction<byte[]> ids) {
+    byte[] own = steps.get(row);
+    return repeated != null && own.length == 0 ? repeated.forId(ids.apply(row)) : own;
   }
 }

@@ -166,7 +166,7 @@ class SwitchesTest {
         .hasMessageContaining("has lost");
     assertThat(sim.tally.rollbacks).isZero();
     assertThat(put(SHOP, 0, 1).refusal).isNull();
-    sim.convergence.require();
+    sim.clock.run(61_000);
     assertThat(sim.log.catalog.draftsOf(SHOP)).isEmpty();
   }
 

@@ -96,7 +96,7 @@ final class CollectionEdit {
   /** Returns the change's number. */
   long save(Change change, @Nullable Boolean external) {
     long number = ++lastChange;
-    if (draft != null && (change instanceof Change.Seal || external != null || spec.opaque())) {
+    if (draft != null && (change instanceof Change.Seal || spec.opaque())) {
       trail().changed();
     }
     switch (change) {

@@ -124,8 +124,8 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   }
 
   /**
-   * The draft has got a change of its own. A pipeline's compaction or swap has seen whatever lies
-   * on top, and may have replaced it, so that can no longer be lifted off.
+   * The draft has got a change of its own. An opaque compaction or swap has seen whatever lies on
+   * top, and may have replaced it, so that can no longer be lifted off.
    */
   void changed() {
     edit.set(edit.draft().afterChange());

@@ -100,7 +100,7 @@ final class Publishes {
     if (oldest != null && conversions.hurryUntil(waiting.deadline)) {
       jobs.review(draft.compaction());
     }
-    if (now < waiting.deadline) {
+    if (now < waiting.deadline && !conversions.failsForGood()) {
       return false;
     }
     String failure = conversions.failure().orElse(null);

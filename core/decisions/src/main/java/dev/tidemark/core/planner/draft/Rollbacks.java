@@ -28,7 +28,9 @@ final class Rollbacks {
   private final Checkpoints checkpoints;
   private final Consumer<CollectionRuntime> drop;
 
-  /** Each stage, and when it goes unless its rollback is asked for again. */
+  /**
+   * Each stage, and when it goes. Until then a repeat of its call resumes, or is refused at once.
+   */
   private final Map<CollectionRuntime, Long> stages = new LinkedHashMap<>();
 
   Rollbacks(
@@ -60,17 +62,12 @@ final class Rollbacks {
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
-    try {
-      Unloaded.requireRoom(stage);
-      requireIntact(stage, rows);
-      if (Drafts.isServed(stage)) {
-        OptionalLong change = save(collection, checkpoint, rows);
-        drop.accept(stage);
-        return change;
-      }
-    } catch (TidemarkException refusal) {
+    Unloaded.requireRoom(stage);
+    requireIntact(stage, rows);
+    if (Drafts.isServed(stage)) {
+      OptionalLong change = save(collection, checkpoint, rows);
       drop.accept(stage);
-      throw refusal;
+      return change;
     }
     if (planner.now() >= waiting.deadline) {
       throw new TidemarkException(

@@ -72,10 +72,8 @@ public final class Trails {
   public void saved(CollectionRuntime collection, Call.Submit call, Map<String, Long> sources) {
     CollectionSpec source = collection.state().newestSpec();
     boolean seal = call.change() instanceof Change.Seal;
-    if (!seal
-        && !source.opaque()
-        && !(call.external() && call.change() instanceof Change.Compact)) {
-      return; // The draft's own compactions and rebuilds come to the same rows.
+    if (!seal && !source.opaque()) {
+      return; // It changes no row, as the cluster has checked even of a pipeline's.
     }
     long change = collection.state().counters().change();
     for (String name : planner.catalog().draftsOf(collection.name())) {
@@ -97,13 +95,13 @@ public final class Trails {
   }
 
   /**
-   * Gives a draft a pipeline's compaction or swap. Only an opaque copy that follows can be known to
-   * have its inputs, since the cluster compacts any other draft by itself.
+   * Gives an opaque draft a pipeline's compaction or swap. Only a copy that follows has the
+   * collection's files in their order.
    */
   private void replace(CollectionRuntime draft, Change change, long number) {
     CollectionState state = draft.state();
     Optional<Change> own =
-        state.spec().opaque() && Objects.requireNonNull(state.draft()).mirrors()
+        Objects.requireNonNull(state.draft()).mirrors()
             ? new Replacements(collectionOf(draft), state).inDraft(change)
             : Optional.empty();
     if (own.isPresent()) {

@@ -1,0 +1,50 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Row;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The steps of a conditional delete, as they would be for any other id. A delete by filter is one
+ * such line for each match, and an engine that stores them once takes a fraction of the bytes.
+ */
+public final class RepeatedSteps {
+  private final Step step;
+
+  /** What follows the id in its line. */
+  private final byte[] tail;
+
+  private RepeatedSteps(Step step, byte[] tail) {
+    this.step = step;
+    this.tail = tail;
+  }
+
+  /** Empty unless the {@link SealedRow#steps} of this id are one delete. */
+  public static Optional<RepeatedSteps> of(byte[] id, byte[] steps) {
+    List<Step> all = Step.unpack(steps, SealedRow.UNNUMBERED);
+    if (all.size() != 1 || !all.getFirst().deletes()) {
+      return Optional.empty();
+    }
+    byte[] head = headOf(id);
+    byte[] line = all.getFirst().line();
+    return Arrays.mismatch(head, line) == head.length
+        ? Optional.of(
+            new RepeatedSteps(all.getFirst(), Arrays.copyOfRange(line, head.length, line.length)))
+        : Optional.empty();
+  }
+
+  public byte[] forId(byte[] id) {
+    byte[] head = headOf(id);
+    byte[] line = Arrays.copyOf(head, head.length + tail.length);
+    System.arraycopy(tail, 0, line, head.length, tail.length);
+    return Step.pack(0, id, List.of(new Step(step.seal(), step.mark(), true, line))).steps();
+  }
+
+  /** The line of a plain delete, without its closing brace. */
+  private static byte[] headOf(byte[] id) {
+    byte[] line = Row.deleteOf(new String(id, StandardCharsets.UTF_8)).line();
+    return Arrays.copyOf(line, line.length - 1);
+  }
+}
