@@ -45,6 +45,7 @@ With each request to the store slow, replacing 64 shards took 2.5 to 4 times the
 | fixed slots | 2.5 to 4 | 99.3 s |
 | up to 256 MiB at once while loads are slow ("Bound a lane by bytes while its loads are slow") | 1.1 | 113 s |
 | try four times as many, and keep them if they run at 0.6 of the first's speed | not run | 130 s |
-| try twice as many, then four times, and keep them at 0.8 | 1.1 | 99.8 s |
+| try twice as many, then four times, keep them at 0.8, and call the rest off | 1.1 | 100.3 s |
+| **the same, but let the rest finish** | 1.1 | 99.3 s |
 
-The first column is from real processes, and the second from `ChurnTest`. Bytes were the wrong bound: on a full link every further load delays the oldest, however small it is. At 0.6 a staged lane took the link from the lane of next, because the slowdown was spread over both. A try costs half a second of a full link, so the lanes share what it finds until the slow loads have ended.
+The first column is from real processes, and the second from `ChurnTest`. Bytes were the wrong bound: on a full link every further load delays the oldest, however small it is. At 0.6 a staged lane took the link from the lane of next, because the slowdown was spread over both. Calling loads off threw their bytes away. Left to finish, a try costs one round at twice the width, and the lanes share what it finds until the slow loads have ended.

@@ -71,9 +71,8 @@ final class Lanes {
       return runningOf.containsKey(account) ? width.least : 2 * width.least;
     }
 
-    /** Returns the loads that it should not have started. */
-    List<Load> review(long nowMs) {
-      return width.review(running, !queues.isEmpty(), nowMs);
+    void review(long nowMs) {
+      width.review(running, !queues.isEmpty(), nowMs);
     }
 
     private @Nullable Resident poll() {

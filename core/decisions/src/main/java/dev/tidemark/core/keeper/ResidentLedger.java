@@ -189,7 +189,7 @@ final class ResidentLedger {
       long passedMs = nowMs - watchedAtMs;
       watchedAtMs = nowMs;
       List.copyOf(watched).forEach(resident -> watch(resident, passedMs));
-      lanes.all.forEach(lane -> lane.review(nowMs).forEach(this::cancel));
+      lanes.all.forEach(lane -> lane.review(nowMs));
     }
     startLoads();
     Resident doubtful = probes.next(nowMs);

@@ -13,8 +13,8 @@ import java.util.Set;
  * the link is the limit, more only delay the oldest ({@code ChurnTest}).
  *
  * <p>So a lane with a slow load tries twice as many. If those run about as fast as the first it
- * goes on in steps of four times, and otherwise it calls them off. No lane then tries again until
- * the slow loads have ended.
+ * goes on in steps of four times, and otherwise it steps back. No lane then tries again until the
+ * slow loads have ended.
  */
 final class Width {
   /** A load is slow, and its speed is known, once it has run for this long. */
@@ -60,8 +60,8 @@ final class Width {
     onTrial.add(load);
   }
 
-  /** Adjusts it to the loads that run, and returns those of them to call off. */
-  List<Load> review(Collection<Load> running, boolean queued, long nowMs) {
+  /** Adjusts it to the loads that run. */
+  void review(Collection<Load> running, boolean queued, long nowMs) {
     onTrial.removeIf(load -> !running.contains(load));
     OptionalDouble slow = speedOf(running, nowMs);
     if (running.isEmpty() && !queued) {
@@ -76,14 +76,11 @@ final class Width {
       onTrial.clear();
       widen();
     } else if (!onTrial.isEmpty() && isJudged(nowMs)) {
-      List<Load> tooSlow = List.copyOf(onTrial);
       onTrial.clear();
       width = proven;
       proven = least;
       link.full = true;
-      return tooSlow;
     }
-    return List.of();
   }
 
   /** On a full link, a load may get no byte at all. */

@@ -108,20 +108,18 @@ class ResidentLedgerTest {
 
     transfer(5 * Width.SLOW_MS, () -> 1_000);
     assertThat(node.loads).hasSize(Width.MOST);
-    assertThat(node.decided()).doesNotContain("cancel");
   }
 
   @Test
-  void onAFullLinkItCallsTheYoungerLoadsOffAndTheyKeepTheirPlace() {
+  void onAFullLinkItStepsBackAndTriesNoMore() {
     node.serve(version(1));
     node.assign(version(1), null, staged(9, names("L", 20)));
-    transfer(2 * Width.SLOW_MS, () -> 1_000 / node.loads.size());
-    assertThat(node.decided()).endsWith("cancel L3").doesNotContain("cancel L1");
-    IntStream.range(2, 4).forEach(n -> node.loadFailed("L" + n, false));
+    transfer(10 * Width.SLOW_MS, () -> 1_000 / node.loads.size());
+    assertThat(node.loads).hasSize(4);
 
-    transfer(60_000, () -> 1_000 / node.loads.size());
-    node.loaded("L0");
-    assertThat(node.decided()).isEqualTo("load L2");
+    node.loaded("L0", "L1", "L2", "L3");
+    transfer(10 * Width.SLOW_MS, () -> 1_000 / node.loads.size());
+    assertThat(node.loads).containsOnlyKeys("L4", "L5");
   }
 
   private void transfer(long ms, LongSupplier bytesEachTick) {
