@@ -121,7 +121,9 @@ final class LocalCollection<S> {
     keepStaged(keptStaged);
     routine = isRoutine(assignment, given.allShards());
     routed = assignment.offer() == null ? routed : assignment.offer().copies();
-    milestone |= !routine && !Objects.equals(admitted, gate.admitting());
+    ReplicaReport.Pin admitting = gate.admitting();
+    milestone |= admitting != null && admitting.version() < fresh.number();
+    milestone |= !routine && !Objects.equals(admitted, admitting);
   }
 
   /**
@@ -129,12 +131,14 @@ final class LocalCollection<S> {
    * then goes with the next seal's, and a busy collection needs a third of the reports.
    *
    * <p>An entry gets no offer until it has reported the last. One with only some shards may hear
-   * nothing of the next seal, and would serve it a heartbeat late. See {@code BarrierTest}.
+   * nothing of the next seal, and would serve it a heartbeat late. So would one that is offered a
+   * version after it has reported the next. See {@code BarrierTest}.
    */
   private boolean isRoutine(Assignment assignment, ShardSet allShards) {
     return assignment.spec() == null
         && assignment.entry()
-        && (assignment.offer() == null || assignment.offer().copies().equals(routed))
+        && (assignment.offer() == null
+            || (next == null && assignment.offer().copies().equals(routed)))
         && account.memory().supersededBytes() == 0
         && snapshots.ready().size() == assignment.slices().size()
         && routed.contains(new Copy(keeper.id, allShards));

@@ -63,6 +63,27 @@ class BarrierTest {
     assertThat(reportsOfAnOffer(version(2, "a", "b"), split)).isOne();
   }
 
+  @Test
+  void anOfferThatComesAfterTheReportOfTheNextIsReportedAtOnce() {
+    var whole = new Copy("n1", Script.BOTH);
+    Version second = version(2, "a", "b");
+    Version third = version(3, "a", "b", "c");
+    reportsOfAnOffer(second, whole);
+    node.assign(second, third);
+    node.loaded("c");
+    node.opened();
+    node.sent.clear();
+    node.offer(second, third, new Route(100, 2, List.of(whole)), slice(2), slice(3));
+    assertThat(node.sent).hasSize(1);
+  }
+
+  @Test
+  void anEntryThatHearsOfALaterCurrentAsksForItsOfferAtOnce() {
+    reportsOfAnOffer(version(2, "a", "b"), new Copy("n1", Script.BOTH));
+    node.assign(version(3, "a", "b", "c"), null);
+    assertThat(node.sent).hasSize(1);
+  }
+
   private int reportsOfAnOffer(Version next, Copy... copies) {
     node.serve(version(1, "a"));
     node.assign(version(1, "a"), next);
