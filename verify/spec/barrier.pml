@@ -5,8 +5,11 @@
  * copy 1: a move. Every version changes both shards, and any next may be abandoned. The planner
  * fails over once and expires the entry once, at any moment, even though the entry is alive.
  *
- * It asserts that the route which the entry admits at covers both shards, and that every copy of
- * that route, and of a running search's route, holds its view. An expiry excuses the routes offered
+ * Promotion waits for one copy of each shard, its leader. A route may also name the followers on
+ * trust, before they have loaded its version.
+ *
+ * It asserts that the entry's route, and a running search's, has a copy of each shard that holds
+ * its view, and that no copy which it names drops that view. An expiry excuses the routes offered
  * before it: their searches may be refused, and safety then rests on the nodes' reference counts.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
@@ -87,6 +90,7 @@ bool routeExcused, searchExcused;
 
 /* A promotion is offered as it stands. Otherwise a route waits until every shard has reported. */
 #define ROUTE (ready & AT(placed, current))
+#define TRUSTING AT(placed, current)
 bool promoted;
 
 inline forgetEntry() {
@@ -108,6 +112,10 @@ end:
                && (promoted || COVERS(ROUTE))) ->
        offered = ROUTE; offer[session] = ROUTE; promoted = false
      }
+  :: d_step { (entrySession == session && acknowledged && !offered && TRUSTING != acknowledged
+               && (promoted || COVERS(ROUTE))) ->
+       offered = TRUSTING; offer[session] = TRUSTING; promoted = false
+     }
   :: d_step { reportedRoute ->
        acknowledged = reportedRoute; pinned = reportedPin; entryKnown = true;
        offered = (offered == reportedRoute -> 0 : offered);
@@ -123,6 +131,11 @@ end:
 
 #define MINE COPY(_pid - 1)
 
+/* The routes that searches use, or will once an offer arrives, and that no expiry excuses. */
+#define COMING(s) (HEEDS(s) && (s) >= expiredAt -> offer[s] : 0)
+#define IN_USE ((routeExcused -> 0 : admitting) | (searchExcused -> 0 : searching) \
+                | COMING(0) | COMING(1) | COMING(2))
+
 /* Loads a view, if any, and reports all that the copy holds. */
 #define LOAD(view) d_step { ((held & MINE) | (view)) & ~ready -> \
                             held = held | (view); ready = ready | (held & MINE) }
@@ -135,6 +148,7 @@ end:
   :: LOAD(AT(placed, current) & MINE)
   :: LOAD(0)
   :: d_step { MAY_RETIRE && (held & MINE & ~RETAINED) ->
+       assert(!(held & MINE & ~RETAINED & IN_USE));
        held = held & (~MINE | RETAINED);
        ready = ready & held
      }
@@ -165,8 +179,8 @@ end:
   od
 }
 
-#define SERVED (COVERS(admitting) && (routeExcused || !(admitting & ~held)) \
-                && (searchExcused || !(searching & ~held)))
+#define SERVED (COVERS(admitting) && (routeExcused || COVERS(admitting & held)) \
+                && (searchExcused || !searching || COVERS(searching & held)))
 
 active proctype Monitor() {
 end:

@@ -144,8 +144,10 @@ public final class Planner {
     if (ticks) {
       tick();
       tickedAt = state.now();
-      advanceCollections();
     }
+    state.agenda().turn();
+    advanceCollections();
+    sessions.publishSingles();
     review();
     jobs.dispatch();
     allocator.consult();

@@ -40,6 +40,14 @@ public record ReplicaReport(
     List<Pin> pins,
     List<Waste> waste,
     List<SliceRows> rows) {
+  /** Whether it has the bytes of an earlier report, and no news of hidden rows. */
+  public boolean countsAs(ReplicaReport earlier) {
+    return waste.isEmpty()
+        && supersededBytes == earlier.supersededBytes
+        && patchedBytes == earlier.patchedBytes
+        && failedFrees == earlier.failedFrees;
+  }
+
   public record Pin(long route, long version) {}
 
   /** The rows of a segment that later rows hide, and about how much of its objects' length. */

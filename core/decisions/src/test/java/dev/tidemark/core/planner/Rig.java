@@ -29,7 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -44,12 +44,13 @@ final class Rig implements Planner.Io {
   final Planner planner = new Planner(log, PlannerSettings.DEFAULTS, this, 0);
   final Deque<ToPeer.Work> jobs = new ArrayDeque<>();
   boolean logStalls;
+  int reportsPerTurn = Integer.MAX_VALUE;
   boolean advisersStall;
   boolean checks = true;
   long now;
   long plannerNanos;
   private final Deque<Batch> appended = new ArrayDeque<>();
-  private final Set<FakeNode> commanded = new LinkedHashSet<>();
+  private final SequencedSet<FakeNode> commanded = new LinkedHashSet<>();
   private final Deque<Adviser.Question> questions = new ArrayDeque<>();
   private int rounds;
   private int files;
@@ -189,11 +190,11 @@ final class Rig implements Planner.Io {
       question.think();
       tell(question::conclude);
     }
-    for (FakeNode node : commanded) {
+    for (int left = Math.min(commanded.size(), reportsPerTurn); left > 0; left--) {
+      FakeNode node = commanded.removeFirst();
       FromPeer.Report report = node.report();
       tell(() -> planner.receive(node.id, report));
     }
-    commanded.clear();
     tell(() -> planner.advance(now));
     if (checks) {
       planner.checkInvariants();

@@ -14,10 +14,8 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,43 +35,27 @@ public final class Barrier {
   /** The id in a pin that stands for any route of an earlier planner. */
   private static final long UNKNOWN_ROUTE = 0;
 
-  /**
-   * What one entry may be reading. It outlasts a session, until it is reported again or expires.
-   */
-  private static final class Reader {
-    @Nullable Pin admitting;
-    @Nullable Pin offered;
-    List<Pin> pins = List.of();
+  /** A route of this planner's. Most share their {@code copies} with the one before. */
+  private record Offered(Route route, Set<Copy> copies) {}
 
-    /** The command that carried the offer, once one has. */
-    long offeredIn;
-
-    void addTo(Collection<Pin> all) {
-      all.addAll(pins);
-      if (admitting != null) {
-        all.add(admitting);
-      }
-      if (offered != null) {
-        all.add(offered);
-      }
-    }
-  }
+  /** A version that a pin keeps, on these copies or, if they are null, on all that have it. */
+  private record Kept(Version version, @Nullable Set<Copy> copies) {}
 
   private final ReplicaSet collection;
   private final RouteIds ids;
-  private final Map<ReplicaState, Reader> readers = new LinkedHashMap<>();
+  private final Readers readers = new Readers();
 
   /** This planner's routes that are retained, by id. */
-  private final Map<Long, Route> routes = new HashMap<>();
+  private final Map<Long, Offered> routes = new HashMap<>();
 
   /** When each retained version was superseded, as far as this planner knows. */
   private final Map<Long, Long> supersededAt = new HashMap<>();
 
-  private @Nullable Route latest;
+  private @Nullable Offered latest;
   private boolean latestIsOfThisPass;
 
-  /** Whether every shard had an in-sync copy when {@link #latest} was last worked out. */
-  private boolean complete;
+  /** Whether some object is held for nothing but a pin, as of the last pass. */
+  private boolean pinsHoldMemory;
 
   /** After a failover, an entry counts as pinning every version until it reports or expires. */
   public Barrier(ReplicaSet collection, RouteIds ids) {
@@ -85,23 +67,40 @@ public final class Barrier {
             .filter(version -> version.number() <= state.current().number())
             .map(version -> new Pin(UNKNOWN_ROUTE, version.number()))
             .toList();
-    collection.replicas().forEach(entry -> reader(entry).pins = all);
+    collection.replicas().forEach(entry -> readers.set(readers.of(entry), null, null, all));
   }
 
-  /** Takes in an entry's report, which is null if it holds nothing of the collection. */
+  /**
+   * Takes in an entry's report, which is null if it holds nothing of the collection. Only the last
+   * entry to leave a route calls for a pass, and at once only if memory comes free.
+   */
   public void reported(ReplicaState entry, @Nullable ReplicaReport holding) {
-    Reader reader = reader(entry);
-    reader.admitting = holding == null ? null : holding.admitting();
-    reader.pins = holding == null ? List.of() : holding.pins();
+    Readers.Reader reader = readers.of(entry);
     // An entry that was stopped right after an offer never reports admitting at it.
-    if (entry.node().applied() >= reader.offeredIn) {
-      reader.offered = null;
+    Pin offered = entry.node().applied() >= reader.offeredIn ? null : reader.offered();
+    boolean changed =
+        holding == null
+            ? readers.set(reader, null, offered, List.of())
+            : readers.set(reader, holding.admitting(), offered, holding.pins());
+    if (changed && pinsHoldMemory) {
+      collection.wake();
+    } else if (changed) {
+      collection.wakeAtNextTick();
     }
   }
 
   /** Forgets an entry's pins: it has expired, or is about to report them all in a new session. */
   public void forget(ReplicaState entry) {
-    readers.remove(entry);
+    readers.forget(entry);
+  }
+
+  /** Whether {@link #offer} may have a route for the entry. */
+  public boolean mayOffer(ReplicaState entry) {
+    Readers.Reader reader = readers.of(entry);
+    Pin has = reader.admitting();
+    return reader.offered() == null
+        && entry.isEntry()
+        && (has == null || has.route() != latest().route().id());
   }
 
   /**
@@ -112,33 +111,36 @@ public final class Barrier {
    *     new one complete
    */
   public @Nullable Route offer(ReplicaState entry, boolean evenIfIncomplete) {
-    Reader reader = reader(entry);
-    if (reader.offered != null || !entry.isEntry()) {
+    if (!mayOffer(entry)) {
       return null;
     }
-    long current = collection.state().current().number();
-    Route route = latest();
-    Pin has = reader.admitting;
+    Readers.Reader reader = readers.of(entry);
+    Offered offer = latest();
+    Route route = offer.route();
+    Pin has = reader.admitting();
     // A node that the planner cannot hear may still serve the entry, so keep a route to it.
-    boolean usable = evenIfIncomplete || complete;
-    if (has != null && has.version() >= current && (!usable || has.route() == route.id())) {
+    if (has != null
+        && has.version() >= route.version()
+        && !evenIfIncomplete
+        && !collection.isCoveredBy(ReplicaState::isInSync)) {
       return null;
     }
-    reader.offered = new Pin(route.id(), current);
-    reader.offeredIn = Long.MAX_VALUE;
-    routes.put(route.id(), route);
+    readers.offer(reader, new Pin(route.id(), route.version()));
+    routes.put(route.id(), offer);
     return route;
   }
 
   /** It is worked out once in each pass, however many entries ask. */
-  private Route latest() {
+  private Offered latest() {
     long current = collection.state().current().number();
-    if (latest == null || !latestIsOfThisPass || latest.version() != current) {
+    if (latest == null || !latestIsOfThisPass || latest.route().version() != current) {
       List<Copy> copies = collection.routable();
-      if (latest == null || latest.version() != current || !latest.copies().equals(copies)) {
-        latest = new Route(ids.next(), current, copies);
+      if (latest == null || !latest.route().copies().equals(copies)) {
+        latest = new Offered(new Route(ids.next(), current, copies), new HashSet<>(copies));
+      } else if (latest.route().version() != current) {
+        latest =
+            new Offered(new Route(ids.next(), current, latest.route().copies()), latest.copies());
       }
-      complete = collection.isCoveredBy(collection.inSync());
       latestIsOfThisPass = true;
     }
     return latest;
@@ -146,7 +148,7 @@ public final class Barrier {
 
   /** The open offer has gone out with this command. */
   public void offeredIn(ReplicaState entry, long command) {
-    reader(entry).offeredIn = command;
+    readers.of(entry).offeredIn = command;
   }
 
   /**
@@ -154,53 +156,63 @@ public final class Barrier {
    */
   public void retain(List<Waiting> staged) {
     latestIsOfThisPass = false;
-    var pins = new HashSet<Pin>();
-    readers.values().forEach(reader -> reader.addTo(pins));
-    routes.values().removeIf(route -> !pins.contains(new Pin(route.id(), route.version())));
-    for (ReplicaState replica : collection.replicas()) {
-      hold(replica, pins, staged);
+    Set<Pin> pins = readers.pinned();
+    routes
+        .values()
+        .removeIf(each -> !pins.contains(new Pin(each.route().id(), each.route().version())));
+    CollectionState state = collection.state();
+    var kept = new ArrayList<Kept>(pins.size());
+    pinsHoldMemory = !state.placement().leaving().isEmpty();
+    for (Pin pin : pins) {
+      Version version = state.retained(pin.version()).orElse(null);
+      if (version != null) {
+        Offered route = routes.get(pin.route());
+        kept.add(new Kept(version, route == null ? null : route.copies()));
+        pinsHoldMemory = pinsHoldMemory || !version.piecesNotIn(state.current()).isEmpty();
+      }
     }
-    if (!collection.state().superseded().isEmpty()) {
-      retire(pins);
+    for (ReplicaState replica : collection.replicas()) {
+      hold(replica, kept, staged);
+    }
+    if (!state.superseded().isEmpty()) {
+      retire(kept);
     }
   }
 
   /** Takes the new references before it drops the old. */
-  private void hold(ReplicaState replica, Set<Pin> pins, List<Waiting> staged) {
+  private void hold(ReplicaState replica, List<Kept> pinned, List<Waiting> staged) {
     HeldObjects held = replica.held();
-    var kept = new ArrayList<HeldObjects.Slice>();
+    var kept = new ArrayList<HeldObjects.Slice>(4);
     for (Copy copy : replica.active()) {
       kept.addAll(replica.hold(copy));
     }
-    staged.forEach(change -> held.stage(change, replica.activeShards()));
+    for (Waiting change : staged) {
+      held.stage(change, replica.activeShards());
+    }
     // An older slice is kept, but never loaded again: a node that has lost it refuses instead.
-    var older = new HashSet<ShardSet>();
     for (HeldObjects.Slice slice : held.slices()) {
-      if (!kept.contains(slice) && older.add(slice.id().shards())) {
-        keepPinned(replica, slice.id().shards(), pins, kept);
+      if (!kept.contains(slice) && isPinned(replica, slice, pinned)) {
+        kept.add(slice);
+        pinsHoldMemory |= !replica.activeShards().containsAll(slice.id().shards());
       }
     }
     held.keepOnly(kept, staged);
   }
 
-  private void keepPinned(
-      ReplicaState replica, ShardSet shards, Set<Pin> pins, List<HeldObjects.Slice> kept) {
-    var copy = new Copy(replica.node().id(), shards);
-    for (Pin pin : pins) {
-      Route route = routes.get(pin.route());
-      if (route == null || route.copies().contains(copy)) {
-        collection
-            .state()
-            .retained(pin.version())
-            .map(version -> replica.held().find(version, shards))
-            .ifPresent(kept::add);
+  private static boolean isPinned(ReplicaState replica, HeldObjects.Slice slice, List<Kept> all) {
+    for (Kept each : all) {
+      if (slice.isOf(each.version())
+          && (each.copies() == null
+              || each.copies().contains(new Copy(replica.node().id(), slice.id().shards())))) {
+        return true;
       }
     }
+    return false;
   }
 
-  private void retire(Set<Pin> pins) {
+  private void retire(List<Kept> kept) {
     var pinned = new HashSet<Long>();
-    pins.forEach(pin -> pinned.add(pin.version()));
+    kept.forEach(each -> pinned.add(each.version().number()));
     var unused = new ArrayList<Long>();
     for (Version version : collection.state().superseded()) {
       if (pinned.contains(version.number())) {
@@ -215,26 +227,22 @@ public final class Barrier {
     }
   }
 
-  private Reader reader(ReplicaState entry) {
-    return readers.computeIfAbsent(entry, _ -> new Reader());
-  }
-
   /** Every route that an entry may be using. */
   public List<Pin> pinsOf(ReplicaState entry) {
-    var pins = new ArrayList<Pin>();
-    Optional.ofNullable(readers.get(entry)).ifPresent(reader -> reader.addTo(pins));
-    return pins;
+    Readers.Reader reader = readers.find(entry);
+    return reader == null ? List.of() : reader.all();
   }
 
   /** The route that an entry has acknowledged, if it is one of this planner's. */
   public Optional<Route> admittedBy(ReplicaState entry) {
-    return Optional.ofNullable(readers.get(entry))
-        .map(reader -> reader.admitting)
-        .map(pin -> routes.get(pin.route()));
+    return Optional.ofNullable(readers.find(entry))
+        .map(Readers.Reader::admitting)
+        .map(pin -> routes.get(pin.route()))
+        .map(Offered::route);
   }
 
   public boolean hasOpenOffer(ReplicaState entry) {
-    return Optional.ofNullable(readers.get(entry)).map(reader -> reader.offered).isPresent();
+    return Optional.ofNullable(readers.find(entry)).map(Readers.Reader::offered).isPresent();
   }
 
   /** For how long a retained version has been superseded. */
@@ -253,6 +261,9 @@ public final class Barrier {
           "an active copy holds current and next");
     }
     Invariant.check(
-        collection.replicas().containsAll(readers.keySet()), "only replicas pin versions");
+        collection.replicas().containsAll(readers.entries()), "only replicas pin versions");
+    var pins = new HashSet<Pin>();
+    readers.entries().forEach(entry -> pins.addAll(pinsOf(entry)));
+    Invariant.check(pins.equals(readers.pinned()), "exactly the entries' routes are counted");
   }
 }

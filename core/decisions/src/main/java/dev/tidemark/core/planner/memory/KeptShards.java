@@ -17,7 +17,7 @@ record KeptShards(ReplicaSet collection, ShardSet covered) {
 
   static KeptShards of(ReplicaSet collection) {
     ShardSet covered = ShardSet.EMPTY;
-    for (Copy copy : collection.placement().asked(collection.state().spec().copies())) {
+    for (Copy copy : collection.asked()) {
       ReplicaState replica = collection.of(copy);
       if (!replica.active().isEmpty() || replica.node().presence() == NodeState.Presence.UNHEARD) {
         covered = covered.union(copy.shards());

@@ -45,8 +45,10 @@ public final class ReplicaAdmission {
   public boolean admit(Runnable giveWay) {
     List<Copy> placed = collection.placement().following();
     for (ReplicaState replica : collection.replicas()) {
-      if (!placed.containsAll(replica.active())) {
-        replica.setActive(replica.active().stream().filter(placed::contains).toList());
+      for (Copy copy : replica.active()) {
+        if (!replica.follows(copy)) {
+          replica.setActive(replica.active().stream().filter(replica::follows).toList());
+        }
       }
       if (isInTheWay(replica)) {
         replica.setActive(List.of());

@@ -294,9 +294,17 @@ public final class Reservations {
   @SuppressWarnings("ReferenceEquality") // A backlog merge puts another change under the number.
   public boolean isReserved(Waiting change) {
     return tickets.get(change.number()) instanceof Reserved reserved
-        // An edition keeps its room while its lost indexes are replaced, or each would start its
-        // load afresh.
-        && (reserved.change() == change || change == collection.state().opening());
+        && (reserved.change() == change || isMended(reserved.change(), change));
+  }
+
+  /**
+   * A seal keeps its room while its lost indexes are replaced. Each would otherwise start its whole
+   * load afresh (DraftsTest, seed 107).
+   */
+  private static boolean isMended(Waiting before, Waiting now) {
+    return !before.added().isEmpty()
+        && !now.added().isEmpty()
+        && before.added().getFirst().id() == now.added().getFirst().id();
   }
 
   /** The lost index whose room a swap was given, if it was. */

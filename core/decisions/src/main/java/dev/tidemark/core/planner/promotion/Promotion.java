@@ -88,6 +88,7 @@ public final class Promotion {
         || (collection.state().opening() == null && collection.state().awaitsDefinition())) {
       collection.record(new CatalogRecord.NextChosen(collection.name(), step));
       chosenAt = collection.now();
+      collection.wakeAtNextTick(); // A next that changes no view brings no report.
     }
   }
 
@@ -107,8 +108,8 @@ public final class Promotion {
     }
     BiPredicate<ReplicaState, Copy> isReady =
         (replica, copy) -> replica.canServe(next.version(), copy);
-    List<Copy> ready = collection.active(isReady);
-    if (!collection.isCoveredBy(ready)) {
+    List<Copy> copies = collection.active(isReady);
+    if (!collection.isCoveredBy(copies)) {
       awaitFollowers();
       return;
     }
@@ -127,12 +128,36 @@ public final class Promotion {
         served.accept(collection.waitedMs(change));
       }
     }
-    collection.record(new CatalogRecord.Promoted(collection.name(), leaders.handedTo(ready)));
+    collection.record(new CatalogRecord.Promoted(collection.name(), leaders.handedTo(copies)));
     promotedAt = now;
     awaitFollowers();
     if (!marks.isEmpty()) {
       marks.keySet().retainAll(collection.waitingNumbers());
     }
+  }
+
+  /** Whether a replica's report may be the one that lets next become current. */
+  public boolean isCompletedBy(ReplicaState reporter) {
+    Step next = collection.state().next();
+    if (next == null) {
+      return false;
+    }
+    BiPredicate<ReplicaState, Copy> isReady =
+        (replica, copy) -> replica.canServe(next.version(), copy);
+    return !reporter.shardsWhere(isReady).isEmpty() && collection.isCoveredBy(isReady);
+  }
+
+  /** Whether the changes that a replica has just loaded may let another next be chosen. */
+  public boolean isUnblockedBy(ReplicaReport report) {
+    if (collection.state().next() == null) {
+      for (Waiting change : reservations.staged()) {
+        if (report.stagedReady().contains(change.number())
+            && (change instanceof Waiting.Seal || isResident(change))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** A follower that never reports must leave the route when its time is up. */
@@ -178,7 +203,7 @@ public final class Promotion {
   }
 
   private boolean isCovered(Waiting change) {
-    return collection.isCoveredBy(collection.active((replica, _) -> replica.hasResident(change)));
+    return collection.isCoveredBy((replica, _) -> replica.hasResident(change));
   }
 
   /**
@@ -192,15 +217,20 @@ public final class Promotion {
     long since =
         marks.get(change.number()) instanceof Covered covered ? covered.since() : collection.now();
     marks.put(change.number(), new Covered(since));
-    boolean awaits =
-        collection.now() < since + STAGING_PATIENCE_MS
-            && !collection
-                .active((replica, copy) -> !replica.hasResident(change) && keepsUp(replica, copy))
-                .isEmpty();
+    boolean awaits = collection.now() < since + STAGING_PATIENCE_MS && isAwaitedOnSomeCopy(change);
     if (awaits) {
       collection.wakeAtNextTick();
     }
     return !awaits;
+  }
+
+  private boolean isAwaitedOnSomeCopy(Waiting change) {
+    for (ReplicaState replica : collection.replicas()) {
+      if (!replica.hasResident(change) && !replica.shardsWhere(this::keepsUp).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** When the version that is being loaded, or else current, came to be. */

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.promotion;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
@@ -18,8 +19,7 @@ record ShardLeaders(ReplicaSet collection) {
 
   /** Between versions, replaces the leaders that cannot serve current. */
   void review() {
-    List<Copy> inSync = collection.inSync();
-    if (areAmong(inSync)) {
+    if (areInSync()) {
       return;
     }
     // After a failover the leaders may simply not have reported yet.
@@ -30,7 +30,7 @@ record ShardLeaders(ReplicaSet collection) {
     if (early) {
       collection.wakeAtNextTick();
     } else {
-      List<Copy> leaders = handedTo(inSync);
+      List<Copy> leaders = handedTo(collection.inSync());
       if (leaders != null) {
         Placement old = collection.placement();
         collection.record(
@@ -41,8 +41,13 @@ record ShardLeaders(ReplicaSet collection) {
     }
   }
 
-  private boolean areAmong(List<Copy> copies) {
-    return ledBy(copies).equals(collection.allShards());
+  private boolean areInSync() {
+    ShardSet led = ShardSet.EMPTY;
+    for (Copy leader : collection.placement().leaders()) {
+      ShardSet inSync = collection.of(leader).shardsWhere(ReplicaState::isInSync);
+      led = led.union(inSync.intersection(leader.shards()));
+    }
+    return led.equals(collection.allShards());
   }
 
   /** The shards whose leader is one of {@code copies}. */

@@ -17,6 +17,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -88,12 +89,34 @@ public record CollectionRuntime(
     hold();
   }
 
-  /** Takes in a node's report, which is null if it holds nothing of the collection. */
+  /**
+   * Takes in a node's report, which is null if it holds nothing of the collection.
+   *
+   * <p>A pass looks at every replica, and a hot collection has a hundred. With a pass for each
+   * report, its seals cost the square of that (StepCostTest). So a report calls for one at once
+   * only if it may let something happen, and at the next tick if it only changes what is counted.
+   */
   public void reported(ReplicaState replica, @Nullable ReplicaReport holding) {
+    ReplicaReport last = replica.report();
+    ShardSet routable = replica.shardsWhere(ReplicaState::isRoutable);
     replica.reported(holding);
     barrier.reported(replica, holding);
     if (holding != null) {
       compaction.reported(holding.waste());
+    }
+    if (replicas.isAwake()) {
+      return;
+    }
+    if (last == null
+        || holding == null
+        || !(last.troubles().isEmpty() && holding.troubles().isEmpty())
+        || !replica.isEntry()
+        || !routable.equals(replica.shardsWhere(ReplicaState::isRoutable))
+        || promotion.isCompletedBy(replica)
+        || (!holding.stagedReady().isEmpty() && promotion.isUnblockedBy(holding))) {
+      replicas.wake();
+    } else if (!holding.countsAs(last) || !replicas.placement().moving().isEmpty()) {
+      replicas.wakeAtNextTick();
     }
   }
 

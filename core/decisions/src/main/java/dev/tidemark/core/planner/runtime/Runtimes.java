@@ -24,7 +24,7 @@ public final class Runtimes {
   /** Each collection is visited this often with no event, unless there are very many. */
   private static final int TICKS_PER_ROUND = 10;
 
-  private static final int MAX_VISITS_PER_TICK = 100;
+  private static final int MAX_VISITS_PER_TICK = 20;
 
   private final PlannerState planner;
   private final Ledgers ledgers;
@@ -91,7 +91,7 @@ public final class Runtimes {
     }
     int visits = Math.min(MAX_VISITS_PER_TICK, Math.ceilDiv(byName.size() + 1, TICKS_PER_ROUND));
     for (; visits > 0 && !unvisited.isEmpty(); visits--) {
-      unvisited.removeFirst().wake();
+      unvisited.removeFirst().wakeAtNextTick();
     }
 
     ledgers.tick();

@@ -8,6 +8,7 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.HeldObjects;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
@@ -43,6 +44,9 @@ public final class Sessions {
 
   /** The sessions that have something to be told. */
   private final Set<NodeSession> touched = new LinkedHashSet<>();
+
+  /** The replicas that may need a message, although their collection needs no pass. */
+  private final List<ReplicaState> singles = new ArrayList<>();
 
   private final List<NodeSession> begun = new ArrayList<>();
   private long lastSession;
@@ -145,9 +149,14 @@ public final class Sessions {
                       .ifPresent(replica -> runtime.reported(replica, null)));
     }
     for (ReplicaReport holding : report.holdings()) {
-      runtimes
-          .find(holding.collection())
-          .ifPresent(runtime -> runtime.reported(runtime.replicas().on(node), holding));
+      CollectionRuntime runtime = runtimes.find(holding.collection()).orElse(null);
+      if (runtime != null) {
+        ReplicaState replica = runtime.replicas().on(node);
+        runtime.reported(replica, holding);
+        if (!runtime.replicas().isAwake() && runtime.barrier().mayOffer(replica)) {
+          singles.add(replica);
+        }
+      }
     }
     if (first) {
       node.replicas().forEach(ReplicaState::inherit);
@@ -187,19 +196,35 @@ public final class Sessions {
     rules.note(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : List.copyOf(runtime.replicas().replicas())) {
-      NodeSession session = replica.node().isLive() ? sessions.get(replica.node()) : null;
-      if (!replica.isPlaced()
-          && replica.report() == null
-          && runtime.barrier().pinsOf(replica).isEmpty()
-          && (session == null || !session.told.containsKey(replica))) {
-        runtime.forget(replica); // Only now has the node said that all is freed.
-      } else if (session != null && session.waiting.containsKey(replica)) {
-        session.waiting.put(replica, true);
-      } else if (session != null && replica.isPlaced()) {
-        assign(session, runtime, replica);
-      } else if (session != null && session.told.containsKey(replica)) {
-        release(session, runtime, replica);
+      publish(runtime, replica);
+    }
+  }
+
+  /** To be called in every turn, once no collection is due. */
+  public void publishSingles() {
+    for (ReplicaState replica : singles) {
+      ReplicaSet collection = replica.collection();
+      if (!collection.isDropped()
+          && collection.find(replica.node().id()).equals(Optional.of(replica))) {
+        publish(runtimes.of(replica), replica);
       }
+    }
+    singles.clear();
+  }
+
+  private void publish(CollectionRuntime runtime, ReplicaState replica) {
+    NodeSession session = replica.node().isLive() ? sessions.get(replica.node()) : null;
+    if (!replica.isPlaced()
+        && replica.report() == null
+        && runtime.barrier().pinsOf(replica).isEmpty()
+        && (session == null || !session.told.containsKey(replica))) {
+      runtime.forget(replica); // Only now has the node said that all is freed.
+    } else if (session != null && session.waiting.containsKey(replica)) {
+      session.waiting.put(replica, true);
+    } else if (session != null && replica.isPlaced()) {
+      assign(session, runtime, replica);
+    } else if (session != null && session.told.containsKey(replica)) {
+      release(session, runtime, replica);
     }
   }
 
@@ -246,7 +271,11 @@ public final class Sessions {
         .whenCommitted(
             () -> {
               if (Objects.equals(session.waiting.remove(replica), true)) {
-                replica.collection().wake();
+                if (replica.isPlaced()) {
+                  singles.add(replica);
+                } else {
+                  replica.collection().wake();
+                }
               }
               if (session.equals(sessions.get(session.node))) {
                 queue.run();

@@ -29,9 +29,30 @@ public final class HeldObjects {
     private final Version version;
     private long askedIn = Long.MAX_VALUE;
 
+    /** The last two versions that it was found to be of, which are mostly current and next. */
+    private long seenIn;
+
+    private long seenBefore;
+
     private Slice(Version version, ShardSet shards) {
       this.id = SliceId.of(version, shards);
       this.version = version;
+      seenIn = version.number();
+      seenBefore = seenIn;
+    }
+
+    /** Whether it is exactly what a version has for its shards. */
+    public boolean isOf(Version other) {
+      long number = other.number();
+      if (number == seenIn || number == seenBefore) {
+        return true;
+      }
+      if (number < id.viewVersion() || !id.isOf(other)) {
+        return false;
+      }
+      seenBefore = seenIn;
+      seenIn = number;
+      return true;
     }
 
     public SliceId id() {
@@ -70,7 +91,12 @@ public final class HeldObjects {
   public record Stage(Waiting change, ShardSet shards, List<StoredObject> objects) {
     /** A seal that is in the log reaches the node with its version, and takes no time to load. */
     boolean needsLoading() {
-      return !objects.stream().allMatch(StoredObject::inLog);
+      for (StoredObject object : objects) {
+        if (!object.inLog()) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -112,9 +138,14 @@ public final class HeldObjects {
 
   /** Those that the node is told to load. */
   public List<Stage> stages() {
-    return stages.isEmpty()
-        ? List.of()
-        : stages.values().stream().filter(Stage::needsLoading).toList();
+    List<Stage> loading = List.of();
+    for (Stage stage : stages.values()) {
+      if (stage.needsLoading()) {
+        loading = loading.isEmpty() ? new ArrayList<>() : loading;
+        loading.add(stage);
+      }
+    }
+    return loading;
   }
 
   /** The stage of a change, if these shards need any of it and it has room. */
@@ -123,13 +154,9 @@ public final class HeldObjects {
   }
 
   public @Nullable Slice find(Version version, ShardSet shards) {
-    for (Slice slice : slices) {
-      if (slice.version.number() == version.number() && slice.id.shards().equals(shards)) {
-        return slice;
-      }
-    }
-    for (Slice slice : slices) {
-      if (slice.id.shards().equals(shards) && slice.id.isOf(version)) {
+    for (int at = slices.size() - 1; at >= 0; at--) {
+      Slice slice = slices.get(at);
+      if (slice.id.shards().equals(shards) && slice.isOf(version)) {
         return slice;
       }
     }

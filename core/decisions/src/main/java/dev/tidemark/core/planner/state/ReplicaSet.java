@@ -30,7 +30,13 @@ public final class ReplicaSet {
   private ShardSet allShards;
   private CollectionState state;
   private @Nullable Backlog backlog;
+  private @Nullable List<Copy> asked;
   private boolean dropped;
+
+  /** Whether the {@link Agenda} has it for this turn, and for the next tick. */
+  boolean awake;
+
+  boolean awakeAtNextTick;
   private long touchedAt;
 
   /**
@@ -54,7 +60,12 @@ public final class ReplicaSet {
     dropped = record instanceof CatalogRecord.Dropped;
     int shards = state.spec().shards();
     long lastChange = state.counters().change();
+    CollectionState before = state;
     state = planner.catalog().collection(name()).orElse(state);
+    if (!before.placement().hasCopiesOf(placement())
+        || before.spec().copies() != state.spec().copies()) {
+      asked = null;
+    }
     if (shards != state.spec().shards()) {
       allShards = state.spec().allShards();
       replicas
@@ -117,6 +128,14 @@ public final class ReplicaSet {
     return state.placement();
   }
 
+  /** See {@link Placement#asked}. */
+  public List<Copy> asked() {
+    if (asked == null) {
+      asked = placement().asked(state.spec().copies());
+    }
+    return asked;
+  }
+
   public Backlog backlog() {
     if (backlog == null) {
       backlog = Backlog.of(state);
@@ -170,6 +189,11 @@ public final class ReplicaSet {
     return planner.now();
   }
 
+  /** Whether a pass is due in this turn. */
+  public boolean isAwake() {
+    return awake;
+  }
+
   public void wake() {
     planner.agenda().add(this);
   }
@@ -209,7 +233,7 @@ public final class ReplicaSet {
 
   /** The in-sync set: the active copies that can serve current. */
   public List<Copy> inSync() {
-    return active((replica, copy) -> replica.canServe(state.current(), copy));
+    return active(ReplicaState::isInSync);
   }
 
   /** The in-sync set, and the followers that are about to join it. */
@@ -237,6 +261,20 @@ public final class ReplicaSet {
   /** The shards that none of {@code copies} has. */
   public ShardSet missingFrom(List<Copy> copies) {
     return allShards.minus(Copy.shardsOf(copies));
+  }
+
+  /** Whether the active copies that pass {@code test} have every shard. It stops once they do. */
+  public boolean isCoveredBy(BiPredicate<ReplicaState, Copy> test) {
+    ShardSet missing = allShards;
+    for (ReplicaState replica : replicas.values()) {
+      if (replica.activeShards().intersects(missing)) {
+        missing = missing.minus(replica.shardsWhere(test));
+        if (missing.isEmpty()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public boolean isCoveredBy(List<Copy> copies) {

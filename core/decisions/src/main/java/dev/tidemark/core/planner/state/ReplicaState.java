@@ -11,6 +11,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ public final class ReplicaState {
               placement,
               copies,
               served,
-              shardsAmong(placement.asked(copies)),
+              shardsAmong(collection.asked()),
               served.union(shardsAmong(placement.moving())),
               !shardsAmong(placement.leaving()).isEmpty());
     }
@@ -105,6 +106,11 @@ public final class ReplicaState {
   /** The shards that it is meant to keep, and the ones that are moving away. */
   public ShardSet placedShards() {
     return role().placed();
+  }
+
+  /** Whether one of its own copies is among those that follow current and next. */
+  public boolean follows(Copy copy) {
+    return copy.shards().equals(servedShards()) || collection.placement().moving().contains(copy);
   }
 
   public boolean isEntry() {
@@ -136,7 +142,6 @@ public final class ReplicaState {
       stalledSince = wasStalled || now - lastStalledAt < SPELL_MS ? stalledSince : now;
       lastStalledAt = now;
     }
-    collection.wake();
   }
 
   /**
@@ -167,6 +172,7 @@ public final class ReplicaState {
   void forgetSession() {
     reported(null);
     holdNothing();
+    collection.wake();
   }
 
   public @Nullable ReplicaReport report() {
@@ -210,17 +216,30 @@ public final class ReplicaState {
 
   private boolean hasCurrent(List<Copy> copies) {
     for (Copy copy : copies) {
-      if (!canServe(collection.state().current(), copy)) {
+      if (!isInSync(copy)) {
         return false;
       }
     }
     return true;
   }
 
+  public boolean isInSync(Copy copy) {
+    return canServe(collection.state().current(), copy);
+  }
+
   /** Whether searches of current should try a copy: it is in sync, or about to be. */
   public boolean isRoutable(Copy copy) {
-    return canServe(collection.state().current(), copy)
-        || (collection.now() < expectedUntil && expected.contains(copy) && troubles().isEmpty());
+    return (collection.now() < expectedUntil && expected.contains(copy) && troubles().isEmpty())
+        || isInSync(copy);
+  }
+
+  /** The shards of those of its active copies that pass {@code test}. */
+  public ShardSet shardsWhere(BiPredicate<ReplicaState, Copy> test) {
+    ShardSet shards = ShardSet.EMPTY;
+    for (Copy copy : active) {
+      shards = test.test(this, copy) ? shards.union(copy.shards()) : shards;
+    }
+    return shards;
   }
 
   /** Whether it has loaded all that it needs of a staged change. */

@@ -8,6 +8,7 @@ import dev.tidemark.core.planner.status.Findings.Weight;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.ReplicaReport.Pin;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait.Cause;
 
 /** The waits that concern the barrier: pins, routes and frees. */
@@ -15,6 +16,9 @@ record BarrierWaits(CollectionRuntime runtime, Sessions sessions, Findings findi
   void add() {
     runtime.replicas().replicas().forEach(this::pins);
     runtime.replicas().replicas().forEach(this::frees);
+    if (findings.state() == State.SETTLED && !runtime.state().superseded().isEmpty()) {
+      findings.add(Weight.PASSING, Cause.FREEING, "older versions are being let go", "nothing");
+    }
   }
 
   private void pins(ReplicaState entry) {

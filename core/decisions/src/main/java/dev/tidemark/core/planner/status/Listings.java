@@ -104,7 +104,7 @@ public final class Listings {
   public void advance() {
 
     if (pass == null && (!askers.isEmpty() || dropped > MAX_DROPPED)) {
-      planner.agenda().forEachDue(due -> runtimes.find(due.name()).ifPresent(stale::add));
+      planner.agenda().forEach(due -> runtimes.find(due.name()).ifPresent(stale::add));
       pass = new Pass(askers, stale.iterator());
       askers = new ArrayList<>();
       stale = new LinkedHashSet<>();
