@@ -1,0 +1,185 @@
+/*
+ * Why a version can always turn: the argument of docs/memory.md.
+ *
+ * Two nodes hold the same shards. Sizes are in units, of which a node has BUDGET, and a segment has
+ * up to SLOT. Writers, operators, optional claims and readers do whatever they may, for as long as
+ * they like, and then stop. The planner and the nodes take their steps in any order.
+ *
+ * It asserts that no node passes its budget, and that no waiting replacement is overtaken without
+ * end. When no step is left, it asserts that every acknowledged write is served, every replacement
+ * has passed, all waste and superseded data is freed, and a delete would still be taken.
+ *
+ * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
+ */
+
+#define BUDGET 8
+#define SLOT   2
+#define LANES  3
+
+/* Nothing stays in the slot. */
+#ifdef WITHOUT_SLOT
+#define DELETES BUDGET
+#else
+#define DELETES (BUDGET - SLOT)
+#endif
+
+/* Rows stop short of the line that deletes may reach. */
+#ifdef WITHOUT_SECOND_LINE
+#define ROWS DELETES
+#else
+#define ROWS (DELETES - 1)
+#endif
+
+/* A write is acknowledged only with its room in hand. */
+#ifdef WITHOUT_ROOM_IN_HAND
+#define MAY_SAVE(line) (KEPT < BUDGET + 1)
+#else
+#define MAY_SAVE(line) (KEPT < line)
+#endif
+
+/* A rewrite that grows stops where rows do. */
+#ifdef WITHOUT_LINE_FOR_GROWTH
+#define MAY_GROW true
+#else
+#define MAY_GROW (KEPT < ROWS)
+#endif
+
+/* Workers keep each step's outputs within the slot. */
+#ifdef WITHOUT_SMALL_STEPS
+#define LARGEST (SLOT + 2)
+#else
+#define LARGEST SLOT
+#endif
+
+/* An optional claim is evicted once kept claims want its room. */
+#ifdef WITHOUT_EVICTION
+#define EVICTS(n) false
+#else
+#define EVICTS(n) (optional[n] > 0 && KEPT + optional[n] > ROWS)
+#endif
+
+/* A pinned version goes to disk, so the barrier frees its memory however long it is read. */
+#ifdef WITHOUT_PINS_ON_DISK
+#define FREES(n) (superseded[n] > 0 && !pinned)
+#else
+#define FREES(n) (superseded[n] > 0)
+#endif
+
+/* A replacement leaves room for the oldest one that waits. */
+#ifdef WITHOUT_OLDEST_FIRST
+#define LEAVES(l) 0
+#else
+#define LEAVES(l) (oldest == l -> 0 : output[oldest])
+#endif
+
+byte live, waste;               /* what current comes to */
+byte taken;                     /* how much of that the replacements have as inputs */
+byte rows, deletes;             /* saved, and not yet served */
+byte growth;                    /* what reserved rewrites will add */
+byte optional[2], superseded[2], staged[2];
+bool pinned, stopped;
+
+/* The replacements. One that cleans drops a unit of waste; one that grows adds a unit of rows. */
+mtype = { none, same, cleans, grows };
+mtype kind[LANES] = none;
+byte output[LANES];
+byte reserved[LANES];           /* on which nodes, as a mask */
+byte oldest = LANES;            /* of those that wait, or LANES */
+byte overtaken;
+
+#define KEPT     (live + waste + rows + deletes + growth)
+#define HELD(n)  (live + waste + optional[n] + superseded[n] + staged[n])
+#define FITS(size) (HELD(0) + size <= BUDGET && HELD(1) + size <= BUDGET)
+#define INPUT(l) (kind[l] == cleans -> output[l] + 1 : (kind[l] == grows -> output[l] - 1 : output[l]))
+#define WAITS(l) (kind[l] != none && reserved[l] != 3)
+#define CLEANING ((kind[0] == cleans) + (kind[1] == cleans) + (kind[2] == cleans))
+
+inline nextOldest() {
+  overtaken = 0;
+  oldest = (WAITS(0) -> 0 : (WAITS(1) -> 1 : (WAITS(2) -> 2 : LANES)))
+}
+
+inline build(l, what, size) {
+  kind[l] = what; output[l] = size; taken = taken + INPUT(l);
+  oldest = (oldest == LANES -> l : oldest)
+}
+
+inline reserve(l, mask) {
+  staged[0] = staged[0] + (mask & 1) * output[l];
+  staged[1] = staged[1] + (mask >> 1) * output[l];
+  growth = growth + (kind[l] == grows && reserved[l] == 0);
+  reserved[l] = reserved[l] | mask;
+  if
+  :: reserved[l] == 3 && oldest == l -> nextOldest()
+  :: reserved[l] == 3 && oldest != l && !FITS(output[oldest] - output[l]) -> overtaken++; assert(overtaken < 3)
+  :: else
+  fi
+}
+
+inline finish(l) {
+  taken = taken - INPUT(l); kind[l] = none; output[l] = 0; reserved[l] = 0
+}
+
+inline promote(l) {
+  staged[0] = staged[0] - output[l]; superseded[0] = superseded[0] + INPUT(l);
+  staged[1] = staged[1] - output[l]; superseded[1] = superseded[1] + INPUT(l);
+  live = live + (kind[l] == grows); growth = growth - (kind[l] == grows);
+  waste = waste - (kind[l] == cleans);
+  finish(l)
+}
+
+#define FREE(l)     (kind[l] == none)
+#define UNTAKEN     (live + waste - taken)
+#define ASKS(l)     (kind[l] != none && reserved[l] == 0 && (kind[l] != grows || MAY_GROW))
+
+/* A change is reserved on all its nodes or on none. */
+#ifdef WITHOUT_ALL_OR_NONE
+#define RESERVES(l) \
+  :: d_step { WAITS(l) && !(reserved[l] & 1) && (reserved[l] || ASKS(l)) && HELD(0) + output[l] <= BUDGET -> \
+       staged[0] = staged[0] + output[l]; growth = growth + (kind[l] == grows && reserved[l] == 0); reserved[l] = reserved[l] | 1 } \
+  :: d_step { WAITS(l) && !(reserved[l] & 2) && (reserved[l] || ASKS(l)) && HELD(1) + output[l] <= BUDGET -> \
+       staged[1] = staged[1] + output[l]; growth = growth + (kind[l] == grows && reserved[l] == 0); reserved[l] = reserved[l] | 2 }
+#else
+#define RESERVES(l) \
+  :: d_step { ASKS(l) && FITS(output[l] + LEAVES(l)) -> reserve(l, 3) }
+#endif
+
+#define LANE(l) \
+  :: d_step { !stopped && FREE(l) && UNTAKEN >= 1 -> build(l, same, 1) } \
+  :: d_step { !stopped && FREE(l) && UNTAKEN >= LARGEST -> build(l, same, LARGEST) } \
+  :: d_step { !stopped && FREE(l) && UNTAKEN >= SLOT - 1 -> build(l, grows, SLOT) } \
+  :: d_step { FREE(l) && waste > CLEANING && UNTAKEN >= 1 -> build(l, cleans, (UNTAKEN >= SLOT -> SLOT - 1 : 0)) } \
+  RESERVES(l) \
+  :: d_step { kind[l] == grows && reserved[l] == 0 && !MAY_GROW -> finish(l); if :: oldest == l -> nextOldest() :: else fi } \
+  :: d_step { reserved[l] == 3 -> promote(l) }
+
+#define NODE(n) \
+  :: d_step { !stopped && optional[n] == 0 && KEPT + 3 <= ROWS && HELD(n) + 3 <= BUDGET -> optional[n] = 3 } \
+  :: d_step { EVICTS(n) -> superseded[n] = superseded[n] + optional[n]; optional[n] = 0 } \
+  :: d_step { FREES(n) -> superseded[n] = 0 }
+
+active proctype cell() {
+  do
+  :: d_step { !stopped && MAY_SAVE(ROWS) -> rows++ }
+  :: d_step { !stopped && live > deletes && MAY_SAVE(DELETES) -> deletes++ }
+  :: d_step { !stopped && !pinned -> pinned = true }
+  :: d_step { !stopped -> stopped = true }
+  :: d_step { rows > 0 && FITS(1) -> rows--; live++ }
+  /* A delete takes a unit, and makes waste of itself and of its row. */
+  :: d_step { deletes > 0 && FITS(1) -> deletes--; live--; waste = waste + 2 }
+  NODE(0)
+  NODE(1)
+  LANE(0)
+  LANE(1)
+  LANE(2)
+  :: else -> break
+  od;
+  assert(rows + deletes == 0);
+  assert(FREE(0) && FREE(1) && FREE(2));
+  assert(waste + superseded[0] + superseded[1] == 0);
+  assert(KEPT < DELETES)
+}
+
+active proctype budgets() {
+  end: atomic { HELD(0) > BUDGET || HELD(1) > BUDGET -> assert(false) }
+}
