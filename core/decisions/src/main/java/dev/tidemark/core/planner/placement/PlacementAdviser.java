@@ -124,8 +124,11 @@ final class PlacementAdviser {
     mover.nodesToRelieve(round).reversed().forEach(this::queue);
     while (!toRelieve.isEmpty() && hasTime()) {
       NodePlan node = toRelieve.removeFirst();
-      if (mover.relieve(node) && node.excess() > 0) {
+      boolean moved = mover.relieve(node);
+      if (moved && node.excess() > 0) {
         toRelieve.addFirst(node);
+      } else if (!moved && node.excess() <= 0) {
+        break; // On full nodes most searches for balance find nothing, and took half a core.
       }
     }
   }
