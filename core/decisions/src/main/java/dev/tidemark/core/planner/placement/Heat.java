@@ -19,15 +19,17 @@ final class Heat {
 
   private static final double ABOVE_MEAN = 1.3;
 
-  /** A hot collection gets enough copies to use this share of each of its nodes. */
-  private static final double WARM = 0.1;
+  /**
+   * A hot collection gets enough copies to use this share of each of its nodes. Every copy loads
+   * every seal and is an entry, so more would cost freshness (journal/heat-and-freshness.md).
+   */
+  private static final double WARM = 0.2;
 
   /** Copies go if those that stay would then use less than this share of their nodes. */
-  private static final double COOL = 0.06;
+  private static final double COOL = 0.12;
 
   private static final long COOL_FOR_MS = 30_000;
 
-  /** Every copy loads every seal, so there is a limit to what more of them can gain. */
   private static final int MAX_COPIES = 32;
 
   /** {@code askedCopies} is what the spec had then. A user who changes that starts afresh. */
