@@ -23,7 +23,7 @@ public final class Sizing {
   /** Rows take hardly fewer bytes in a segment that is larger than this much JSON. */
   private static final int MOST_SAMPLED_BYTES = 12 << 20;
 
-  /** The coordinators' {@code --span-bytes}. */
+  /** The most that compaction puts into a segment of several shards. */
   private static final long SPAN_BYTES = 4 << 20;
 
   /** No segment may take more of a node's budget than one part in this many. */
