@@ -90,6 +90,7 @@ public final class Compaction {
   private long bulkUntil;
   private long recentBytes;
   private long sealedAt;
+  private long overQuotaUntil = LONG_AGO;
 
   public Compaction(
       PlannerState planner,
@@ -139,6 +140,11 @@ public final class Compaction {
   /** A writer was pushed back, so the pause in its writes is not their end. */
   public void pushedBack() {
     bulkUntil = collection.now() + BULK_MS;
+  }
+
+  /** A write was refused for the quota, so any waste at all is worth a rewrite for a while. */
+  public void overQuota() {
+    overQuotaUntil = collection.now() + Ledger.DEMAND_MS;
   }
 
   public void reported(List<ReplicaReport.Waste> news) {
@@ -245,7 +251,9 @@ public final class Compaction {
       patchedBytes = Math.max(patchedBytes, Footprint.patched(replica));
     }
     return new Situation.Conditions(
-        keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or),
+        collection.now() < overQuotaUntil
+            ? Pressure.DEMAND
+            : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or),
         LogRoom.isDue(planner.catalog(), collection.state()),
         collection.isCoveredBy(collection.routable()),
         maxSegmentBytes(),

@@ -13,7 +13,7 @@ record Pressure(int bytesPerByteFreed) {
   private static final int AT_THE_LINE = 32;
 
   /** Writes are being refused, so any waste at all is worth it. */
-  private static final Pressure DEMAND = new Pressure(Integer.MAX_VALUE);
+  static final Pressure DEMAND = new Pressure(Integer.MAX_VALUE);
 
   /** The price halves with each step of room, so waste settles well short of the line. */
   static Pressure of(Ledger ledger) {

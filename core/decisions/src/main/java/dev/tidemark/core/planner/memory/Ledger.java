@@ -31,7 +31,7 @@ public final class Ledger {
   private static final int STEPS = 50;
 
   /** A refusal counts as demand for this long, which outlasts a client's pause between retries. */
-  static final long DEMAND_MS = 5_000;
+  public static final long DEMAND_MS = 5_000;
 
   /** How far a claim may fill the node. */
   public enum Line {

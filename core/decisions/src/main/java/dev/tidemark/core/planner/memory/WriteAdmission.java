@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves a write, a publish or a rollback only with its room in hand. A refused write counts as
@@ -73,6 +75,27 @@ public final class WriteAdmission {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, collection.name() + " is still being placed on nodes");
     }
+    String lack = lack(contents, line, Ledger::refused);
+    if (lack != null) {
+      if (refused.size() == MAX_REFUSED) {
+        refused.removeFirst();
+      }
+      refused.add(new Refused(keys, contents, line, collection.now() + Ledger.DEMAND_MS));
+      collection.wake();
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          lack
+              + "; compactions and moves are making what room they can. If this lasts, add a node,"
+              + " delete rows, or write smaller batches");
+    }
+  }
+
+  /** Which node would lack the room for these rows now, and how much. It changes nothing. */
+  public @Nullable String lack(List<Content> contents, boolean onlyDeletes) {
+    return lack(contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS, _ -> {});
+  }
+
+  private @Nullable String lack(List<Content> contents, Ledger.Line line, Consumer<Ledger> full) {
     String lack = null;
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
@@ -87,22 +110,11 @@ public final class WriteAdmission {
       Ledger ledger = ledgers.of(replica.node());
       long missing = bytes - ledger.room(line, largest);
       if (bytes > 0 && missing > 0 && counts(replica.node())) {
-        ledger.refused();
+        full.accept(ledger);
         lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
       }
     }
-    if (lack != null) {
-      if (refused.size() == MAX_REFUSED) {
-        refused.removeFirst();
-      }
-      refused.add(new Refused(keys, contents, line, collection.now() + Ledger.DEMAND_MS));
-      collection.wake();
-      throw new TidemarkException(
-          ErrorCode.NO_ROOM,
-          lack
-              + "; compactions and moves are making what room they can. If this lasts, add a node,"
-              + " delete rows, or write smaller batches");
-    }
+    return lack;
   }
 
   /** A node that is down stops no write. One that a new planner has yet to hear from may be up. */
