@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,7 +155,19 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
 
   /** What a publish may give, which is nothing if some change cannot be carried over. */
   List<Table> withChanges(Table live) {
-    Table start = after(start(), Entry::defines);
+    // A setting that has been changed and changed back is still the one that the draft saw.
+    Predicate<Entry> undone =
+        entry ->
+            entry.action instanceof Action.SetAnalyzer(String field, _)
+                && Objects.equals(origin.analyzers().get(field), live.analyzers().get(field));
+    Predicate<Entry> defines = Entry::defines;
+    return Stream.of(defines, defines.and(undone.negate()))
+        .flatMap(taken -> withChanges(live, after(start(), taken)).stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<Table> withChanges(Table live, @Nullable Table start) {
     Table table = start == null ? null : after(start, entry -> !entry.defines());
     boolean misplaced = origin.isOpaque() && start().shards() != live.shards();
     if (table == null || (misplaced && !log.stream().allMatch(Entry::own))) {

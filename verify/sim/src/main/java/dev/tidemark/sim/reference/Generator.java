@@ -319,13 +319,19 @@ final class Generator {
     Request first = pick(keyed);
     Action action =
         switch (first.action()) {
-          case Action.Write write when chance(0.3) -> new Action.Write(lines(), write.path(), null);
+          case Action.Write write when chance(0.3) -> another(write);
           case Action.SetSynonyms _ when chance(0.5) -> synonyms();
           case Action.Checkpoint _ when chance(0.5) -> new Action.Checkpoint(pick(CHECKPOINTS));
           case Action.Rollback _ when chance(0.5) -> new Action.Rollback(pick(checkpoints));
           default -> first.action();
         };
     return new Request(++number, first.draft(), action, first.key(), false);
+  }
+
+  private Action.Write another(Action.Write write) {
+    Map<String, String> values = Map.of(Schema.BY, String.valueOf(number + 1));
+    var line = new Line(number + 1, Line.Kind.PUT, pick(IDS), values, 0, null);
+    return new Action.Write(List.of(line), write.path(), null);
   }
 
   boolean has(Feature feature) {
