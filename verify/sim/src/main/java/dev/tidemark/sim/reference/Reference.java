@@ -191,7 +191,7 @@ final class Reference {
         };
     if (next == null && edit instanceof Action.Swap) {
       // Its file is in current until what replaces it is served, and the index then goes with it.
-      return List.of(done(rewritten()));
+      return List.of(done(request.isLive() ? saved.changed(live, Entry.of(edit)) : saved));
     } else if (next == null || !refusals.isEmpty()) {
       return refusals;
     }
