@@ -199,7 +199,8 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
 
   private boolean wasMerged(String file) {
     return log.stream()
-        .anyMatch(it -> !it.own && it.action instanceof Action.Merge m && m.inputs().contains(file));
+        .anyMatch(
+            it -> !it.own && it.action instanceof Action.Merge m && m.inputs().contains(file));
   }
 
   private Map<String, Long> ownPositions() {
@@ -231,7 +232,8 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
               .after(entry.own ? entry.lines : table.deletesOf(filter))
               .at(movesSource ? position : null);
       case Action.Merge merge -> table.after(merge);
-      case Action.Swap swap -> table.after(swap) == null && wasMerged(swap.file()) ? table : table.after(swap);
+      case Action.Swap swap ->
+          table.after(swap) == null && wasMerged(swap.file()) ? table : table.after(swap);
       case Action.AddField(String name, String type) ->
           table.fields().getOrDefault(name, type).equals(type)
               ? table.withFields(Maps.with(table.fields(), name, type))
