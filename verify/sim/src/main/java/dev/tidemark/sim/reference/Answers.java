@@ -31,9 +31,10 @@ final class Answers {
             && other.ended() < later.ended()
             && other.request().draft().equals(later.request().draft())) {
           if (a.version() == b.version() && !contentOf(a).equals(contentOf(b))) {
-            String why = "#%d got %s from the same version, and this %s";
             return Failure.of(
-                later, why.formatted(other.request().number(), contentOf(a), contentOf(b)));
+                later,
+                "#%d got %s from the same version, and this %s"
+                    .formatted(other.request().number(), contentOf(a), contentOf(b)));
           } else if (other.ended() < later.sent()
               && later.request().isLive()
               && b.version() < a.version()) {

@@ -267,7 +267,7 @@ final class Checker {
               .map(end -> explain(event, end.state))
               .min(
                   Comparator.comparing((String it) -> it.startsWith(ALLOWS))
-                      .thenComparing(String::length))
+                      .thenComparingInt(String::length))
               .orElse(null);
       if (why != null && event.sent() < steps.get(stuck).event.ended()) {
         failure = failure == null ? new Failure(event, why) : failure.alongWith(event, why);
