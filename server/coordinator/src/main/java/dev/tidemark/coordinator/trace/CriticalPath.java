@@ -125,8 +125,11 @@ final class CriticalPath {
 
   /** With no version ahead of it, a seal waits for memory, or loads on its own if it is large. */
   private void awaitRoom(long end) {
-    until(Math.min(end, seal.stagedAt), Stage.ROOM, self);
-    until(end, Stage.LOAD, self);
+    Seal.Staging staging = seal.staging;
+    until(staging == null ? end : Math.min(end, staging.at()), Stage.ROOM, self);
+    if (staging != null) {
+      until(end, Stage.LOAD, staging.node());
+    }
   }
 
   /** From then until its promotion goes to the log. */
@@ -140,7 +143,8 @@ final class CriticalPath {
     }
     Append promotion = round.promotion;
     long decidedAt = promotion == null ? now : promotion.fullSince();
-    if (round.loading.isEmpty()) {
+    // Followers are not waited for, so the last report before a promotion was enough for it.
+    if (round.loading.isEmpty() || (promotion != null && slowest != null)) {
       until(decidedAt, Stage.QUEUE, self);
     } else {
       until(decidedAt, Stage.LOAD, round.straggler().orElseThrow());

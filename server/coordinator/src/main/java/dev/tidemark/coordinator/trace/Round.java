@@ -39,7 +39,7 @@ final class Round {
 
   /** The node that it waits or waited for last. */
   Optional<String> straggler() {
-    return loading.isEmpty()
+    return loading.isEmpty() || (promotion != null && slowest != null)
         ? Optional.ofNullable(slowest).map(Load::node)
         : Optional.of(loading.firstEntry().getKey());
   }

@@ -12,6 +12,9 @@ final class Seal {
    */
   record Admission(String node, long offeredAt, long network, long at) {}
 
+  /** The first node that was told to load it ahead of its version. */
+  record Staging(String node, long at) {}
+
   final long change;
   final long arrivedAt;
   final long answeredAt;
@@ -19,8 +22,7 @@ final class Seal {
   /** The batch that saved it, or null if an earlier planner did. */
   final @Nullable Append saved;
 
-  /** When a node was first told to load it. */
-  long stagedAt = Long.MAX_VALUE;
+  @Nullable Staging staging;
 
   /** The node that its oldest write came to, and what that has said. */
   String receiver = "";

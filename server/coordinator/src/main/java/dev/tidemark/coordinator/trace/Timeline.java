@@ -40,7 +40,7 @@ final class Timeline {
   private final Map<String, Entry> entries = new HashMap<>();
 
   /** A seal is staged before its number is answered. */
-  private final NavigableMap<Long, Long> stagedAt = new TreeMap<>();
+  private final NavigableMap<Long, Seal.Staging> stagings = new TreeMap<>();
 
   private long current;
 
@@ -50,7 +50,7 @@ final class Timeline {
 
   void saved(Seal seal) {
     if (seal.change > servedThrough() && seals.size() < MAX_SEALS) {
-      seal.stagedAt = stagedAt.getOrDefault(seal.change, Long.MAX_VALUE);
+      seal.staging = stagings.get(seal.change);
       seals.putIfAbsent(seal.change, seal);
     }
   }
@@ -79,7 +79,7 @@ final class Timeline {
         round.loading.putIfAbsent(node, at);
       }
     }
-    assignment.staged().forEach(staged -> staged(staged.change(), at));
+    assignment.staged().forEach(staged -> staged(staged.change(), new Seal.Staging(node, at)));
     if (!assignment.entry()) {
       left(node, at);
       return;
@@ -96,13 +96,14 @@ final class Timeline {
     }
   }
 
-  private void staged(long change, long at) {
-    if (stagedAt.putIfAbsent(change, at) == null) {
-      Optional.ofNullable(seals.get(change))
-          .ifPresent(seal -> seal.stagedAt = Math.min(seal.stagedAt, at));
-      if (stagedAt.size() > MAX_ROUNDS) {
-        stagedAt.pollFirstEntry();
-      }
+  private void staged(long change, Seal.Staging staging) {
+    Seal seal = seals.get(change);
+    if (seal != null && seal.staging == null) {
+      seal.staging = staging;
+    }
+    stagings.putIfAbsent(change, staging);
+    if (stagings.size() > MAX_ROUNDS) {
+      stagings.pollFirstEntry();
     }
   }
 
@@ -159,15 +160,20 @@ final class Timeline {
     while (!rounds.isEmpty()
         && (rounds.size() > MAX_ROUNDS
             || (rounds.firstKey() <= current
-                && rounds.firstEntry().getValue().askedAt < needed
+                && endOf(rounds.firstEntry().getValue()) < needed
                 && (seals.isEmpty()
                     || rounds.firstEntry().getValue().through < seals.firstKey())))) {
       rounds.pollFirstEntry();
     }
     if (rounds.isEmpty() && seals.isEmpty()) {
-      stagedAt.clear();
+      stagings.clear();
       return false;
     }
     return true;
+  }
+
+  /** One that was abandoned is never announced. */
+  private static long endOf(Round round) {
+    return round.announcedAt == Long.MAX_VALUE ? round.askedAt : round.announcedAt;
   }
 }

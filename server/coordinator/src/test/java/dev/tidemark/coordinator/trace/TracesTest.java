@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.trace;
 
 import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -73,12 +74,12 @@ class TracesTest {
   }
 
   @Test
-  void aCopyThatPromotionGaveUpOnIsNamed() {
+  void aFollowerThatWasNotWaitedForIsNotBlamed() {
     save(1_001);
     loaded("n1", 1_005);
     promote(1_105);
     NODES.forEach(node -> admitted(node, 1_111, 0));
-    assertTrue(finish(1_200).contains("open n1 1, load n2 100, commit c1 3"));
+    assertTrue(finish(1_200).contains("open n1 1, queue c1 100, commit c1 3"));
   }
 
   @Test
@@ -92,6 +93,20 @@ class TracesTest {
     assertTrue(traces.archive.find("shop", 1).isEmpty());
     tell("n1", 3_500, SECOND, null, false);
     assertTrue(finish(3_600).endsWith("commit c1 3, offer n2 1491"));
+  }
+
+  @Test
+  void aLongLoadOfTheVersionBeforeIsNotForgotten() {
+    Version before = version(2, 0);
+    NODES.forEach(node -> tell(node, 10, FIRST, before, false));
+    append(9_001, 9_004, saved());
+    traces.saved(submit, 1, 9_000_000, 9_004_000);
+    loaded("n1", 20_000);
+    append(20_001, 20_004, new CatalogRecord.Promoted("shop"));
+    NODES.forEach(node -> tell(node, 20_004, before, version(3, 1), true));
+    traces.advance(20_005_000);
+    assertThat(text(traces.waiting(20_005_000).findAny().orElseThrow().trace()))
+        .contains("behind n1 11000");
   }
 
   @Test
