@@ -400,6 +400,29 @@ paths:
         '202': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/quota:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+    put:
+      operationId: set_quota
+      tags: [Collections]
+      summary: Bound the size of one copy
+      description: >-
+        A write, publish or rollback that would pass the bound gets 429 `over_quota`. Deletes still
+        work, and writes go on once they have made room.
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/write_token'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/QuotaRequest'}
+      responses:
+        '200': {$ref: '#/components/responses/CollectionStatus'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/collections/{collection}/synonyms:
     parameters:
       - $ref: '#/components/parameters/collection'
@@ -1445,6 +1468,14 @@ components:
       properties:
         copies: {type: integer, minimum: 1, maximum: 16}
 
+    QuotaRequest:
+      type: object
+      additionalProperties: false
+      required: [bytes]
+      properties:
+        bytes: {type: [integer, 'null'], minimum: 1, description: Null removes the bound.}
+      examples: [{bytes: 4194304}]
+
     # Changes from your own pipeline
 
     Saved:
@@ -1624,10 +1655,24 @@ components:
         collections: {type: array, items: {$ref: '#/components/schemas/CollectionSummary'}}
         unreachable: {$ref: '#/components/schemas/Unreachable'}
 
+    Problem:
+      type: object
+      required: [kind, subject, message, remedy]
+      properties:
+        kind:
+          type: string
+          enum:
+            [cell_down, no_worker, no_room, over_quota, blocked, coordinator_down, node_down, warning,
+             copy_missing, lagging, slow_freshness]
+        subject: {type: string, description: "The collection, process or cell that it is about, or empty."}
+        message: {type: string}
+        remedy: {type: string, description: What would help.}
+
     CollectionSummary:
       type: object
       required:
-        [name, shards, copies, current, next, saved, state, blocked, lag_ms, segments, bytes]
+        [name, shards, copies, current, next, saved, state, blocked, lag_ms, segments, bytes,
+         problems, recent_freshness]
       properties:
         name: {$ref: '#/components/schemas/CollectionOrDraftName'}
         cell:
@@ -1649,12 +1694,20 @@ components:
         bytes:
           description: What one copy of current counts against the nodes' budgets.
           $ref: '#/components/schemas/Count'
+        quota_bytes:
+          description: The most that writes may bring `bytes` to. Absent if there is no bound.
+          $ref: '#/components/schemas/Count'
+        problems:
+          description: What is wrong with it, the most serious first.
+          type: array
+          items: {$ref: '#/components/schemas/Problem'}
+        recent_freshness: {$ref: '#/components/schemas/RecentFreshness'}
 
     CollectionStatus:
       type: object
       required:
         [name, shards, copies, current, next, saved, state, blocked, lag_ms, segments, bytes, id,
-         fields, indexes, waits, retained, outdated_indexes, placement, entries]
+         fields, indexes, waits, retained, outdated_indexes, placement, entries, problems]
       properties:
         name: {$ref: '#/components/schemas/CollectionOrDraftName'}
         cell:
@@ -1683,6 +1736,13 @@ components:
         bytes:
           description: What one copy of current counts against the nodes' budgets.
           $ref: '#/components/schemas/Count'
+        quota_bytes:
+          description: The most that writes may bring `bytes` to. Absent if there is no bound.
+          $ref: '#/components/schemas/Count'
+        problems:
+          description: What is wrong with it, the most serious first.
+          type: array
+          items: {$ref: '#/components/schemas/Problem'}
         id:
           description: Tells it from a dropped collection of the same name.
           $ref: '#/components/schemas/Count'
@@ -1900,7 +1960,7 @@ components:
       type: object
       required:
         [leader, term, coordinators, nodes_up, nodes_down, workers, collections, rolling, blocked,
-         freshness]
+         freshness, recent_freshness, health]
       properties:
         leader: {type: string}
         term: {$ref: '#/components/schemas/Count'}
@@ -1920,6 +1980,19 @@ components:
           description: Those that answered. Absent in a cluster of one cell.
           type: array
           items: {$ref: '#/components/schemas/CellStatus'}
+        health:
+          description: All that is wrong with the cluster.
+          type: object
+          required: [counts, problems]
+          properties:
+            counts:
+              description: How many problems there are, of each kind that has any.
+              type: object
+              additionalProperties: {type: integer}
+            problems:
+              description: The first ten of each kind, the most serious kind first.
+              type: array
+              items: {$ref: '#/components/schemas/Problem'}
         releases:
           description: >-
             The ids of the running processes, by their release. With several cells, each id follows
@@ -1964,7 +2037,8 @@ components:
               enum:
                 [bad_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
                  duplicate, cursor_expired, stale_token, expired_token, too_large, overloaded, backlog,
-                 log_full, internal, no_room, not_leader, behind, view_not_held, timeout, unavailable]
+                 over_quota, log_full, internal, no_room, not_leader, behind, view_not_held, timeout,
+                 unavailable]
             message: {type: string}
             retryable: {type: boolean}
             write_token:

@@ -2,6 +2,25 @@
 groups:
   - name: tidemark
     rules:
+      # The other rules are silent once their series have gone. Each job's name must begin with
+      # "tidemark".
+      - alert: TidemarkDown
+        expr: max by (job) (up{job=~"tidemark.*"}) == 0 or absent(up{job=~"tidemark.*"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No process of the cluster answers a scrape.
+          description: It is down, or Prometheus cannot find it or has lost its token.
+      - alert: TidemarkNoQueryNode
+        expr: >-
+          max by (job) (up{job=~"tidemark.*"}) == 1
+          and on (job) count by (job) (last_over_time(tidemark_leader_reachable[1d]))
+          unless on (job) count by (job) (tidemark_leader_reachable)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No query node answers a scrape.
+          description: Searches and writes fail. Start the query nodes.
       - alert: TidemarkNoLeader
         expr: max by (job) (tidemark_leader_reachable) == 0
         for: 1m
@@ -12,14 +31,35 @@ groups:
 
       - alert: TidemarkSearchesRefused
         expr: >-
-          sum by (job) (rate(tidemark_refusals_total{call="search",retryable="true"}[5m]))
-          / sum by (job) (rate(tidemark_http_request_seconds_count{call="search"}[5m])) > 0.01
+          sum by (job) (rate(tidemark_refusals_total{call=~"search|searches|query",retryable="true"}[5m]))
+          / sum by (job) (rate(tidemark_http_request_seconds_count{call=~"search|searches|query"}[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations:
           summary: Over 1% of searches are refused.
           description: The code label of tidemark_refusals_total says why.
 
+      - alert: TidemarkWritesRefused
+        expr: max by (job) (tidemark_cluster_problems{kind="no_room"}) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Writes are refused for lack of memory.
+          description: tidemark status names the collections and the nodes.
+      - alert: TidemarkOverQuota
+        expr: max by (job) (tidemark_cluster_problems{kind="over_quota"}) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A collection's writes are refused for its quota.
+          description: tidemark status names it. Delete rows, or raise its quota.
+      - alert: TidemarkCopyMissing
+        expr: max by (job) (tidemark_cluster_problems{kind="copy_missing"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Collections have fewer copies in service than they ask for.
+          description: tidemark status names them. Start or add a node with room.
       - alert: TidemarkPromotionBlocked
         expr: max by (job, cause) (tidemark_cluster_blocked) > 0
         for: 2m
@@ -44,15 +84,12 @@ groups:
           description: Writes fail and compaction has stopped.
 
       - alert: TidemarkFreshnessSlow
-        expr: >-
-          histogram_quantile(0.99,
-          max by (job, le) (rate(tidemark_cluster_freshness_seconds_bucket[5m]))) > 1
+        expr: max by (job) (tidemark_cluster_problems{kind="slow_freshness"}) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: Over 1% of seals take more than a second to be served.
-          description: Look for a slow store, a slow node, or nodes near their budgets.
-
+          summary: Over 1% of some collection's writes take more than a second to be served.
+          description: The console and GET /v1/changes/slow show where they spent their time.
       - alert: TidemarkCoordinatorDown
         expr: max by (job) (tidemark_cluster_coordinators{state="down"}) > 0
         for: 5m

@@ -65,6 +65,48 @@ class ClusterTest(unittest.TestCase):
         hits = self.client.search(self.name, {"min_change": change})["hits"]
         self.assertEqual([hit["id"] for hit in hits], ["b"])
 
+    def ids(self, change: int) -> list[str]:
+        hits = self.client.search(self.name, {"min_change": change})["hits"]
+        return sorted(hit["id"] for hit in hits)
+
+    def test_saves_a_position_once(self) -> None:
+        saved = self.client.write_at(self.name, [{"id": "a"}], "feed/0", 2**60)
+        self.client.write_at(self.name, [{"id": "old"}], "feed/0", 7)
+        with self.assertRaisesRegex(TidemarkError, "feed/0"):
+            self.client.write_at(self.name, [{"id": "gap"}], "feed/0", 2**61, after=2**60 + 1)
+        status = self.client.status(self.name)
+        self.assertEqual((status["sources"], status["saved"]), ({"feed/0": 2**60}, saved["change"]))
+
+    def test_publishes_a_draft_with_or_without_later_changes(self) -> None:
+        for discard, expected in (False, ["drafted", "late"]), (True, ["drafted"]):
+            draft = self.client.create_draft(self.name, "nightly", "empty")["name"]
+            self.assertEqual([each["name"] for each in self.client.drafts(self.name)], [draft])
+            self.client.write(draft, [{"id": "drafted"}])
+            self.client.write(self.name, [{"id": "late"}])
+            self.client.checkpoint(self.name, "last")
+            published = self.client.publish(self.name, "nightly", discard, min_rows_share=0)
+            self.assertEqual(self.ids(published["change"]), expected)
+        self.assertEqual(self.ids(self.client.rollback(self.name, "last")), ["drafted", "late"])
+
+    def test_stops_at_a_quota_and_goes_on_after_deletes(self) -> None:
+        rows = [{"id": f"r{n}", "title": f"table {os.urandom(40).hex()}"} for n in range(3000)]
+        self.ids(self.client.write(self.name, rows))
+        self.client.set_quota(self.name, self.client.status(self.name)["bytes"])
+        hasty = self.enterContext(Tidemark(self.nodes[0]["url"], timeout_s=2))
+        draft = self.client.create_draft(self.name, "larger", "empty")["name"]
+        self.client.write(draft, rows + [{**row, "id": row["id"] + "+"} for row in rows])
+        url = f"{self.nodes[0]['url']}/v1/collections/{self.name}/drafts/larger/publish"
+        with self.assertRaises(urllib.error.HTTPError) as published:
+            urllib.request.urlopen(url, b"{}")
+        self.assertEqual(json.load(published.exception)["error"]["code"], "over_quota")
+        with self.assertRaises(TidemarkError) as refused:
+            hasty.write(self.name, [{**row, "id": row["id"] + "+"} for row in rows[:1500]])
+        self.assertEqual(refused.exception.code, "over_quota")
+
+        self.client.write(self.name, [{"id": row["id"], "_delete": True} for row in rows[:2000]])
+        self.client.write(self.name, rows[:1000])
+        self.assertNotIn("quota_bytes", self.client.set_quota(self.name, None))
+
     def test_fences_a_write_that_it_has_given_up(self) -> None:
         hasty = self.enterContext(Tidemark(self.nodes[0]["url"], timeout_s=1))
         hasty.write(self.name, [{"id": "a", "größe": 0}])

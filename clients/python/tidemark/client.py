@@ -1,6 +1,7 @@
 """The calls that a program makes."""
 
 import json
+import re
 import ssl
 import threading
 import uuid
@@ -80,12 +81,25 @@ class Tidemark:
         Saves rows, patches and deletes as one change, exactly once, and gives its number. After a
         retryable failure, a call with the same `key` settles whether it was saved.
         """
-        body = b"\n".join(map(_json, rows))
-        token = self._write_tokens.get(collection, "none")
-        call = self._changing("POST", _path(collection, "rows"), body, key, token)
-        change: int = self._transport.send(call)["change"]
-        self._write_tokens[collection] = call.headers[WRITE_TOKEN]
+        change: int = self._save(collection, rows, key, {})["change"]
         return change
+
+    def write_at(
+        self,
+        collection: str,
+        rows: Iterable[Mapping[str, Any]],
+        source: str,
+        position: int,
+        after: int | None = None,
+    ) -> Json:
+        """
+        Saves rows with their position in a stream, unless the collection is at or past that. With
+        `after`, it must be at exactly that position.
+        """
+        if not re.fullmatch(r"[\w.:/-]+", source, re.ASCII):
+            raise TidemarkError("bad_request", "that is not a valid name for a source", False)
+        at = f"{source}={position}" + ("" if after is None else f"; after={after}")
+        return self._save(collection, rows, None, {"Tidemark-Source": at})
 
     def create(self, collection: str, fields: Mapping[str, Any], **more: Any) -> Json:
         """`more` takes the other keys of a definition, such as `shards` and `copies`."""
@@ -93,6 +107,42 @@ class Tidemark:
 
     def drop(self, collection: str) -> Json:
         return self._redefine(collection, "DELETE", None)
+
+    def set_quota(self, collection: str, size: int | None) -> Json:
+        """Bounds the bytes that writes may bring one copy to. None removes the bound."""
+        return self.call("PUT", _path(collection, "quota"), {"bytes": size})
+
+    def create_draft(self, collection: str, draft: str, start: str, **more: Any) -> Json:
+        """
+        Makes a draft that starts `empty` or as `current`. The name in its status, such as
+        `shop/nightly`, stands for it wherever a collection is written, searched or dropped.
+        """
+        return self._redefine(f"{collection}/{draft}", "PUT", {"from": start, **more})
+
+    def drafts(self, collection: str) -> list[Json]:
+        drafts: list[Json] = self.call("GET", _path(collection, "drafts"))["drafts"]
+        return drafts
+
+    def publish(
+        self, collection: str, draft: str, discard_changes: bool = False, **conditions: Any
+    ) -> Json:
+        """
+        Replaces the collection's rows and definition by a draft's. What it has acknowledged since
+        the draft began is carried over, unless `discard_changes` drops it. The conditions are
+        `expect_saved` and `min_rows_share`.
+        """
+        body = {"discard_changes": discard_changes, **conditions}
+        return self.call("POST", _path(collection, "drafts", draft, "publish"), body)
+
+    def checkpoint(self, collection: str, name: str) -> Json:
+        """Keeps the collection's saved rows in the store, in place of any of that name."""
+        return self.call("PUT", _path(collection, "checkpoints", name), {})
+
+    def rollback(self, collection: str, checkpoint: str) -> int:
+        """Serves a checkpoint's rows again as a new version, and gives the change's number."""
+        body = {"checkpoint": checkpoint}
+        change: int = self.call("POST", _path(collection, "rollback"), body)["change"]
+        return change
 
     def status(self, collection: str) -> Json:
         return self.call("GET", _path(collection))
@@ -127,6 +177,21 @@ class Tidemark:
             self._seen[collection] = max(answer["version"], self.seen_version(collection))
         return answer
 
+    def _save(
+        self,
+        collection: str,
+        rows: Iterable[Mapping[str, Any]],
+        key: str | None,
+        headers: Mapping[str, str],
+    ) -> Json:
+        body = b"\n".join(map(_json, rows))
+        token = self._write_tokens.get(collection, "none")
+        call = self._changing("POST", _path(collection, "rows"), body, key, token)
+        call.headers.update(headers)
+        saved = self._transport.send(call)
+        self._write_tokens[collection] = call.headers[WRITE_TOKEN]
+        return saved
+
     def _changing(
         self, method: str, path: str, body: bytes | None, key: str | None, token: str
     ) -> Call:
@@ -141,7 +206,9 @@ class Tidemark:
         return status
 
 
-def _path(*names: str) -> str:
+def _path(collection: str, *rest: str) -> str:
+    owner, slash, draft = collection.partition("/")
+    names = (owner, "drafts", draft, *rest) if slash else (owner, *rest)
     return "/v1/collections/" + "/".join(quote(name, safe="") for name in names)
 
 

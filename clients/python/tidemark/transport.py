@@ -131,7 +131,7 @@ class Transport:
             in_doubt = True
             time.sleep(min(0.005 * 2**failures, _LONGEST_PAUSE_S) * random.uniform(0.5, 1))
             failures = min(failures + 1, 20)
-            full = failure.code in ("overloaded", "backlog")
+            full = failure.code in ("overloaded", "backlog", "over_quota")
             if retries is not None and (full or failures > _PROMPT_RETRIES):
                 retries.await_turn(deadline)
         raise failure

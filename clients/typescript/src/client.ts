@@ -222,6 +222,11 @@ export class Tidemark {
     return this.#call("PUT", pathOf(collection, "copies"), { copies });
   }
 
+  /** Bounds what writes may bring one copy to. Null removes the bound. */
+  async setQuota(collection: string, bytes: number | null): Promise<CollectionStatus> {
+    return this.#call("PUT", pathOf(collection, "quota"), { bytes });
+  }
+
   /**
    * Makes a draft. The name in its status, such as `shop/nightly`, stands for it wherever a
    * collection is written, searched, watched or dropped.

@@ -198,7 +198,7 @@ export class Transport {
           if (!error.retryable) return reject(error);
           failure = error;
           const pauseMs = Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS);
-          const full = error.code === "overloaded" || error.code === "backlog";
+          const full = ["overloaded", "backlog", "over_quota"].includes(error.code);
           const paced = retries && (full || failures > PROMPT_RETRIES);
           next(paced ? () => retries.ask(attempt) : attempt, pauseMs * (0.5 + Math.random() / 2));
         });

@@ -1,5 +1,9 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.ErrorCode;
+import java.util.Set;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CollectionStatus;
@@ -15,6 +19,9 @@ import picocli.CommandLine.Parameters;
     name = "explain",
     description = "Say what a collection waits for, or where a write spent its time.")
 final class ExplainCommand extends ClientCommand {
+  private static final Set<Problem.Kind> SHARED =
+      Set.of(Problem.Kind.NO_WORKER, Problem.Kind.COORDINATOR_DOWN, Problem.Kind.WARNING);
+
   @Parameters(paramLabel = "COLLECTION")
   String collection;
 
@@ -32,13 +39,35 @@ final class ExplainCommand extends ClientCommand {
       return;
     }
     CollectionStatus status = client.admin().status(collection);
-    output.result(status, () -> StatusText.headline(status) + "\n\n" + waits(status.waits()));
+    output.result(
+        status, () -> StatusText.headline(status) + "\n\n" + reasons(status, shared(client)));
   }
 
-  private static String waits(List<Wait> waits) {
-    return waits.isEmpty()
-        ? "Nothing holds it up."
-        : waits.stream().map(wait -> "- " + StatusText.of(wait)).collect(Collectors.joining("\n"));
+  /** The cluster's problems that can hold up any collection, if the token may see them. */
+  private static List<Problem> shared(TidemarkClient client) {
+    try {
+      return client.admin().reachableCluster().health().problems().stream()
+          .filter(each -> SHARED.contains(each.kind()))
+          .toList();
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.FORBIDDEN) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private static String reasons(CollectionStatus status, List<Problem> shared) {
+    // What blocks it is the first of its waits, which say more.
+    List<Problem> own =
+        status.problems().stream().filter(each -> each.kind() != Problem.Kind.BLOCKED).toList();
+    String reasons =
+        HealthText.of(own)
+            + status.waits().stream()
+                .map(wait -> "- " + StatusText.of(wait) + "\n")
+                .collect(Collectors.joining())
+            + HealthText.of(shared);
+    return reasons.isEmpty() ? "Nothing holds it up." : reasons;
   }
 
   private static String stages(ChangeTrace trace) {

@@ -49,6 +49,7 @@ public final class Main {
           FieldCommand.class,
           IndexCommand.class,
           CopiesCommand.class,
+          QuotaCommand.class,
           SynonymsCommand.class,
           DraftCommands.Make.class,
           DraftCommands.Publish.class,

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
@@ -28,9 +29,7 @@ final class StatusText {
             : "Collections with two copies of a shard on one machine or in one zone: %d.\n"
                 .formatted(cluster.crowded()))
         + releases(cluster.releases())
-        + cluster.warnings().stream()
-            .map("Warning from %s\n"::formatted)
-            .collect(Collectors.joining());
+        + HealthText.of(cluster.health());
   }
 
   private static String releases(Map<String, List<String>> byRelease) {
@@ -110,28 +109,49 @@ final class StatusText {
             "THROUGH",
             "SAVED",
             "LAG",
+            "FRESH P99",
             "SHARDS",
             "COPIES",
             "SEGMENTS",
             "SIZE");
     collections.stream()
-        .sorted(Comparator.comparing(c -> c.blocked() == null))
+        .sorted(
+            Comparator.comparing(
+                StatusText::worst, Comparator.nullsLast(Comparator.naturalOrder())))
         .forEach(
             c ->
                 table.add(
                     inCell(c.name(), c.cell()),
-                    word(c.state())
-                        + (c.blocked() == null ? "" : ": " + c.blocked().cause().code()),
+                    state(c),
                     c.current().version(),
                     c.next() == null ? "-" : c.next().version(),
                     c.current().through(),
                     c.saved(),
                     time(c.lagMs()),
+                    c.recentFreshness().seals() == 0 ? "-" : time(Math.round(c.recentFreshness().p99Ms())),
                     c.shards(),
                     c.copies(),
                     c.segments(),
-                    ByteSize.format(c.bytes())));
+                    size(c.bytes(), c.quotaBytes())));
     return table.toString();
+  }
+
+  private static Problem.@Nullable Kind worst(CollectionSummary collection) {
+    return collection.problems().isEmpty() ? null : collection.problems().getFirst().kind();
+  }
+
+  private static String state(CollectionSummary collection) {
+    Problem.Kind worst = worst(collection);
+    if (worst != null && worst.refusesWrites()) {
+      return "refusing writes: " + worst.code();
+    } else if (collection.blocked() != null) {
+      return "blocked: " + collection.blocked().cause().code();
+    }
+    return word(collection.state()) + (worst == null ? "" : ", " + word(worst));
+  }
+
+  private static String size(long bytes, @Nullable Long quota) {
+    return ByteSize.format(bytes) + (quota == null ? "" : " of " + ByteSize.format(quota));
   }
 
   static String headline(CollectionStatus status) {
@@ -139,7 +159,7 @@ final class StatusText {
     return "%s is %s. Current is version %d, through seal %d%s. The newest saved seal is %d."
         .formatted(
             inCell(status.name(), status.cell()),
-            word(status.state()),
+            HealthText.refusesWrites(status.problems()) ? "refusing writes" : word(status.state()),
             status.current().version(),
             status.current().through(),
             next == null
@@ -177,12 +197,12 @@ final class StatusText {
             status.shards(),
             status.copies(),
             status.segments(),
-            ByteSize.format(status.bytes()),
+            size(status.bytes(), status.quotaBytes()),
             status.retained(),
             status.sources().isEmpty()
                 ? ""
                 : "\nSources:  " + Json.MAPPER.writeValueAsString(status.sources()),
-            copies);
+            copies) + HealthText.of(status.problems());
   }
 
   static String of(Wait wait) {

@@ -1,5 +1,6 @@
 package dev.tidemark.client;
 
+import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
@@ -68,6 +69,11 @@ public final class Admin {
 
   public CollectionStatus setCopies(String collection, int copies) {
     return onCollection("PUT", collection, "/copies", new CopiesRequest(copies));
+  }
+
+  /** Bounds what writes may bring one copy to. Null removes the bound. */
+  public CollectionStatus setQuota(String collection, @Nullable Long bytes) {
+    return onCollection("PUT", collection, "/quota", new QuotaRequest(bytes));
   }
 
   /** Replaces all groups of synonyms. They count from a version that soon follows. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param synonyms groups of phrases that mean the same
  * @param edition the change that last replaced all its rows, by a publish or a rollback, or 0. What
  *     was built or worked out for one edition says nothing of another.
+ * @param quotaBytes the most that writes may bring one copy to, or null for no bound
  */
 public record CollectionSpec(
     String name,
@@ -32,7 +33,8 @@ public record CollectionSpec(
     List<Gap> lost,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object settings,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<List<String>> synonyms,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long edition) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long edition,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes) {
   /** The name under which the built-in engine was released. */
   public static final String BUILT_IN_ENGINE = "lucene";
 
@@ -49,7 +51,7 @@ public record CollectionSpec(
       int copies,
       List<Field> fields,
       Map<String, IndexSettings> indexes) {
-    this(name, id, shards, copies, fields, indexes, null, List.of(), null, List.of(), 0);
+    this(name, id, shards, copies, fields, indexes, null, List.of(), null, List.of(), 0, null);
   }
 
   public CollectionSpec {
@@ -96,7 +98,7 @@ public record CollectionSpec(
             lost,
             settings,
             its.synonyms(),
-            edition);
+            edition, quotaBytes);
   }
 
   public ShardSet allShards() {
@@ -110,24 +112,29 @@ public record CollectionSpec(
 
   public CollectionSpec withId(long newId) {
     return new CollectionSpec(
-        name, newId, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition);
+        name, newId, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition, quotaBytes);
   }
 
   public CollectionSpec withCopies(int newCopies) {
     return new CollectionSpec(
-        name, id, shards, newCopies, fields, indexes, engine, lost, settings, synonyms, edition);
+        name, id, shards, newCopies, fields, indexes, engine, lost, settings, synonyms, edition, quotaBytes);
+  }
+
+  public CollectionSpec withQuota(@Nullable Long bytes) {
+    return new CollectionSpec(
+        name, id, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition, bytes);
   }
 
   public CollectionSpec withIndex(String field, IndexSettings wanted) {
     var changed = new TreeMap<>(indexes);
     changed.put(field, wanted);
     return new CollectionSpec(
-        name, id, shards, copies, fields, changed, engine, lost, settings, synonyms, edition);
+        name, id, shards, copies, fields, changed, engine, lost, settings, synonyms, edition, quotaBytes);
   }
 
   public CollectionSpec withSynonyms(List<List<String>> groups) {
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, lost, settings, groups, edition);
+        name, id, shards, copies, fields, indexes, engine, lost, settings, groups, edition, quotaBytes);
   }
 
   /** Whether its engine searches it better with a {@link Content#isSummary summary}. */
@@ -141,24 +148,24 @@ public record CollectionSpec(
     List<Field> all = Stream.concat(fields.stream(), Stream.of(field)).toList();
     var spec =
         new CollectionSpec(
-            name, id, shards, copies, all, indexes, engine, lost, settings, synonyms, edition);
+            name, id, shards, copies, all, indexes, engine, lost, settings, synonyms, edition, quotaBytes);
     return wanted == null ? spec : spec.withIndex(field.name(), wanted);
   }
 
   public CollectionSpec withEngine(String name) {
     return new CollectionSpec(
-        this.name, id, shards, copies, fields, indexes, name, lost, settings, synonyms, edition);
+        this.name, id, shards, copies, fields, indexes, name, lost, settings, synonyms, edition, quotaBytes);
   }
 
   public CollectionSpec withSettings(Object opaque) {
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, lost, opaque, synonyms, edition);
+        name, id, shards, copies, fields, indexes, engine, lost, opaque, synonyms, edition, quotaBytes);
   }
 
   public CollectionSpec withLost(Gap gap) {
     List<Gap> all = Stream.concat(lost.stream(), Stream.of(gap)).toList();
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, all, settings, synonyms, edition);
+        name, id, shards, copies, fields, indexes, engine, all, settings, synonyms, edition, quotaBytes);
   }
 
   /** Whether a change of this number, if there was one, was saved after a restored backup. */
@@ -169,7 +176,7 @@ public record CollectionSpec(
   /** The same definition for a draft, whose numbers have the same gaps. */
   public CollectionSpec named(String other) {
     return new CollectionSpec(
-        other, 0, shards, copies, fields, indexes, engine, lost, settings, synonyms, 0);
+        other, 0, shards, copies, fields, indexes, engine, lost, settings, synonyms, 0, null);
   }
 
   /** This collection in an edition whose rows are laid out as {@code other} says. */
@@ -185,7 +192,7 @@ public record CollectionSpec(
         lost,
         settings,
         synonyms,
-        number);
+        number, quotaBytes);
   }
 
   /** The names of its fields that {@code other} has none of. */

@@ -24,6 +24,8 @@ public enum ErrorCode {
   OVERLOADED(429),
   /** Too many of the collection's seals are waiting to be served. */
   BACKLOG(429),
+  /** The write would take its collection past its quota. */
+  OVER_QUOTA(429),
   /** The log has no room for a seal's bytes. A worker then uploads them, so no client sees this. */
   LOG_FULL(429),
   INTERNAL(500),

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.disk.DataDirectory;
@@ -169,8 +170,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     stopped.complete(null);
   }
 
-  private ClusterStatus withMembers(ClusterStatus status, RecentFreshness recent) {
-
+  private ClusterStatus withMembers(ClusterStatus status, LastMinute recent) {
     List<ClusterStatus.Member> members =
         roster.members().stream()
             .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
@@ -214,7 +214,11 @@ public final class CoordinatorProcess implements AutoCloseable {
             inbox
                 .call(cluster)
                 .thenCombineAsync(
-                    tracer.freshness(), (s, recent) -> type.cast(withMembers(s, recent)));
+                    tracer.lastMinute(), (s, recent) -> type.cast(withMembers(s, recent)));
+        case Call.ListCollections list ->
+            fence
+                .guard(list, () -> inbox.call(list))
+                .thenCombineAsync(tracer.lastMinute(), (all, recent) -> type.cast(recent.addTo(all)));
         case Call.Submit submit ->
             fence.guard(
                 call,

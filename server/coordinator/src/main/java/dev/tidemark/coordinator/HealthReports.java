@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.model.status.ClusterHealth;
+import dev.tidemark.model.status.Problem;
+import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.model.status.ClusterStatus;
@@ -37,18 +40,34 @@ final class HealthReports {
   }
 
   ClusterStatus addTo(
-      ClusterStatus status, List<ClusterStatus.Member> members, RecentFreshness recent) {
+      ClusterStatus status, List<ClusterStatus.Member> members, LastMinute recent) {
     var reports = new TreeMap<>(peers.reports());
     reports.put(wire.id(), wire.health().report());
     reports.keySet().removeIf(CellHeartbeat::isAnotherCell);
     var releases = new TreeMap<String, List<String>>();
     var warnings = new ArrayList<String>();
+    var problems = new ArrayList<Problem>();
     reports.forEach(
         (id, report) -> {
           releases.computeIfAbsent(report.release(), _ -> new ArrayList<>()).add(id);
-          report.warnings().forEach(warning -> warnings.add(id + ": " + warning));
+          for (String warning : report.warnings()) {
+            warnings.add(id + ": " + warning);
+            problems.add(
+                new Problem(
+                    Problem.Kind.WARNING, id, id + " warns: " + warning, "mend what it names; its log says more"));
+          }
         });
+    members.stream().filter(member -> !member.up()).map(HealthReports::down).forEach(problems::add);
+    recent.problems().forEach(problems::add);
     return status.seenBy(
-        wire.id(), members, releases, warnings.stream().limit(MAX_WARNINGS).toList(), recent);
+        wire.id(), members, releases, warnings.stream().limit(MAX_WARNINGS).toList(), recent.all(), ClusterHealth.of(problems.stream()));
+  }
+
+  private static Problem down(ClusterStatus.Member member) {
+    return new Problem(
+        Problem.Kind.COORDINATOR_DOWN,
+        member.id(),
+        "coordinator %s, at %s, is down".formatted(member.id(), member.address()),
+        "start or replace it before another stops: without a majority, writes fail");
   }
 }

@@ -99,7 +99,12 @@ record NodeService(
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
-    return shell.link.call(call, HttpService.timeoutMs(call));
+    return callOwn(call, HttpService.timeoutMs(call));
+  }
+
+  @Override
+  public <R> CompletableFuture<R> callOwn(Call<R> call, long timeoutMs) {
+    return shell.link.call(call, timeoutMs);
   }
 
   @Override

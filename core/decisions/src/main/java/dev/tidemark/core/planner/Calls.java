@@ -193,6 +193,8 @@ final class Calls {
           throw new AssertionError("it is answered elsewhere");
       case Call.SetCopies c ->
           statuses.status(lifecycle.setCopies(runtimes.get(c.collection()), c.copies()));
+      case Call.SetQuota c ->
+          statuses.status(lifecycle.setQuota(runtimes.get(c.collection()), c.bytes()));
       case Call.SetSynonyms c ->
           statuses.status(lifecycle.setSynonyms(runtimes.get(c.collection()), c.groups()));
       case Call.SetIndex c ->

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Draft;
@@ -96,6 +97,11 @@ final class Lifecycle {
       allocator.hurry(runtime);
       redefine(runtime, runtime.state().spec().withCopies(copies));
     }
+    return runtime;
+  }
+
+  CollectionRuntime setQuota(CollectionRuntime runtime, @Nullable Long bytes) {
+    redefine(runtime, runtime.state().spec().withQuota(bytes));
     return runtime;
   }
 

@@ -41,7 +41,7 @@ record Submissions(PlannerState planner, Trails trails) {
       PushBack.whenBuilt(runtime, segments, onlyDeletes).ifPresent(why -> refuse(runtime, why));
       if (state.draft() == null) {
         runtime
-            .writes()
+            .gate()
             .admit(call.writes().stream().map(Call.Write::key).toList(), segments, onlyDeletes);
       }
       runtime
@@ -65,7 +65,7 @@ record Submissions(PlannerState planner, Trails trails) {
     if (earlier.isEmpty()) {
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
-      runtime.writes().admitAgain(call.write().key());
+      runtime.gate().admitAgain(call.write().key());
     }
     return new Call.Admitted(
         earlier.orElse(null),

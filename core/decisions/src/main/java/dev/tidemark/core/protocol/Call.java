@@ -81,6 +81,9 @@ public sealed interface Call<R> {
 
   record SetCopies(String collection, int copies) implements OnCollection, About {}
 
+  /** Bounds what writes may bring one copy to, or with null removes the bound. */
+  record SetQuota(String collection, @Nullable Long bytes) implements OnCollection, About {}
+
   record SetSynonyms(String collection, List<List<String>> groups) implements OnCollection, About {}
 
   record SetIndex(String collection, String field, IndexSettings settings)

@@ -32,6 +32,7 @@ public record ClusterStatus(
     int crowded,
     Freshness freshness,
     RecentFreshness recentFreshness,
+    ClusterHealth health,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cell> cells,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Unreachable> unreachable,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> releases,
@@ -55,7 +56,8 @@ public record ClusterStatus(
       int rolling,
       int blocked,
       int crowded,
-      Freshness freshness) {
+      Freshness freshness,
+      ClusterHealth health) {
     this(
         leader,
         term,
@@ -69,6 +71,7 @@ public record ClusterStatus(
         crowded,
         freshness,
         RecentFreshness.NONE,
+        health,
         List.of(),
         List.of(),
         Map.of(),
@@ -81,7 +84,8 @@ public record ClusterStatus(
       List<Member> members,
       Map<String, List<String>> byRelease,
       List<String> allWarnings,
-      RecentFreshness recent) {
+      RecentFreshness recent,
+      ClusterHealth more) {
     return new ClusterStatus(
         self,
         term,
@@ -95,6 +99,7 @@ public record ClusterStatus(
         crowded,
         freshness,
         recent,
+        health.plus(more),
         cells,
         unreachable,
         byRelease,
@@ -133,6 +138,9 @@ public record ClusterStatus(
         all.stream()
             .map(ClusterStatus::recentFreshness)
             .reduce(RecentFreshness.NONE, RecentFreshness::merge),
+        cells.entrySet().stream()
+            .map(cell -> cell.getValue().health().in(cell.getKey()))
+            .reduce(ClusterHealth.of(unreachable.stream().map(Unreachable::problem)), ClusterHealth::plus),
         cells.entrySet().stream().map(cell -> cell.getValue().asCell(cell.getKey())).toList(),
         unreachable,
         releases,

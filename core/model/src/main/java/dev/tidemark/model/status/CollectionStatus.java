@@ -45,7 +45,9 @@ public record CollectionStatus(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long rows,
     Map<String, Long> sources,
-    RecentFreshness recentFreshness) {
+    RecentFreshness recentFreshness,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
+    List<Problem> problems) {
 
   public CollectionStatus(
       String name,
@@ -90,30 +92,38 @@ public record CollectionStatus(
         null,
         null,
         Map.of(),
-        RecentFreshness.NONE);
+        RecentFreshness.NONE,
+        null,
+        List.of());
   }
 
   public CollectionStatus in(String home) {
-    return with(home, rows, sources, recentFreshness);
+    return with(home, rows, sources, recentFreshness, quotaBytes, problems);
   }
 
   public CollectionStatus withRows(@Nullable Long count) {
-    return with(cell, count, sources, recentFreshness);
+    return with(cell, count, sources, recentFreshness, quotaBytes, problems);
   }
 
   public CollectionStatus withSources(Map<String, Long> positions) {
-    return with(cell, rows, positions, recentFreshness);
+    return with(cell, rows, positions, recentFreshness, quotaBytes, problems);
   }
 
   public CollectionStatus withFreshness(RecentFreshness recent) {
-    return with(cell, rows, sources, recent);
+    return with(cell, rows, sources, recent, quotaBytes, Problem.plusFreshness(problems, name, recent));
+  }
+
+  public CollectionStatus withHealth(@Nullable Long quota, List<Problem> found) {
+    return with(cell, rows, sources, recentFreshness, quota, found);
   }
 
   private CollectionStatus with(
       @Nullable String home,
       @Nullable Long count,
       Map<String, Long> positions,
-      RecentFreshness recent) {
+      RecentFreshness recent,
+      @Nullable Long quota,
+      List<Problem> found) {
     return new CollectionStatus(
         name,
         id,
@@ -137,7 +147,9 @@ public record CollectionStatus(
         home,
         count,
         positions,
-        recent);
+        recent,
+        quota,
+        found);
   }
 
   /**

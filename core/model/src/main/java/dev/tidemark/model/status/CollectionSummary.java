@@ -1,5 +1,6 @@
 package dev.tidemark.model.status;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param saved the newest seal
  * @param lagMs how long the oldest seal that is not yet in service has waited
  * @param bytes the charge of one copy of current
+ * @param quotaBytes the most that writes may bring {@code bytes} to, or null for no bound
+ * @param problems the most serious first
  * @param cell null for a cluster on its own
  */
 public record CollectionSummary(
@@ -23,25 +26,21 @@ public record CollectionSummary(
     long lagMs,
     int segments,
     long bytes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long quotaBytes,
+    List<Problem> problems,
+    RecentFreshness recentFreshness,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell) {
 
-  public CollectionSummary(
-      String name,
-      int shards,
-      int copies,
-      Target current,
-      @Nullable Target next,
-      long saved,
-      State state,
-      @Nullable Wait blocked,
-      long lagMs,
-      int segments,
-      long bytes) {
-    this(name, shards, copies, current, next, saved, state, blocked, lagMs, segments, bytes, null);
+  public CollectionSummary in(String home) {
+    return with(problems, recentFreshness, home);
   }
 
-  public CollectionSummary in(String home) {
+  public CollectionSummary withFreshness(RecentFreshness recent) {
+    return with(Problem.plusFreshness(problems, name, recent), recent, cell);
+  }
+
+  private CollectionSummary with(List<Problem> found, RecentFreshness recent, @Nullable String home) {
     return new CollectionSummary(
-        name, shards, copies, current, next, saved, state, blocked, lagMs, segments, bytes, home);
+        name, shards, copies, current, next, saved, state, blocked, lagMs, segments, bytes, quotaBytes, found, recent, home);
   }
 }

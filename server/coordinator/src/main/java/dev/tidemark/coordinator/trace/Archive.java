@@ -25,7 +25,7 @@ final class Archive {
   private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   /** Sorting a total takes a hundredth of this, so pollers cost a hundredth of a core. */
-  private static final long MICROS_CACHED_PER_TOTAL = 10;
+  private static final long MICROS_CACHED_PER_TOTAL = 20;
 
   private record Key(String collection, long change) {
     static Key of(Traced traced) {
@@ -48,8 +48,8 @@ final class Archive {
 
   private final Deque<Total> totals = new ArrayDeque<>();
   private final Map<String, Deque<Total>> totalsByCollection = new HashMap<>();
-  private RecentFreshness ofAll = RecentFreshness.NONE;
-  private long ofAllUntil = Long.MIN_VALUE;
+  private LastMinute lastMinute = new LastMinute(RecentFreshness.NONE, Map.of());
+  private long lastMinuteUntil = Long.MIN_VALUE;
 
   void add(Traced traced, long now) {
     Key key = Key.of(traced);
@@ -95,12 +95,14 @@ final class Archive {
     return its == null ? RecentFreshness.NONE : freshness(its);
   }
 
-  RecentFreshness freshness(long now) {
-    if (now >= ofAllUntil) {
-      ofAll = totals.isEmpty() ? RecentFreshness.NONE : freshness(totals);
-      ofAllUntil = now + MICROS_CACHED_PER_TOTAL * totals.size();
+  LastMinute lastMinute(long now) {
+    if (now >= lastMinuteUntil) {
+      var each = new HashMap<String, RecentFreshness>();
+      totalsByCollection.forEach((collection, its) -> each.put(collection, freshness(its)));
+      lastMinute = new LastMinute(totals.isEmpty() ? RecentFreshness.NONE : freshness(totals), each);
+      lastMinuteUntil = now + MICROS_CACHED_PER_TOTAL * totals.size();
     }
-    return ofAll;
+    return lastMinute;
   }
 
   private static RecentFreshness freshness(Collection<Total> totals) {

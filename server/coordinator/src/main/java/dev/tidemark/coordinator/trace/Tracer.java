@@ -154,8 +154,8 @@ public final class Tracer implements AutoCloseable {
                     .map(traced -> traced.seenAt(now))));
   }
 
-  public CompletableFuture<RecentFreshness> freshness() {
-    return ask(traces.archive::freshness);
+  public CompletableFuture<LastMinute> lastMinute() {
+    return ask(traces.archive::lastMinute);
   }
 
   public CompletableFuture<CollectionStatus> withFreshness(CollectionStatus status) {

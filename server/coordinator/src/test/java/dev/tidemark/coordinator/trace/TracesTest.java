@@ -60,7 +60,7 @@ class TracesTest {
         finish(1_300));
     assertEquals(new RecentFreshness(1, 518, 518, 518), traces.archive.freshnessOf("shop"));
     traces.advance(62_000_000);
-    assertEquals(RecentFreshness.NONE, traces.archive.freshness(62_000_000));
+    assertEquals(RecentFreshness.NONE, traces.archive.lastMinute(62_000_000).all());
     assertTrue(traces.archive.find("shop", 1).isPresent());
   }
 

@@ -284,6 +284,11 @@ public final class CellRouter implements HttpService {
   }
 
   @Override
+  public <R> CompletableFuture<R> callOwn(Call<R> call, long timeoutMs) {
+    return local.callOwn(call, timeoutMs);
+  }
+
+  @Override
   public <R> CompletableFuture<R> callCell(String cell, Call<R> call, long timeoutMs) {
     return others.ask(Home.in(cell), call, timeoutMs);
   }

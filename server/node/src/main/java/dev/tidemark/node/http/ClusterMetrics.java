@@ -1,5 +1,6 @@
 package dev.tidemark.node.http;
 
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
@@ -70,10 +71,15 @@ final class ClusterMetrics {
         blocked.merge(collection.blocked().cause().code(), 1, Integer::sum);
       }
     }
+    var problems = new HashMap<String, Integer>();
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      problems.put(kind.code(), cluster.health().count(kind));
+    }
     RecentFreshness recent = cluster.recentFreshness();
     long membersUp = cluster.coordinators().stream().filter(ClusterStatus.Member::up).count();
     return List.of(
         reachable(1),
+        Gauges.by("tidemark_cluster_problems", "What is wrong, as status lists it.", "kind", problems),
         histogram(cluster.freshness()),
         Gauges.by(
             "tidemark_cluster_recent_freshness_seconds",

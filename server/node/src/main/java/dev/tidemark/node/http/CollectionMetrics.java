@@ -1,5 +1,6 @@
 package dev.tidemark.node.http;
 
+import java.util.Objects;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.CollectionSummary;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -80,12 +81,12 @@ final class CollectionMetrics {
             Thread::startVirtualThread);
   }
 
-  /** The blocked come first, then those that lag by whole seconds, then the largest. */
+  /** Those with a problem come first, then those that lag by whole seconds, then the largest. */
   private static List<MetricSnapshot> ofCluster(List<CollectionSummary> all) {
     List<CollectionSummary> shown =
         all.stream()
             .sorted(
-                Comparator.comparing((CollectionSummary each) -> each.blocked() != null)
+                Comparator.comparing((CollectionSummary each) -> !each.problems().isEmpty())
                     .thenComparingLong(each -> each.lagMs() / 1_000)
                     .thenComparingLong(CollectionSummary::bytes)
                     .reversed())
@@ -100,10 +101,23 @@ final class CollectionMetrics {
         gauge("blocked", "Whether it is blocked.", shown, each -> each.blocked() == null ? 0 : 1),
         gauge("bytes", "The size of its current version.", shown, CollectionSummary::bytes),
         gauge(
+            "quota_used_ratio",
+            "The size of its current version, as a share of its quota.",
+            all.stream()
+                .filter(each -> each.quotaBytes() != null)
+                .sorted(Comparator.comparingDouble(CollectionMetrics::quotaUsed).reversed())
+                .limit(MAX_NAMES)
+                .toList(),
+            CollectionMetrics::quotaUsed),
+        gauge(
             "segments",
             "The segments of its current version.",
             shown,
             CollectionSummary::segments));
+  }
+
+  private static double quotaUsed(CollectionSummary collection) {
+    return (double) collection.bytes() / Objects.requireNonNull(collection.quotaBytes());
   }
 
   private static MetricSnapshot gauge(

@@ -9,6 +9,7 @@ import static dev.tidemark.node.http.Access.STATUS;
 import static dev.tidemark.node.http.Access.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CopiesRequest;
@@ -120,6 +121,7 @@ final class Endpoints {
             MANAGE,
             r -> service.change(new Call.Drop(r.collection()), r.arrival()).thenApply(Reply::json)),
         Endpoint.of("set_copies", "PUT " + COLLECTION + "/copies", MANAGE, this::setCopies),
+        Endpoint.of("set_quota", "PUT " + COLLECTION + "/quota", MANAGE, this::setQuota),
         Endpoint.of("synonyms", "GET " + COLLECTION + "/synonyms", STATUS, this::synonyms),
         Endpoint.of("set_synonyms", "PUT " + COLLECTION + "/synonyms", MANAGE, this::setSynonyms),
         Endpoint.of("set_index", "PUT " + COLLECTION + "/indexes/{field}", MANAGE, this::setIndex),
@@ -284,6 +286,11 @@ final class Endpoints {
     return start(
         request,
         new Call.SetCopies(request.collection(), request.json(CopiesRequest.class).copies()));
+  }
+
+  private CompletableFuture<Reply> setQuota(Request request) {
+    var call = new Call.SetQuota(request.collection(), QuotaRequest.read(request.body()).bytes());
+    return service.change(call, request.arrival()).thenApply(Reply::json);
   }
 
   private CompletableFuture<Reply> synonyms(Request request) {

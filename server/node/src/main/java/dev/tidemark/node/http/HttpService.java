@@ -49,6 +49,11 @@ public interface HttpService {
   /** Asks the leading coordinator: of the collection's cell if there is one, or else of its own. */
   <R> CompletableFuture<R> call(Call<R> call);
 
+  /** Asks its own leading coordinator, and gives up after so long. */
+  default <R> CompletableFuture<R> callOwn(Call<R> call, long timeoutMs) {
+    return call(call);
+  }
+
   /** How long the coordinators may take. Creating a collection waits for its copies to open. */
   static long timeoutMs(Call<?> call) {
     if (call instanceof Call.Guarded<?> guarded) {

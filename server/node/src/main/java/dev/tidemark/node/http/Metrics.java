@@ -57,12 +57,13 @@ final class Metrics {
     this.cluster = new ClusterMetrics(service);
     this.collections = new CollectionMetrics(service);
     // A series must exist before its first event for a rate to see that event.
-    durations.initLabelValues("search");
+    for (String call : List.of("search", "searches", "query")) {
+    durations.initLabelValues(call);
     for (ErrorCode code : ErrorCode.values()) {
       if (code.retryable() || code == ErrorCode.INTERNAL) {
-        refusals.initLabelValues("search", code.code(), Boolean.toString(code.retryable()));
+        refusals.initLabelValues(call, code.code(), Boolean.toString(code.retryable()));
       }
-    }
+    }}
     gauge(
         "tidemark_ready",
         "Whether this node takes searches.",

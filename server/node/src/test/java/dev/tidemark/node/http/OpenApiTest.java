@@ -2,6 +2,7 @@ package dev.tidemark.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.QuotaRequest;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.tidemark.api.Boost;
@@ -94,6 +95,7 @@ class OpenApiTest {
           Map.entry("fence", new FenceRequest(List.of("k"))),
           Map.entry("add_field", new FieldRequest(FieldType.VECTOR, 2)),
           Map.entry("set_synonyms", new SynonymsRequest(List.of(List.of("sofa", "couch")))),
+          Map.entry("set_quota", new QuotaRequest(4096L)),
           Map.entry("set_copies", new CopiesRequest(3)),
           Map.entry(
               "create_draft",

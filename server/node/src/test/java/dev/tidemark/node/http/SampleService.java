@@ -1,5 +1,9 @@
 package dev.tidemark.node.http;
 
+import java.util.stream.Stream;
+import dev.tidemark.model.status.RecentFreshness;
+import dev.tidemark.model.status.ClusterHealth;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.EngineAnswer;
 import dev.tidemark.api.EngineQuery;
@@ -83,6 +87,7 @@ class SampleService implements HttpService {
   private static final Wait WAIT =
       new Wait(Wait.Cause.MEMORY, "no room", "add a node", null, "n1", null, 5, 9);
   private static final Target CURRENT = new Target(7, 41);
+  private static final Problem REFUSED = new Problem(Problem.Kind.OVER_QUOTA, "shop", "writes to shop are being refused", "delete rows");
   private static final Memory MEMORY = new Memory(10, 4, 3, 2, 1, 1, 1);
 
   static final CollectionStatus STATUS =
@@ -211,7 +216,8 @@ class SampleService implements HttpService {
                   1,
                   1,
                   0,
-                  Freshness.NONE.plus(10).plus(11).plus(200_000));
+                  Freshness.NONE.plus(10).plus(11).plus(200_000),
+ ClusterHealth.of(Stream.of(REFUSED)));
           default -> throw new AssertionError("no endpoint asks " + call);
         };
     return CompletableFuture.completedFuture(call.replyType().cast(reply));
@@ -239,7 +245,7 @@ class SampleService implements HttpService {
         blocked,
         1500,
         1,
-        100);
+        100, 400L, blocked == null ? List.of() : List.of(REFUSED), RecentFreshness.NONE, null);
   }
 
   @Override

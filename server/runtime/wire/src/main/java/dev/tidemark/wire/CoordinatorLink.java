@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import java.util.HashMap;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
@@ -50,6 +51,9 @@ public final class CoordinatorLink implements AutoCloseable {
 
   // Confined to the event loop.
 
+  /** The id that each address last gave. */
+  private final Map<String, String> names = new HashMap<>();
+
   private long askedMs;
   private Health.@Nullable Report reported;
 
@@ -62,7 +66,7 @@ public final class CoordinatorLink implements AutoCloseable {
   public CoordinatorLink(Wire wire, List<String> coordinators, Consumer<ToPeer> receiver) {
     this.loop = wire.linkLoop();
     this.receiver = receiver;
-    this.calls = new LeaderCalls(loop, this::leaderConnection);
+    this.calls = new LeaderCalls(loop, this::leaderConnection, this::lostMajority);
     this.wire = wire;
     this.belonging = new Belonging(wire, coordinators);
     coordinators.forEach(this::dial);
@@ -125,8 +129,34 @@ public final class CoordinatorLink implements AutoCloseable {
     return known == null ? null : known.connection();
   }
 
+  /** Names the coordinators that are out of reach, if no leader is heard and the rest are too few. */
+  private Optional<String> lostMajority() {
+    List<String> silent =
+        dialers.entrySet().stream()
+            .filter(each -> !isOpen(each.getValue().connection()))
+            .map(Map.Entry::getKey)
+            .map(address -> names.containsKey(address) ? names.get(address) + " at " + address : address)
+            .sorted()
+            .toList();
+    return isConnected() || 2 * silent.size() < dialers.size()
+        ? Optional.empty()
+        : Optional.of(
+            "no coordinator leads, and a majority is down or out of reach (%s). Writes fail until a majority runs"
+                .formatted(String.join(", ", silent)));
+  }
+
+  private static boolean isOpen(Connection connection) {
+    return connection.greeted() && !connection.isClosed();
+  }
+
   private void tick() {
-    dialers.values().forEach(Dialer::connection);
+    dialers.forEach(
+        (address, dialer) -> {
+          Connection connection = dialer.connection();
+          if (connection.greeted()) {
+            names.put(address, connection.peer());
+          }
+        });
     review();
     Lead known = lead;
     Health.Report report = wire.health().report();

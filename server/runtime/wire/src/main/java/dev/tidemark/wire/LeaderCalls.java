@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import java.util.Optional;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -28,6 +29,7 @@ final class LeaderCalls {
 
   private final EventLoop loop;
   private final Supplier<@Nullable Connection> leader;
+  private final Supplier<Optional<String>> lostMajority;
   private final Shares places = new Shares(MAX_CALLS);
 
   /** Since when calls have waited with none answered, or null. */
@@ -36,8 +38,9 @@ final class LeaderCalls {
   /** Confined to the event loop, as is every method but {@link #call}. */
   private final Set<Retried<?>> calls = new LinkedHashSet<>();
 
-  LeaderCalls(EventLoop loop, Supplier<@Nullable Connection> leader) {
+  LeaderCalls(EventLoop loop, Supplier<@Nullable Connection> leader, Supplier<Optional<String>> lostMajority) {
     this.loop = loop;
+    this.lostMajority = lostMajority;
     this.leader = leader;
   }
 
@@ -107,7 +110,7 @@ final class LeaderCalls {
                   giveUp(
                       new TidemarkException(
                           ErrorCode.UNAVAILABLE,
-                          "the catalog did not answer in " + timeoutMs + " ms: " + obstacle)),
+                          "the catalog did not answer in " + timeoutMs + " ms: " + lostMajority.get().orElse(obstacle))),
               timeoutMs,
               TimeUnit.MILLISECONDS);
       var _ = result.whenComplete((_, _) -> forgetIfCalledOff());

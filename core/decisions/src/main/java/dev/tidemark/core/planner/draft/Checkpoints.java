@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.draft;
 
+import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.CollectionState;
@@ -75,7 +76,9 @@ public final class Checkpoints {
    */
   long open(
       CollectionRuntime runtime, SavedRows rows, long above, CatalogRecord.OfCollection record) {
-    runtime.writes().admitEdition(rows.asEditionOf(runtime.state().spec()));
+    Waiting.Seal edition = rows.asEditionOf(runtime.state().spec());
+    runtime.gate().quota().admitEdition(edition);
+    runtime.writes().admitEdition(edition);
     long change = Math.max(above, runtime.state().counters().change()) + 1;
     long expiresAt =
         planner.catalog().uploadEpoch()

@@ -29,6 +29,7 @@ public record CollectionRuntime(
     Accounts accounts,
     ReplicaAdmission admission,
     WriteAdmission writes,
+    WriteGate gate,
     Promotion promotion,
     Losses losses,
     Barrier barrier,
@@ -43,16 +44,19 @@ public record CollectionRuntime(
     var accounts = new Accounts(replicas, reservations, ledgers);
     var promotion = new Promotion(replicas, reservations);
     var losses = new Losses(replicas, reservations, promotion, ledgers);
+    var writes = new WriteAdmission(replicas, reservations, ledgers);
+    var compaction = new Compaction(planner, replicas, reservations, losses, ledgers, workers);
     return new CollectionRuntime(
         replicas,
         reservations,
         accounts,
         new ReplicaAdmission(replicas, reservations, accounts, ledgers),
-        new WriteAdmission(replicas, reservations, ledgers),
+        writes,
+        new WriteGate(replicas, new Quota(replicas, reservations.footprint(), compaction), writes),
         promotion,
         losses,
         barrier,
-        new Compaction(planner, replicas, reservations, losses, ledgers, workers));
+        compaction);
   }
 
   /**

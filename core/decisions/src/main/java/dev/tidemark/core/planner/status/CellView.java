@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.model.status.ClusterHealth;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
@@ -93,6 +95,32 @@ public record CellView(Totals totals, List<CollectionView> collections) {
         Collections.frequency(states, State.ROLLING),
         Collections.frequency(states, State.BLOCKED),
         (int) withoutDrafts().filter(CollectionView::crowded).count(),
-        totals.freshness());
+        totals.freshness(),
+        ClusterHealth.of(problems()));
+  }
+
+  private Stream<Problem> problems() {
+    Stream.Builder<Problem> found = Stream.builder();
+    if (totals.workers() == 0) {
+      found.add(
+          new Problem(
+              Problem.Kind.NO_WORKER,
+              "",
+              "no worker is running, so writes fail and nothing is compacted",
+              "start a worker"));
+    }
+    for (Node node : totals.nodes()) {
+      if (!node.live()) {
+        String id = node.info().id();
+        found.add(
+            new Problem(
+                Problem.Kind.NODE_DOWN,
+                id,
+                "node " + id + " is down",
+                "start it again, or drain and forget it"));
+      }
+    }
+    withoutDrafts().forEach(collection -> collection.problems().forEach(found));
+    return found.build();
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.status;
 
+import dev.tidemark.model.status.RecentFreshness;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.SliceRows;
@@ -33,6 +35,7 @@ public record CollectionView(
     State state,
     @Nullable Wait blocked,
     List<Wait> waits,
+    List<Problem> problems,
     long lagMs,
     List<CopyStatus> copies,
     List<Copy> inSync,
@@ -57,7 +60,11 @@ public record CollectionView(
         blocked,
         lagMs,
         catalog.current().all().segments(),
-        catalog.current().all().charge());
+        catalog.current().all().charge(),
+        spec.quotaBytes(),
+        problems,
+        RecentFreshness.NONE,
+        null);
   }
 
   public CollectionStatus status() {
@@ -84,6 +91,7 @@ public record CollectionView(
             copies,
             entries)
         .withRows(SliceRows.total(catalog.current(), rows))
+        .withHealth(spec.quotaBytes(), problems)
         .withSources(catalog.sources());
   }
 

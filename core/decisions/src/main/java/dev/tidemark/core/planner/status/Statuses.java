@@ -83,6 +83,7 @@ public final class Statuses {
         findings.state(),
         findings.blocked(),
         findings.all(),
+        new CollectionProblems(planner, runtime).find(findings.blocked()),
         collection.lagMs(),
         copies,
         collection.inSync(),

@@ -1,0 +1,100 @@
+package dev.tidemark.core.planner.runtime;
+
+import dev.tidemark.core.planner.memory.WriteAdmission;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Problem;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a write past its collection's quota and its nodes' memory, and remembers the last that
+ * either refused.
+ *
+ * <p>A writer that is refused soon gives up, and its operator looks much later. So the refusal is a
+ * problem for as long as that write would still be refused, unless other rows are saved a minute or
+ * more after it. See {@code HealthTest}.
+ */
+public final class WriteGate {
+
+  private static final long REMEMBERED_MS = 60_000;
+
+  private record Refused(List<String> keys, List<Content> contents, boolean onlyDeletes) {}
+
+  private final ReplicaSet collection;
+  private final Quota quota;
+  private final WriteAdmission room;
+
+  private @Nullable Refused last;
+  private long refusedAt;
+
+  WriteGate(ReplicaSet collection, Quota quota, WriteAdmission room) {
+    this.collection = collection;
+    this.quota = quota;
+    this.room = room;
+  }
+
+  public Quota quota() {
+    return quota;
+  }
+
+  /**
+   * Charges a new seal to its nodes.
+   *
+   * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
+   */
+  public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
+    try {
+      if (!onlyDeletes) {
+        quota.admit(keys, contents);
+      }
+      room.admit(keys, contents, onlyDeletes);
+    } catch (TidemarkException refusal) {
+      if (refusal.code() == ErrorCode.OVER_QUOTA || refusal.code() == ErrorCode.NO_ROOM) {
+        last = new Refused(keys, contents, onlyDeletes);
+        refusedAt = collection.now();
+      }
+      throw refusal;
+    }
+    if (last != null
+        && (keys.containsAll(last.keys())
+            || (!onlyDeletes && collection.now() - refusedAt >= REMEMBERED_MS))) {
+      last = null;
+    }
+  }
+
+  /** Refuses a write before it is built, if it was refused before and would be again. */
+  public void admitAgain(String key) {
+    if (last != null && last.keys().contains(key)) {
+      refusedAt = collection.now();
+    }
+    quota.admitAgain(key);
+    room.admitAgain(key);
+  }
+
+  /** Why writes are refused, if they are. */
+  public Optional<Problem> problem() {
+    if (last == null) {
+      return Optional.empty();
+    }
+    String excess = last.onlyDeletes() ? null : quota.excess(last.contents());
+    if (excess != null) {
+      return Optional.of(problem(Problem.Kind.OVER_QUOTA, excess, "delete rows, or raise its quota"));
+    }
+    return Optional.ofNullable(room.lack(last.contents(), last.onlyDeletes()))
+        .map(
+            lack ->
+                problem(
+                    Problem.Kind.NO_ROOM,
+                    lack + " in its memory budget",
+                    "add a node, give the nodes a larger budget, delete rows, or write smaller batches"));
+  }
+
+  private Problem problem(Problem.Kind kind, String why, String remedy) {
+    String name = collection.name();
+    return new Problem(kind, name, "writes to %s are being refused: %s".formatted(name, why), remedy);
+  }
+}

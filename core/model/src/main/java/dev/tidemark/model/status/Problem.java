@@ -1,0 +1,71 @@
+package dev.tidemark.model.status;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * Something that an operator should know is wrong. Status, explain, the console, the metrics and
+ * the alerts all read these, and judge nothing for themselves.
+ *
+ * @param subject the collection, process or cell that it is about, or empty
+ * @param message a sentence that names the subject
+ * @param remedy what would help
+ */
+public record Problem(Kind kind, String subject, String message, String remedy) {
+
+  private static final double SLOW_MS = 1_000;
+
+  /** The most serious first. */
+  public enum Kind {
+    CELL_DOWN,
+    NO_WORKER,
+    /** Some node has no memory for a collection's writes. */
+    NO_ROOM,
+    OVER_QUOTA,
+    BLOCKED,
+    COORDINATOR_DOWN,
+    NODE_DOWN,
+    /** A process says so of itself, as when its store fails. */
+    WARNING,
+    COPY_MISSING,
+    /** A saved change has waited long, and is not in service yet. */
+    LAGGING,
+    SLOW_FRESHNESS;
+
+    public boolean refusesWrites() {
+      return this == NO_ROOM || this == OVER_QUOTA;
+    }
+
+    @JsonValue
+    public String code() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** One problem if a collection's last minute was slow, and otherwise none. */
+  public static Stream<Problem> ofFreshness(String collection, RecentFreshness recent) {
+    return recent.p99Ms() <= SLOW_MS
+        ? Stream.empty()
+        : Stream.of(
+            new Problem(
+                Kind.SLOW_FRESHNESS,
+                collection,
+                String.format(
+                    Locale.ROOT,
+                    "writes to %s took up to %.1f s to be served in the last minute",
+                    collection,
+                    recent.maxMs() / 1e3),
+                "a slow change's trace names the stage and the process that took the time"));
+  }
+
+  static List<Problem> plusFreshness(
+      List<Problem> others, String collection, RecentFreshness recent) {
+    return Stream.concat(others.stream(), ofFreshness(collection, recent)).toList();
+  }
+
+  Problem in(String cell) {
+    return new Problem(kind, subject, "cell " + cell + ": " + message, remedy);
+  }
+}

@@ -1,0 +1,155 @@
+# promtool test rules deploy/monitoring/alerts.test.yaml
+# Each check names every alert that fires, so a wrong one fails it too.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - name: a dead cluster
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x4 0x10
+      - series: 'up{job="tidemark",instance="n2"}'
+        values: 0x15
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkDown"}', value: 1}]
+
+  - name: a cluster that has left service discovery
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x4 stale
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkDown"}', value: 1}]
+
+  - name: every query node is dead, and a coordinator is not
+    input_series:
+      - series: 'up{job="tidemark",instance="c1"}'
+        values: 1x20
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x4 0x10
+      - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
+        values: 1x4 stale
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkNoQueryNode"}', value: 1}]
+
+  - name: a lost majority
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
+        values: 1x4 0x10
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkNoLeader"}', value: 1}]
+
+  - name: writes that are refused for memory
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="no_room"}'
+        values: 0x4 1x5 0x5
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="TidemarkWritesRefused"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: []
+
+  - name: writes that are refused for a quota
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="over_quota"}'
+        values: 0x4 1x5
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="TidemarkOverQuota"}', value: 1}]
+
+  - name: a missing copy, unless it is soon replaced
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="copy_missing"}'
+        values: 40x3 0x2 3x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{alertname="TidemarkCopyMissing"}', value: 1}]
+
+  - name: slow freshness
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="slow_freshness"}'
+        values: 1x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="TidemarkFreshnessSlow"}', value: 1}]
+
+  - name: refusals of /search
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_http_request_seconds_count{job="tidemark",instance="n1",call="search"}'
+        values: 0+100x20
+      - series: 'tidemark_refusals_total{job="tidemark",instance="n1",call="search",retryable="true"}'
+        values: 0+5x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TidemarkSearchesRefused"}', value: 1}]
+
+  - name: refusals of /searches
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_http_request_seconds_count{job="tidemark",instance="n1",call="searches"}'
+        values: 0+100x20
+      - series: 'tidemark_refusals_total{job="tidemark",instance="n1",call="searches",retryable="true"}'
+        values: 0+5x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TidemarkSearchesRefused"}', value: 1}]
+
+  - name: refusals of /query
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1x40
+      - series: 'tidemark_http_request_seconds_count{job="tidemark",instance="n1",call="query"}'
+        values: 0+100x20
+      - series: 'tidemark_refusals_total{job="tidemark",instance="n1",call="query",retryable="true"}'
+        values: 0+5x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TidemarkSearchesRefused"}', value: 1}]
