@@ -6,9 +6,9 @@ tests:
   - name: a dead cluster
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x4 0x10
+        values: 1+0x4 0+0x10
       - series: 'up{job="tidemark",instance="n2"}'
-        values: 0x15
+        values: 0+0x15
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -20,7 +20,7 @@ tests:
   - name: a cluster that has left service discovery
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x4 stale
+        values: 1+0x4 stale
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -32,11 +32,11 @@ tests:
   - name: every query node is dead, and a coordinator is not
     input_series:
       - series: 'up{job="tidemark",instance="c1"}'
-        values: 1x20
+        values: 1+0x20
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x4 0x10
+        values: 1+0x4 0+0x10
       - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
-        values: 1x4 stale
+        values: 1+0x4 stale
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -48,9 +48,9 @@ tests:
   - name: a lost majority
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
-        values: 1x4 0x10
+        values: 1+0x4 0+0x10
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 4m
@@ -62,9 +62,9 @@ tests:
   - name: writes that are refused for memory
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="no_room"}'
-        values: 0x4 1x5 0x5
+        values: 0+0x4 1+0x5 0+0x5
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
@@ -79,9 +79,9 @@ tests:
   - name: writes that are refused for a quota
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="over_quota"}'
-        values: 0x4 1x5
+        values: 0+0x4 1+0x5
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
@@ -90,9 +90,9 @@ tests:
   - name: a missing copy, unless it is soon replaced
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="copy_missing"}'
-        values: 40x3 0x2 3x20
+        values: 40+0x3 0+0x2 3+0x20
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -104,9 +104,9 @@ tests:
   - name: slow freshness
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="slow_freshness"}'
-        values: 1x20
+        values: 1+0x20
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
@@ -118,7 +118,7 @@ tests:
   - name: refusals of /search
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_http_request_seconds_count{job="tidemark",instance="n1",call="search"}'
         values: 0+100x20
       - series: 'tidemark_refusals_total{job="tidemark",instance="n1",call="search",retryable="true"}'
@@ -131,7 +131,7 @@ tests:
   - name: refusals of /searches
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_http_request_seconds_count{job="tidemark",instance="n1",call="searches"}'
         values: 0+100x20
       - series: 'tidemark_refusals_total{job="tidemark",instance="n1",call="searches",retryable="true"}'
@@ -144,7 +144,7 @@ tests:
   - name: refusals of /query
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
-        values: 1x40
+        values: 1+0x40
       - series: 'tidemark_http_request_seconds_count{job="tidemark",instance="n1",call="query"}'
         values: 0+100x20
       - series: 'tidemark_refusals_total{job="tidemark",instance="n1",call="query",retryable="true"}'

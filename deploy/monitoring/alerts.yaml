@@ -2,10 +2,12 @@
 groups:
   - name: tidemark
     rules:
-      # The other rules are silent once their series have gone. Each job's name must begin with
-      # "tidemark".
+      # The other rules are silent once their series have gone. With several cells, begin each
+      # job's name with "tidemark".
       - alert: TidemarkDown
-        expr: max by (job) (up{job=~"tidemark.*"}) == 0 or absent(up{job=~"tidemark.*"})
+        expr: >-
+          max by (job) (up{job=~"tidemark.*"}) == 0
+          or (absent(up{job=~"tidemark.*"}) and absent(tidemark_leader_reachable))
         for: 1m
         labels: {severity: page}
         annotations:
