@@ -4,6 +4,7 @@ rule_files: [alerts.yaml]
 evaluation_interval: 1m
 tests:
   - name: a dead cluster
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x4 0+0x10
@@ -18,6 +19,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkDown"}', value: 1}]
 
   - name: a cluster that has left service discovery
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x4 stale
@@ -30,6 +32,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkDown"}', value: 1}]
 
   - name: every query node is dead, and a coordinator is not
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="c1"}'
         values: 1+0x20
@@ -46,6 +49,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkNoQueryNode"}', value: 1}]
 
   - name: a lost majority
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -60,6 +64,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkNoLeader"}', value: 1}]
 
   - name: writes that are refused for memory
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -77,6 +82,7 @@ tests:
         exp_samples: []
 
   - name: writes that are refused for a quota
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -88,6 +94,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkOverQuota"}', value: 1}]
 
   - name: a missing copy, unless it is soon replaced
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -102,6 +109,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkCopyMissing"}', value: 1}]
 
   - name: slow freshness
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -116,6 +124,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkFreshnessSlow"}', value: 1}]
 
   - name: refusals of /search
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -129,6 +138,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkSearchesRefused"}', value: 1}]
 
   - name: refusals of /searches
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40
@@ -142,6 +152,7 @@ tests:
         exp_samples: [{labels: '{alertname="TidemarkSearchesRefused"}', value: 1}]
 
   - name: refusals of /query
+    interval: 1m
     input_series:
       - series: 'up{job="tidemark",instance="n1"}'
         values: 1+0x40

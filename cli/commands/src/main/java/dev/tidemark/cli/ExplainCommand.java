@@ -1,14 +1,13 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.ErrorCode;
-import java.util.Set;
-import dev.tidemark.model.status.Problem;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CollectionStatus;
-import dev.tidemark.model.status.Wait;
+import dev.tidemark.model.status.Problem;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

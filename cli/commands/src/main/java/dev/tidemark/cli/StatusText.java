@@ -1,12 +1,12 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.model.status.Problem;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
 import java.util.Comparator;
@@ -128,7 +128,9 @@ final class StatusText {
                     c.current().through(),
                     c.saved(),
                     time(c.lagMs()),
-                    c.recentFreshness().seals() == 0 ? "-" : time(Math.round(c.recentFreshness().p99Ms())),
+                    c.recentFreshness().seals() == 0
+                        ? "-"
+                        : time(Math.round(c.recentFreshness().p99Ms())),
                     c.shards(),
                     c.copies(),
                     c.segments(),
@@ -188,21 +190,22 @@ final class StatusText {
         Retained: versions %s%s
 
         %s"""
-        .formatted(
-            headline(status),
-            Definition.format(status.fields()),
-            Json.MAPPER.writeValueAsString(status.indexes()),
-            status.outdatedIndexes(),
-            status.rows() == null ? "" : status.rows() + " rows, ",
-            status.shards(),
-            status.copies(),
-            status.segments(),
-            size(status.bytes(), status.quotaBytes()),
-            status.retained(),
-            status.sources().isEmpty()
-                ? ""
-                : "\nSources:  " + Json.MAPPER.writeValueAsString(status.sources()),
-            copies) + HealthText.of(status.problems());
+            .formatted(
+                headline(status),
+                Definition.format(status.fields()),
+                Json.MAPPER.writeValueAsString(status.indexes()),
+                status.outdatedIndexes(),
+                status.rows() == null ? "" : status.rows() + " rows, ",
+                status.shards(),
+                status.copies(),
+                status.segments(),
+                size(status.bytes(), status.quotaBytes()),
+                status.retained(),
+                status.sources().isEmpty()
+                    ? ""
+                    : "\nSources:  " + Json.MAPPER.writeValueAsString(status.sources()),
+                copies)
+        + HealthText.of(status.problems());
   }
 
   static String of(Wait wait) {

@@ -1,6 +1,5 @@
 package dev.tidemark.client;
 
-import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
@@ -14,6 +13,7 @@ import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.NodeList;
 import dev.tidemark.api.PublishRequest;
 import dev.tidemark.api.PublishResponse;
+import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.SynonymsRequest;
 import dev.tidemark.api.VersionListing;

@@ -98,7 +98,8 @@ public record CollectionSpec(
             lost,
             settings,
             its.synonyms(),
-            edition, quotaBytes);
+            edition,
+            quotaBytes);
   }
 
   public ShardSet allShards() {
@@ -112,29 +113,74 @@ public record CollectionSpec(
 
   public CollectionSpec withId(long newId) {
     return new CollectionSpec(
-        name, newId, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition, quotaBytes);
+        name,
+        newId,
+        shards,
+        copies,
+        fields,
+        indexes,
+        engine,
+        lost,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes);
   }
 
   public CollectionSpec withCopies(int newCopies) {
     return new CollectionSpec(
-        name, id, shards, newCopies, fields, indexes, engine, lost, settings, synonyms, edition, quotaBytes);
+        name,
+        id,
+        shards,
+        newCopies,
+        fields,
+        indexes,
+        engine,
+        lost,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes);
   }
 
   public CollectionSpec withQuota(@Nullable Long bytes) {
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition, bytes);
+        name, id, shards, copies, fields, indexes, engine, lost, settings, synonyms, edition,
+        bytes);
   }
 
   public CollectionSpec withIndex(String field, IndexSettings wanted) {
     var changed = new TreeMap<>(indexes);
     changed.put(field, wanted);
     return new CollectionSpec(
-        name, id, shards, copies, fields, changed, engine, lost, settings, synonyms, edition, quotaBytes);
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        changed,
+        engine,
+        lost,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes);
   }
 
   public CollectionSpec withSynonyms(List<List<String>> groups) {
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, lost, settings, groups, edition, quotaBytes);
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        engine,
+        lost,
+        settings,
+        groups,
+        edition,
+        quotaBytes);
   }
 
   /** Whether its engine searches it better with a {@link Content#isSummary summary}. */
@@ -148,24 +194,68 @@ public record CollectionSpec(
     List<Field> all = Stream.concat(fields.stream(), Stream.of(field)).toList();
     var spec =
         new CollectionSpec(
-            name, id, shards, copies, all, indexes, engine, lost, settings, synonyms, edition, quotaBytes);
+            name,
+            id,
+            shards,
+            copies,
+            all,
+            indexes,
+            engine,
+            lost,
+            settings,
+            synonyms,
+            edition,
+            quotaBytes);
     return wanted == null ? spec : spec.withIndex(field.name(), wanted);
   }
 
   public CollectionSpec withEngine(String name) {
     return new CollectionSpec(
-        this.name, id, shards, copies, fields, indexes, name, lost, settings, synonyms, edition, quotaBytes);
+        this.name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        name,
+        lost,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes);
   }
 
   public CollectionSpec withSettings(Object opaque) {
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, lost, opaque, synonyms, edition, quotaBytes);
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        engine,
+        lost,
+        opaque,
+        synonyms,
+        edition,
+        quotaBytes);
   }
 
   public CollectionSpec withLost(Gap gap) {
     List<Gap> all = Stream.concat(lost.stream(), Stream.of(gap)).toList();
     return new CollectionSpec(
-        name, id, shards, copies, fields, indexes, engine, all, settings, synonyms, edition, quotaBytes);
+        name,
+        id,
+        shards,
+        copies,
+        fields,
+        indexes,
+        engine,
+        all,
+        settings,
+        synonyms,
+        edition,
+        quotaBytes);
   }
 
   /** Whether a change of this number, if there was one, was saved after a restored backup. */
@@ -192,7 +282,8 @@ public record CollectionSpec(
         lost,
         settings,
         synonyms,
-        number, quotaBytes);
+        number,
+        quotaBytes);
   }
 
   /** The names of its fields that {@code other} has none of. */

@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.disk.DataDirectory;
@@ -10,6 +9,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.CatalogImage;
@@ -21,7 +21,6 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
-import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.PeerServer;
@@ -218,7 +217,8 @@ public final class CoordinatorProcess implements AutoCloseable {
         case Call.ListCollections list ->
             fence
                 .guard(list, () -> inbox.call(list))
-                .thenCombineAsync(tracer.lastMinute(), (all, recent) -> type.cast(recent.addTo(all)));
+                .thenCombineAsync(
+                    tracer.lastMinute(), (all, recent) -> type.cast(recent.addTo(all)));
         case Call.Submit submit ->
             fence.guard(
                 call,

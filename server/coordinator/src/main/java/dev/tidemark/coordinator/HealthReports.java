@@ -1,12 +1,11 @@
 package dev.tidemark.coordinator;
 
-import dev.tidemark.model.status.ClusterHealth;
-import dev.tidemark.model.status.Problem;
-import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.trace.LastMinute;
+import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
-import dev.tidemark.model.status.RecentFreshness;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.wire.Health;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Wire;
@@ -39,8 +38,7 @@ final class HealthReports {
     var _ = wire.eventLoop().scheduleWithFixedDelay(tell, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
-  ClusterStatus addTo(
-      ClusterStatus status, List<ClusterStatus.Member> members, LastMinute recent) {
+  ClusterStatus addTo(ClusterStatus status, List<ClusterStatus.Member> members, LastMinute recent) {
     var reports = new TreeMap<>(peers.reports());
     reports.put(wire.id(), wire.health().report());
     reports.keySet().removeIf(CellHeartbeat::isAnotherCell);
@@ -54,13 +52,21 @@ final class HealthReports {
             warnings.add(id + ": " + warning);
             problems.add(
                 new Problem(
-                    Problem.Kind.WARNING, id, id + " warns: " + warning, "mend what it names; its log says more"));
+                    Problem.Kind.WARNING,
+                    id,
+                    id + " warns: " + warning,
+                    "mend what it names; its log says more"));
           }
         });
     members.stream().filter(member -> !member.up()).map(HealthReports::down).forEach(problems::add);
     recent.problems().forEach(problems::add);
     return status.seenBy(
-        wire.id(), members, releases, warnings.stream().limit(MAX_WARNINGS).toList(), recent.all(), ClusterHealth.of(problems.stream()));
+        wire.id(),
+        members,
+        releases,
+        warnings.stream().limit(MAX_WARNINGS).toList(),
+        recent.all(),
+        ClusterHealth.of(problems.stream()));
   }
 
   private static Problem down(ClusterStatus.Member member) {

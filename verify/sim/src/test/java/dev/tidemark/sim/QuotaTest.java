@@ -58,6 +58,7 @@ class QuotaTest extends Script {
   @Test
   void aFewDeletesMakeRoomEvenFromAboveTheQuota() {
     fill();
+    run(10 * SECOND); // The refusal no longer hurries compactions.
     sim.call(new Call.CompactAll(SHOP));
     settle();
     sim.call(new Call.SetQuota(SHOP, status(SHOP).bytes() - 1));

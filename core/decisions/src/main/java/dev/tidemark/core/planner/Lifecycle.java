@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Draft;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, redefines and drops collections, and drains and forgets nodes. */
 final class Lifecycle {

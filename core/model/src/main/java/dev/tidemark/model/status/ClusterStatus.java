@@ -140,7 +140,9 @@ public record ClusterStatus(
             .reduce(RecentFreshness.NONE, RecentFreshness::merge),
         cells.entrySet().stream()
             .map(cell -> cell.getValue().health().in(cell.getKey()))
-            .reduce(ClusterHealth.of(unreachable.stream().map(Unreachable::problem)), ClusterHealth::plus),
+            .reduce(
+                ClusterHealth.of(unreachable.stream().map(Unreachable::problem)),
+                ClusterHealth::plus),
         cells.entrySet().stream().map(cell -> cell.getValue().asCell(cell.getKey())).toList(),
         unreachable,
         releases,

@@ -110,7 +110,8 @@ public record CollectionStatus(
   }
 
   public CollectionStatus withFreshness(RecentFreshness recent) {
-    return with(cell, rows, sources, recent, quotaBytes, Problem.plusFreshness(problems, name, recent));
+    return with(
+        cell, rows, sources, recent, quotaBytes, Problem.plusFreshness(problems, name, recent));
   }
 
   public CollectionStatus withHealth(@Nullable Long quota, List<Problem> found) {

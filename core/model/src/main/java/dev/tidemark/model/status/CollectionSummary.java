@@ -1,7 +1,7 @@
 package dev.tidemark.model.status;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +39,23 @@ public record CollectionSummary(
     return with(Problem.plusFreshness(problems, name, recent), recent, cell);
   }
 
-  private CollectionSummary with(List<Problem> found, RecentFreshness recent, @Nullable String home) {
+  private CollectionSummary with(
+      List<Problem> found, RecentFreshness recent, @Nullable String home) {
     return new CollectionSummary(
-        name, shards, copies, current, next, saved, state, blocked, lagMs, segments, bytes, quotaBytes, found, recent, home);
+        name,
+        shards,
+        copies,
+        current,
+        next,
+        saved,
+        state,
+        blocked,
+        lagMs,
+        segments,
+        bytes,
+        quotaBytes,
+        found,
+        recent,
+        home);
   }
 }

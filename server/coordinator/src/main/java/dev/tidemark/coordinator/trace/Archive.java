@@ -99,7 +99,8 @@ final class Archive {
     if (now >= lastMinuteUntil) {
       var each = new HashMap<String, RecentFreshness>();
       totalsByCollection.forEach((collection, its) -> each.put(collection, freshness(its)));
-      lastMinute = new LastMinute(totals.isEmpty() ? RecentFreshness.NONE : freshness(totals), each);
+      lastMinute =
+          new LastMinute(totals.isEmpty() ? RecentFreshness.NONE : freshness(totals), each);
       lastMinuteUntil = now + MICROS_CACHED_PER_TOTAL * totals.size();
     }
     return lastMinute;

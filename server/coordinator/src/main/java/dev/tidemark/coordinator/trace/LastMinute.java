@@ -14,7 +14,10 @@ public record LastMinute(RecentFreshness all, Map<String, RecentFreshness> byCol
   public Call.Summaries addTo(Call.Summaries listing) {
     return new Call.Summaries(
         listing.collections().stream()
-            .map(each -> each.withFreshness(byCollection.getOrDefault(each.name(), RecentFreshness.NONE)))
+            .map(
+                each ->
+                    each.withFreshness(
+                        byCollection.getOrDefault(each.name(), RecentFreshness.NONE)))
             .toList());
   }
 

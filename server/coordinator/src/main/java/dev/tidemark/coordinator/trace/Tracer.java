@@ -8,7 +8,6 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CollectionStatus;
-import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.wire.TraceNotes;
 import java.util.ArrayList;

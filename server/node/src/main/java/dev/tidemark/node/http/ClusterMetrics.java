@@ -1,10 +1,10 @@
 package dev.tidemark.node.http;
 
-import dev.tidemark.model.status.Problem;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.Freshness;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.model.status.Wait;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -79,7 +79,8 @@ final class ClusterMetrics {
     long membersUp = cluster.coordinators().stream().filter(ClusterStatus.Member::up).count();
     return List.of(
         reachable(1),
-        Gauges.by("tidemark_cluster_problems", "What is wrong, as status lists it.", "kind", problems),
+        Gauges.by(
+            "tidemark_cluster_problems", "What is wrong, as status lists it.", "kind", problems),
         histogram(cluster.freshness()),
         Gauges.by(
             "tidemark_cluster_recent_freshness_seconds",

@@ -1,6 +1,5 @@
 package dev.tidemark.node.http;
 
-import java.util.Objects;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.CollectionSummary;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;

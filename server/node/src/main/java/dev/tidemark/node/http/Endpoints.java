@@ -9,7 +9,6 @@ import static dev.tidemark.node.http.Access.STATUS;
 import static dev.tidemark.node.http.Access.WRITE;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CopiesRequest;
@@ -20,6 +19,7 @@ import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.MultiSearchRequest;
+import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SynonymsRequest;

@@ -58,12 +58,13 @@ final class Metrics {
     this.collections = new CollectionMetrics(service);
     // A series must exist before its first event for a rate to see that event.
     for (String call : List.of("search", "searches", "query")) {
-    durations.initLabelValues(call);
-    for (ErrorCode code : ErrorCode.values()) {
-      if (code.retryable() || code == ErrorCode.INTERNAL) {
-        refusals.initLabelValues(call, code.code(), Boolean.toString(code.retryable()));
+      durations.initLabelValues(call);
+      for (ErrorCode code : ErrorCode.values()) {
+        if (code.retryable() || code == ErrorCode.INTERNAL) {
+          refusals.initLabelValues(call, code.code(), Boolean.toString(code.retryable()));
+        }
       }
-    }}
+    }
     gauge(
         "tidemark_ready",
         "Whether this node takes searches.",

@@ -173,7 +173,9 @@ final class Overview {
     List<String> cells = service.cells();
     CompletableFuture<Parts<R>> asked =
         cells.isEmpty()
-            ? service.callOwn(call, timeoutMs).thenApply(whole -> new Parts<>(Map.of(ALONE, whole), List.of()))
+            ? service
+                .callOwn(call, timeoutMs)
+                .thenApply(whole -> new Parts<>(Map.of(ALONE, whole), List.of()))
             : askEach(cells, call, timeoutMs);
     return asked.thenCompose(_ -> cells.equals(service.cells()) ? asked : gather(call, timeoutMs));
   }

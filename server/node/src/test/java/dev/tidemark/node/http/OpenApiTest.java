@@ -2,7 +2,6 @@ package dev.tidemark.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.api.QuotaRequest;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import dev.tidemark.api.Boost;
@@ -19,6 +18,7 @@ import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.MultiSearchRequest;
 import dev.tidemark.api.PublishRequest;
+import dev.tidemark.api.QuotaRequest;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;

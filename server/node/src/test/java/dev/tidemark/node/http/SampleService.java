@@ -1,9 +1,5 @@
 package dev.tidemark.node.http;
 
-import java.util.stream.Stream;
-import dev.tidemark.model.status.RecentFreshness;
-import dev.tidemark.model.status.ClusterHealth;
-import dev.tidemark.model.status.Problem;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.EngineAnswer;
 import dev.tidemark.api.EngineQuery;
@@ -34,12 +30,15 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CheckpointList;
+import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.Freshness;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.Problem;
+import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.Stage;
 import dev.tidemark.model.status.State;
@@ -55,6 +54,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /** A node that answers every call with a sample in which every optional part is present. */
 class SampleService implements HttpService {
@@ -87,7 +87,9 @@ class SampleService implements HttpService {
   private static final Wait WAIT =
       new Wait(Wait.Cause.MEMORY, "no room", "add a node", null, "n1", null, 5, 9);
   private static final Target CURRENT = new Target(7, 41);
-  private static final Problem REFUSED = new Problem(Problem.Kind.OVER_QUOTA, "shop", "writes to shop are being refused", "delete rows");
+  private static final Problem REFUSED =
+      new Problem(
+          Problem.Kind.OVER_QUOTA, "shop", "writes to shop are being refused", "delete rows");
   private static final Memory MEMORY = new Memory(10, 4, 3, 2, 1, 1, 1);
 
   static final CollectionStatus STATUS =
@@ -217,7 +219,7 @@ class SampleService implements HttpService {
                   1,
                   0,
                   Freshness.NONE.plus(10).plus(11).plus(200_000),
- ClusterHealth.of(Stream.of(REFUSED)));
+                  ClusterHealth.of(Stream.of(REFUSED)));
           default -> throw new AssertionError("no endpoint asks " + call);
         };
     return CompletableFuture.completedFuture(call.replyType().cast(reply));
@@ -245,7 +247,11 @@ class SampleService implements HttpService {
         blocked,
         1500,
         1,
-        100, 400L, blocked == null ? List.of() : List.of(REFUSED), RecentFreshness.NONE, null);
+        100,
+        400L,
+        blocked == null ? List.of() : List.of(REFUSED),
+        RecentFreshness.NONE,
+        null);
   }
 
   @Override

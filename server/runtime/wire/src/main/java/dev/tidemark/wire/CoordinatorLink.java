@@ -1,6 +1,5 @@
 package dev.tidemark.wire;
 
-import java.util.HashMap;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
@@ -10,6 +9,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,13 +129,17 @@ public final class CoordinatorLink implements AutoCloseable {
     return known == null ? null : known.connection();
   }
 
-  /** Names the coordinators that are out of reach, if no leader is heard and the rest are too few. */
+  /**
+   * Names the coordinators that are out of reach, if no leader is heard and the rest are too few.
+   */
   private Optional<String> lostMajority() {
     List<String> silent =
         dialers.entrySet().stream()
             .filter(each -> !isOpen(each.getValue().connection()))
             .map(Map.Entry::getKey)
-            .map(address -> names.containsKey(address) ? names.get(address) + " at " + address : address)
+            .map(
+                address ->
+                    names.containsKey(address) ? names.get(address) + " at " + address : address)
             .sorted()
             .toList();
     return isConnected() || 2 * silent.size() < dialers.size()

@@ -1,6 +1,5 @@
 package dev.tidemark.wire;
 
-import java.util.Optional;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -9,6 +8,7 @@ import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -38,7 +38,10 @@ final class LeaderCalls {
   /** Confined to the event loop, as is every method but {@link #call}. */
   private final Set<Retried<?>> calls = new LinkedHashSet<>();
 
-  LeaderCalls(EventLoop loop, Supplier<@Nullable Connection> leader, Supplier<Optional<String>> lostMajority) {
+  LeaderCalls(
+      EventLoop loop,
+      Supplier<@Nullable Connection> leader,
+      Supplier<Optional<String>> lostMajority) {
     this.loop = loop;
     this.lostMajority = lostMajority;
     this.leader = leader;
@@ -110,7 +113,10 @@ final class LeaderCalls {
                   giveUp(
                       new TidemarkException(
                           ErrorCode.UNAVAILABLE,
-                          "the catalog did not answer in " + timeoutMs + " ms: " + lostMajority.get().orElse(obstacle))),
+                          "the catalog did not answer in "
+                              + timeoutMs
+                              + " ms: "
+                              + lostMajority.get().orElse(obstacle))),
               timeoutMs,
               TimeUnit.MILLISECONDS);
       var _ = result.whenComplete((_, _) -> forgetIfCalledOff());

@@ -82,7 +82,8 @@ public final class WriteGate {
     }
     String excess = last.onlyDeletes() ? null : quota.excess(last.contents());
     if (excess != null) {
-      return Optional.of(problem(Problem.Kind.OVER_QUOTA, excess, "delete rows, or raise its quota"));
+      return Optional.of(
+          problem(Problem.Kind.OVER_QUOTA, excess, "delete rows, or raise its quota"));
     }
     return Optional.ofNullable(room.lack(last.contents(), last.onlyDeletes()))
         .map(
@@ -95,6 +96,7 @@ public final class WriteGate {
 
   private Problem problem(Problem.Kind kind, String why, String remedy) {
     String name = collection.name();
-    return new Problem(kind, name, "writes to %s are being refused: %s".formatted(name, why), remedy);
+    return new Problem(
+        kind, name, "writes to %s are being refused: %s".formatted(name, why), remedy);
   }
 }

@@ -1,14 +1,14 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.model.status.ClusterHealth;
-import dev.tidemark.model.status.Problem;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Freshness;
 import dev.tidemark.model.status.Memory;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.model.status.State;
 import java.util.Collections;
 import java.util.Comparator;

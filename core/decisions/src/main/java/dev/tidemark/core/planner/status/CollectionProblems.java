@@ -22,7 +22,8 @@ record CollectionProblems(PlannerState planner, CollectionRuntime runtime) {
     var found = new ArrayList<Problem>(0);
     runtime.gate().problem().ifPresent(found::add);
     if (blocked != null) {
-      found.add(problem(Problem.Kind.BLOCKED, "is blocked: " + blocked.message(), blocked.remedy()));
+      found.add(
+          problem(Problem.Kind.BLOCKED, "is blocked: " + blocked.message(), blocked.remedy()));
     }
     missingCopy().ifPresent(found::add);
     long lagMs = runtime.replicas().lagMs();
@@ -39,14 +40,14 @@ record CollectionProblems(PlannerState planner, CollectionRuntime runtime) {
   /** A cluster of one node is not missing a second copy, but a node that is down still counts. */
   private Optional<Problem> missingCopy() {
     ReplicaSet collection = runtime.replicas();
-    Coverage serving =
-        Coverage.of(collection.routable().stream().filter(this::isLive).toList());
+    Coverage serving = Coverage.of(collection.routable().stream().filter(this::isLive).toList());
     int fewest = serving.fewest(collection.allShards());
     int asked = runtime.state().spec().copies();
     if (fewest >= asked || collection.isDraft()) {
       return Optional.empty();
     }
-    int wanted = (int) planner.nodes().stream().filter(node -> !node.isDraining()).limit(asked).count();
+    int wanted =
+        (int) planner.nodes().stream().filter(node -> !node.isDraining()).limit(asked).count();
     if (fewest >= wanted) {
       return Optional.empty();
     }
@@ -60,7 +61,8 @@ record CollectionProblems(PlannerState planner, CollectionRuntime runtime) {
     return Optional.of(
         problem(
             Problem.Kind.COPY_MISSING,
-            "is missing a copy: shards %s have %d of %d in service".formatted(shards, fewest, wanted),
+            "is missing a copy: shards %s have %d of %d in service"
+                .formatted(shards, fewest, wanted),
             down.isEmpty()
                 ? "nothing while a copy loads; otherwise start or add a node with room"
                 : "start %s, or add a node with room for a new copy"

@@ -1,7 +1,5 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.model.status.RecentFreshness;
-import dev.tidemark.model.status.Problem;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.SliceRows;
@@ -15,6 +13,8 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionStatus.CopyStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.model.status.Problem;
+import dev.tidemark.model.status.RecentFreshness;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
