@@ -75,7 +75,9 @@ class ClusterTest(unittest.TestCase):
         with self.assertRaisesRegex(TidemarkError, "feed/0"):
             self.client.write_at(self.name, [{"id": "gap"}], "feed/0", 2**61, after=2**60 + 1)
         status = self.client.status(self.name)
-        self.assertEqual((status["sources"], status["saved"]), ({"feed/0": 2**60}, saved["change"]))
+        self.assertEqual(
+            (status["sources"], status["saved"]), ({"feed/0": 2**60}, saved["change"])
+        )
 
     def test_publishes_a_draft_with_or_without_later_changes(self) -> None:
         for discard, expected in (False, ["drafted", "late"]), (True, ["drafted"]):

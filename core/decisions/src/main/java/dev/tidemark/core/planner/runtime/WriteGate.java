@@ -47,6 +47,9 @@ public final class WriteGate {
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
+    if (problem().isEmpty()) {
+      last = null; // Or it would come back as later rows fill the room.
+    }
     try {
       if (!onlyDeletes) {
         quota.admit(keys, contents);
@@ -59,9 +62,7 @@ public final class WriteGate {
       }
       throw refusal;
     }
-    if (last != null
-        && (keys.containsAll(last.keys())
-            || (!onlyDeletes && collection.now() - refusedAt >= REMEMBERED_MS))) {
+    if (!onlyDeletes && collection.now() - refusedAt >= REMEMBERED_MS) {
       last = null;
     }
   }
