@@ -43,7 +43,7 @@ A 404 can follow an attempt that took effect, since receipts go with their colle
 
 At first the key of every call was to belong to its collection's id, as a write's does. Then a call whose reply was lost would be applied to the old collection and again to a new one, which the simulator forbids. So only a publish and a rollback have such keys. For the others the id is part of the digest, and a key that is used again gets 409.
 
-A publish whose key has a receipt while a draft of that name exists may be a retry or a second run of a job. Answering 200 loses the second run's rows in silence, and carrying it out publishes someone's half-filled draft. It gets 409, with the earlier change's number.
+A publish whose key has a receipt while a draft of that name exists may be a retry or a second run of a job. Answering 200 loses the second run's rows in silence, and carrying it out publishes someone's half-filled draft. It gets 409, with the earlier change's number. At first it always did, and the model-based test found a publish that took effect and got 409 on its own retry. A token from before the new draft now shows a retry. The token that a node supplies is 10 s old and shows nothing, so the node first looks such a call's key up with none.
 
 ## Breaks
 

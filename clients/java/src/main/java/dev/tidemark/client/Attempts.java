@@ -44,6 +44,12 @@ final class Attempts {
     final WriteToken borne;
     final Thread thread;
 
+    /**
+     * Whether its node was silent during it. Its connection may then be dead though the node is
+     * back.
+     */
+    boolean metSilence;
+
     Attempt(Node node, WriteToken borne, Consumer<Attempt> exchange) {
       this.node = node;
       this.borne = borne;
@@ -183,9 +189,13 @@ final class Attempts {
 
   private boolean shouldHedge(long patience) {
     long now = System.nanoTime();
-    Node latest = running.getLast().node;
+    Attempt attempt = running.getLast();
+    Node latest = attempt.node;
     if (latest.silentSince(now - patience)) {
       latest.avoid();
+      attempt.metSilence = true;
+    }
+    if (attempt.metSilence) {
       // If every node seems silent, the likelier cause is a stall here, and hedges would add to it.
       Node other = choose(asked());
       if (other == null || !other.avoided(now)) {

@@ -28,11 +28,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The keep-alive connections to one node. It is used from virtual threads, where an interrupt ends
- * any wait on a socket, so it needs no timeouts of its own.
+ * any wait on a socket, so it needs no timeout but for connecting.
  */
 final class Connections implements AutoCloseable {
   /** Well under the minute after which a node closes an idle connection. */
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** TCP would try at doubling intervals, and hold a turn long after a cut had healed. */
+  private static final int CONNECT_MS = 2_500;
 
   /** Further requests wait here, where they are cheap and can still be called off. */
   static final int MAX_IN_USE = 256;
@@ -125,7 +128,7 @@ final class Connections implements AutoCloseable {
     var socket = new Socket();
     try {
       socket.setTcpNoDelay(true);
-      socket.connect(new InetSocketAddress(url.getHost(), port));
+      socket.connect(new InetSocketAddress(url.getHost(), port), CONNECT_MS);
       var connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
       if (tls == null) {
         connection.bind(socket);

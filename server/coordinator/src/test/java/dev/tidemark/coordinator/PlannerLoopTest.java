@@ -119,7 +119,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   @Test
   void aCallThatBreaksThePlannerIsNotRetriedAndOthersGoOn() {
     awaitService();
-    assertThat(refusal(inbox.call(new Call.Create(null, 0)))).isEqualTo(ErrorCode.INTERNAL);
+    assertThat(refusal(inbox.call(new Call.Unused(null)))).isEqualTo(ErrorCode.INTERNAL);
     awaitService();
     assertThat(loop.failures()).isOne();
   }
@@ -133,7 +133,7 @@ class PlannerLoopTest implements PlannerLoop.Surroundings {
   @MethodSource("oneCallOfEachLine")
   void aFullQueueRefusesAtOnceAndRecovers(Call<?> call) throws InterruptedException {
     var stalled = new Inbox();
-    for (int i = 0; i < Inbox.MAX_CALLS; i++) {
+    for (int i = 0; i < Inbox.MAX_CALLS / 2; i++) {
       assertThat(stalled.call(call)).isNotDone();
     }
     assertThat(refusal(stalled.call(call))).isEqualTo(ErrorCode.OVERLOADED);

@@ -121,4 +121,18 @@ class FinalRepliesTest {
     assertThat(refusal.status()).as(refusal.body()).isEqualTo(412);
     return refusal.json().at("/error/write_token").asString();
   }
+
+  @Test
+  void theKeyOfAPublishIsARepeatOnlyForACallFromBeforeTheNextDraft() {
+    String draft = create("published") + "/drafts/nightly";
+    String publish = draft + "/publish";
+    healthy.put(draft, "{\"from\": \"current\"}").ok();
+    String token = freshToken(healthy.post(publish, "{}", bearing("none")));
+    Eventually.holds(() -> healthy.post(publish, "{}", bearing(token)).ok());
+    Eventually.holds(() -> healthy.put(draft, "{\"from\": \"current\"}").ok());
+
+    assertThat(healthy.post(publish, "{}", bearing(token)).status()).isEqualTo(200);
+    assertThat(healthy.post(publish, "{}", bearing("none")).status()).isEqualTo(409);
+    assertThat(healthy.post(publish, "{}", Headers.IDEMPOTENCY_KEY, "k").status()).isEqualTo(409);
+  }
 }

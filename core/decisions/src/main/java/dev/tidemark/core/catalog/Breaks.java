@@ -1,7 +1,6 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.CollectionSpec;
-import java.time.Instant;
 
 /**
  * A break in a catalog's history: a restore, a forgotten cell, or a group of coordinators that was
@@ -10,9 +9,8 @@ import java.time.Instant;
  * from.
  */
 public final class Breaks {
-  /** No counter gets this far by counting. */
-  private static final long LOWEST_BASE =
-      Restore.base(Instant.parse("2000-01-01T00:00:00Z").toEpochMilli());
+  /** The base of a day in 2001. No counter gets this far by counting. */
+  private static final long LOWEST_BASE = Restore.base(1_000_000_000_000L);
 
   private Breaks() {}
 

@@ -74,9 +74,12 @@ public final class CallRules {
           ErrorCode.CONFLICT,
           "this Idempotency-Key was used for another call, or for an earlier collection of this name");
     }
-    // A publish drops its draft. To answer for a later one of that name would leave it unpublished.
+    // A publish drops its draft. To answer for a later one of that name would leave it unpublished,
+    // so only a call that is known to have begun before that one is a repeat.
     if (call.call() instanceof Call.Publish publish
-        && catalog.collection(publish.draft()).isPresent()) {
+        && catalog.collection(publish.draft()).isPresent()
+        && (call.token().equals(WriteToken.NONE)
+            || call.token().revision() >= createdAt(catalog, publish.draft()))) {
       throw conflict(
           "this Idempotency-Key has published an earlier draft of this name", receipt.change());
     }

@@ -9,8 +9,11 @@ import dev.tidemark.api.PublishResponse;
 import dev.tidemark.api.RollbackRequest;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.wire.Failures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -139,7 +142,19 @@ record DraftEndpoints(HttpService service) {
       throw Checks.bad(
           "a publish or rollback brings its rows' own positions, and takes no " + Headers.SOURCE);
     }
-    return service.change(call, request.writeArrival());
+    Arrival arrival = request.writeArrival();
+    if (arrival.token() != null || request.idempotencyKey() == null) {
+      return service.change(call, arrival);
+    }
+    // The token that the node supplies may be older than the call, and would pass a key that is
+    // used again off as a retry. So such a key is first looked up with no token.
+    return service
+        .change(call, arrival.asQuestion())
+        .exceptionallyCompose(
+            failure ->
+                Failures.refusal(failure).code() == ErrorCode.STALE_TOKEN
+                    ? service.change(call, arrival)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<Reply> change(Request request, Call<?> call) {
