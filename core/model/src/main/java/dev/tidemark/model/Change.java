@@ -2,6 +2,7 @@ package dev.tidemark.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One atomic entry of a collection's catalog. Its objects are durable before it is submitted. */
@@ -58,6 +59,8 @@ public sealed interface Change {
   }
 
   private static List<StoredObject> objectsOf(List<Content> segments) {
-    return segments.stream().flatMap(content -> content.objects().stream()).toList();
+    var objects = new ArrayList<StoredObject>();
+    segments.forEach(content -> objects.addAll(content.objects()));
+    return objects;
   }
 }

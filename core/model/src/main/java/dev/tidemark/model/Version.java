@@ -2,7 +2,6 @@ package dev.tidemark.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -89,13 +88,6 @@ public record Version(
   /** Whether any of its segments has {@link Content#editCount edits}. */
   public boolean hasEdits() {
     return all().hasEdits();
-  }
-
-  /** Where a segment is among {@link #pieces}, or a negative number. */
-  public int indexOf(long segmentId) {
-    return piece(segmentId)
-        .map(it -> Collections.binarySearch(pieces, it, Comparator.comparingLong(Piece::id)))
-        .orElse(-1);
   }
 
   public Optional<Piece> piece(long segmentId) {

@@ -12,6 +12,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,8 +42,9 @@ public final class ChangeRules {
     if (opening != null && !(change instanceof Change.Seal)) {
       throw conflict("all of its rows are being replaced, by a publish or a rollback");
     }
-    change.objects().forEach(object -> checkFile(catalog, state.spec(), object));
-    if (Set.copyOf(change.objects()).size() != change.objects().size()) {
+    List<StoredObject> objects = change.objects();
+    objects.forEach(object -> checkFile(catalog, state.spec(), object));
+    if (new HashSet<>(objects).size() != objects.size()) {
       throw bad("the change names an object twice");
     }
     switch (change) {
@@ -170,17 +172,17 @@ public final class ChangeRules {
       if (content.shards().isEmpty() || !allowed.containsAll(content.shards())) {
         throw bad("a segment's shards must be among " + allowed);
       }
-      List<String> indexed = content.indexes().stream().map(Index::field).sorted().toList();
+      var indexed = new HashSet<String>();
+      content.indexes().forEach(index -> indexed.add(index.field()));
+      boolean distinct = indexed.size() == content.indexes().size();
       if (spec.opaque()) {
-        if (content.shards().size() > 1 || Set.copyOf(indexed).size() < indexed.size()) {
+        if (content.shards().size() > 1 || !distinct) {
           throw bad("an opaque segment is of one shard, and has no two indexes of one name");
         }
-      } else if (!indexed.equals(List.copyOf(spec.indexes().keySet()))) {
+      } else if (!distinct || !indexed.equals(spec.indexes().keySet())) {
         String need = "a segment needs exactly one index for each of " + spec.indexes().keySet();
         // A build is not broken because a field was added while it ran.
-        boolean outdated =
-            Set.copyOf(indexed).size() == indexed.size()
-                && spec.indexes().keySet().containsAll(indexed);
+        boolean outdated = distinct && spec.indexes().keySet().containsAll(indexed);
         throw outdated ? conflict(need + "; fetch the build rules and build again") : bad(need);
       }
       content.indexes().forEach(index -> checkSettings(spec, index));

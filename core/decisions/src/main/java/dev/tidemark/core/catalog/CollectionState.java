@@ -102,7 +102,12 @@ public record CollectionState(
 
   /** Current, next or a superseded version, by number. */
   public Optional<Version> retained(long number) {
-    return versions().stream().filter(version -> version.number() == number).findFirst();
+    for (Version version : versions()) {
+      if (version.number() == number) {
+        return Optional.of(version);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Every retained version, oldest first. */

@@ -4,12 +4,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One epoch's receipts, in a hash table without objects. A busy minute has a million, and as
- * objects they kept the collector busy on every coordinator.
+ * Some receipts, in a hash table without objects. A busy minute has a million, and as objects they
+ * kept the collector busy on every coordinator.
  */
 final class ReceiptTable {
   /** A (key, digest, change + 1) triple for each slot. A free one is all zeros. */
-  private long[] slots = new long[3 * 16];
+  private long[] slots = new long[3 * 4];
 
   private int count;
 

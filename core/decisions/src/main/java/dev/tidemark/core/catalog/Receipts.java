@@ -70,7 +70,10 @@ public final class Receipts {
   }
 
   private final Deque<Packed> finished;
-  private ReceiptTable open = new ReceiptTable();
+  private EpochReceipts open = new EpochReceipts();
+
+  /** The epoch that ended last, until later receipts have each paid for a step of its packing. */
+  private EpochReceipts.@Nullable Packing closing;
 
   /** Restores an {@link #image}, whose last element is the epoch in progress. */
   Receipts(List<Packed> image) {
@@ -91,6 +94,9 @@ public final class Receipts {
 
   public Optional<Receipt> find(long key) {
     Receipt receipt = open.get(key);
+    if (receipt == null && closing != null) {
+      receipt = closing.source().get(key);
+    }
     for (Iterator<Packed> older = finished.descendingIterator();
         receipt == null && older.hasNext(); ) {
       receipt = older.next().find(key);
@@ -105,7 +111,9 @@ public final class Receipts {
     if (open.size() < AMPLE / KEPT_EPOCHS) {
       return false;
     }
-    return open.size() + finished.stream().mapToLong(epoch -> epoch.triples().length / 3).sum()
+    return open.size()
+            + (closing == null ? 0 : closing.source().size())
+            + finished.stream().mapToLong(epoch -> epoch.triples().length / 3).sum()
         >= AMPLE;
   }
 
@@ -119,21 +127,29 @@ public final class Receipts {
 
   void put(long key, Receipt receipt) {
     open.put(key, receipt);
+    if (closing != null && !closing.step()) {
+      close();
+    }
+  }
+
+  private void close() {
+    if (closing != null) {
+      finished.addLast(closing.finish());
+      closing = null;
+    }
   }
 
   void startEpoch() {
-    finished.addLast(packOpen());
-    open = new ReceiptTable();
-    while (finished.size() > KEPT_EPOCHS) {
+    close();
+    closing = open.new Packing();
+    open = new EpochReceipts();
+    while (finished.size() >= KEPT_EPOCHS) {
       finished.removeFirst();
     }
   }
 
   List<Packed> image() {
-    return Stream.concat(finished.stream(), Stream.of(packOpen())).toList();
-  }
-
-  private Packed packOpen() {
-    return new Packed(open.sorted());
+    close();
+    return Stream.concat(finished.stream(), Stream.of(open.new Packing().finish())).toList();
   }
 }

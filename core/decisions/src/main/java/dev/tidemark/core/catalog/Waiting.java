@@ -125,7 +125,9 @@ public sealed interface Waiting {
 
   /** Those, with the shards that read them. */
   default List<Piece> pieces() {
-    return added().stream().map(Piece::whole).toList();
+    var pieces = new ArrayList<Piece>(added().size());
+    added().forEach(segment -> pieces.add(Piece.whole(segment)));
+    return pieces;
   }
 
   /** All that it adds, for any shard. */

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One collection: its state in the catalog, and its replicas as their nodes report them. */
@@ -30,7 +31,7 @@ public final class ReplicaSet {
   private ShardSet allShards;
   private CollectionState state;
   private @Nullable Backlog backlog;
-  private @Nullable List<Copy> asked;
+  private List<Copy> asked = List.of();
   private boolean dropped;
 
   /** Whether the {@link Agenda} has it for this turn, and for the next tick. */
@@ -48,7 +49,7 @@ public final class ReplicaSet {
     this.planner = planner;
     state = planner.catalog().collection(name).orElseThrow();
     allShards = state.spec().allShards();
-    state.placement().all().forEach(copy -> on(planner.node(copy.node())));
+    assignRoles();
     state.waiting().forEach(change -> savedAt.put(change.number(), planner.now()));
     awaitCommit();
   }
@@ -64,7 +65,7 @@ public final class ReplicaSet {
     state = planner.catalog().collection(name()).orElse(state);
     if (!before.placement().hasCopiesOf(placement())
         || before.spec().copies() != state.spec().copies()) {
-      asked = null;
+      assignRoles();
     }
     if (shards != state.spec().shards()) {
       allShards = state.spec().allShards();
@@ -130,10 +131,34 @@ public final class ReplicaSet {
 
   /** See {@link Placement#asked}. */
   public List<Copy> asked() {
-    if (asked == null) {
-      asked = placement().asked(state.spec().copies());
-    }
     return asked;
+  }
+
+  /** Tells each replica its part in the placement, in one pass however many they are. */
+  private void assignRoles() {
+    Placement placement = placement();
+    asked = placement.asked(state.spec().copies());
+    Map<String, List<Copy>> serving = byNode(placement.serving());
+    Map<String, List<Copy>> askedOf = byNode(asked);
+    Map<String, List<Copy>> moving = byNode(placement.moving());
+    Map<String, List<Copy>> leaving = byNode(placement.leaving());
+    placement.all().forEach(copy -> on(planner.node(copy.node())));
+    replicas.forEach(
+        (node, replica) -> {
+          ShardSet served = Copy.shardsOf(serving.getOrDefault(node, List.of()));
+          List<Copy> moves = moving.getOrDefault(node, List.of());
+          replica.assume(
+              new ReplicaState.Role(
+                  served,
+                  Copy.shardsOf(askedOf.getOrDefault(node, List.of())),
+                  moves,
+                  served.union(Copy.shardsOf(moves)),
+                  leaving.containsKey(node)));
+        });
+  }
+
+  private static Map<String, List<Copy>> byNode(List<Copy> copies) {
+    return copies.stream().collect(Collectors.groupingBy(Copy::node));
   }
 
   public Backlog backlog() {

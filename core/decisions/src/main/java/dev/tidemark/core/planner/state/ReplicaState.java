@@ -1,7 +1,6 @@
 package dev.tidemark.core.planner.state;
 
 import dev.tidemark.core.catalog.CollectionState;
-import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
@@ -20,21 +19,19 @@ public final class ReplicaState {
   /** Stalls that are less than this far apart are one spell, whichever objects they concern. */
   private static final long SPELL_MS = 3 * Timing.STALL_MS;
 
-  /** What a placement makes of the replica. A hot collection has many, so it is worked out once. */
-  private record Role(
-      Placement of,
-      int copies,
-      ShardSet served,
-      ShardSet asked,
-      ShardSet placed,
-      boolean leaving) {}
+  /** What the placement makes of a replica. */
+  record Role(
+      ShardSet served, ShardSet asked, List<Copy> moving, ShardSet placed, boolean leaving) {
+    static final Role NONE =
+        new Role(ShardSet.EMPTY, ShardSet.EMPTY, List.of(), ShardSet.EMPTY, false);
+  }
 
   private final ReplicaSet collection;
   private final NodeState node;
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
-  private @Nullable Role role;
+  private Role role = Role.NONE;
   private List<Copy> expected = List.of();
   private long expectedUntil;
   private @Nullable ReplicaReport report;
@@ -76,41 +73,28 @@ public final class ReplicaState {
 
   /** The shards that it is meant to keep. */
   public ShardSet servedShards() {
-    return role().served();
+    return role.served();
   }
 
   /**
    * Of a shard's serving copies, the oldest are those that the user asked for. The rest are extra.
    */
   public ShardSet askedShards() {
-    return role().asked();
+    return role.asked();
   }
 
-  private Role role() {
-    Placement placement = collection.placement();
-    int copies = collection.state().spec().copies();
-    if (role == null || role.copies() != copies || !role.of().hasCopiesOf(placement)) {
-      ShardSet served = placement.servedBy(node.id());
-      role =
-          new Role(
-              placement,
-              copies,
-              served,
-              shardsAmong(collection.asked()),
-              served.union(shardsAmong(placement.moving())),
-              !shardsAmong(placement.leaving()).isEmpty());
-    }
-    return role;
+  void assume(Role newRole) {
+    role = newRole;
   }
 
   /** The shards that it is meant to keep, and the ones that are moving away. */
   public ShardSet placedShards() {
-    return role().placed();
+    return role.placed();
   }
 
   /** Whether one of its own copies is among those that follow current and next. */
   public boolean follows(Copy copy) {
-    return copy.shards().equals(servedShards()) || collection.placement().moving().contains(copy);
+    return copy.shards().equals(servedShards()) || role.moving().contains(copy);
   }
 
   public boolean isEntry() {
@@ -118,7 +102,7 @@ public final class ReplicaState {
   }
 
   public boolean isPlaced() {
-    return isEntry() || role().leaving();
+    return isEntry() || role.leaving();
   }
 
   public ShardSet shardsAmong(List<Copy> copies) {

@@ -7,29 +7,43 @@ import dev.tidemark.core.planner.status.Findings.Place;
 import dev.tidemark.core.planner.status.Findings.Weight;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.ReplicaReport.Pin;
+import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait.Cause;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.function.Predicate;
 
 /** The waits that concern the barrier: pins, routes and frees. */
 record BarrierWaits(CollectionRuntime runtime, Sessions sessions, Findings findings) {
   void add() {
-    runtime.replicas().replicas().forEach(this::pins);
+    // Entries mostly share one route.
+    var whole = new HashMap<Long, Boolean>();
+    Predicate<Route> isWhole = route -> whole.computeIfAbsent(route.id(), _ -> isWhole(route));
+    runtime.replicas().replicas().forEach(entry -> pins(entry, isWhole));
     runtime.replicas().replicas().forEach(this::frees);
     if (findings.state() == State.SETTLED && !runtime.state().superseded().isEmpty()) {
       findings.add(Weight.PASSING, Cause.FREEING, "older versions are being let go", "nothing");
     }
   }
 
-  private void pins(ReplicaState entry) {
+  private boolean isWhole(Route route) {
+    var routed = new HashSet<>(route.copies());
+    return runtime
+        .replicas()
+        .isCoveredBy((replica, copy) -> routed.contains(copy) && replica.isInSync(copy));
+  }
+
+  private void pins(ReplicaState entry, Predicate<Route> isWhole) {
     long current = runtime.state().current().number();
     String id = entry.node().id();
-    long oldest =
-        runtime.barrier().pinsOf(entry).stream()
-            .mapToLong(Pin::version)
-            .filter(version -> runtime.state().retained(version).isPresent())
-            .min()
-            .orElse(current);
+    long oldest = current;
+    for (Pin pin : runtime.barrier().pinsOf(entry)) {
+      if (pin.version() < oldest && runtime.state().retained(pin.version()).isPresent()) {
+        oldest = pin.version();
+      }
+    }
     if (oldest < current && entry.node().isLive()) {
       add(
           Cause.PIN,
@@ -46,7 +60,7 @@ record BarrierWaits(CollectionRuntime runtime, Sessions sessions, Findings findi
           "nothing: its pins expire after %d s of silence".formatted(Timing.PIN_EXPIRY_MS / 1000),
           0,
           runtime.barrier().supersededMs(oldest));
-    } else if (entry.isEntry() && awaitsRoute(entry)) {
+    } else if (entry.isEntry() && awaitsRoute(entry, isWhole)) {
       add(
           Cause.PIN,
           entry,
@@ -61,20 +75,12 @@ record BarrierWaits(CollectionRuntime runtime, Sessions sessions, Findings findi
    * Whether an entry may be refusing searches for want of a route. A silent one counts until it
    * expires, since its clients may still reach it.
    */
-  private boolean awaitsRoute(ReplicaState entry) {
+  private boolean awaitsRoute(ReplicaState entry, Predicate<Route> isWhole) {
     boolean live = entry.node().isLive();
     return runtime
         .barrier()
         .admittedBy(entry)
-        .map(
-            route ->
-                (live && runtime.barrier().hasOpenOffer(entry))
-                    || !runtime
-                        .replicas()
-                        .isCoveredBy(
-                            runtime.replicas().inSync().stream()
-                                .filter(route.copies()::contains)
-                                .toList()))
+        .map(route -> (live && runtime.barrier().hasOpenOffer(entry)) || !isWhole.test(route))
         .orElse(live);
   }
 

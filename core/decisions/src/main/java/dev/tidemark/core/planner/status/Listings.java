@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * callers who wait together share one.
  */
 public final class Listings {
-  /** About a fifth of a millisecond. */
-  static final int VIEWS_PER_TURN = 32;
+  /** A view costs a few microseconds for each replica. */
+  private static final int REPLICAS_PER_TURN = 96;
 
   private static final int MAX_WAITING = 8_192;
 
@@ -117,8 +117,9 @@ public final class Listings {
 
   private void goOn(Pass now) {
     var fresh = new HashMap<Long, @Nullable CollectionView>();
-    while (fresh.size() < VIEWS_PER_TURN && now.left().hasNext()) {
+    for (int left = REPLICAS_PER_TURN; left > 0 && now.left().hasNext(); ) {
       CollectionRuntime runtime = now.left().next();
+      left -= 1 + runtime.replicas().replicas().size();
       CollectionView view = runtime.replicas().isDropped() ? null : statuses.view(runtime);
       fresh.put(runtime.state().spec().id(), view);
       if (view != null && view.state() != State.SETTLED) {
