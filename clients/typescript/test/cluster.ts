@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -20,11 +20,19 @@ export interface Process {
 export interface Cluster {
   nodes: Process[];
   workers: Process[];
+  coordinators: Process[];
+  dir: string;
+  /** What the `tidemark` command prints for this cluster, whether or not it succeeds. */
+  cli(...args: string[]): Promise<string>;
   stop(): Promise<void>;
 }
 
 /** Runs `tidemark up` in a temporary folder, on a free port. */
-export async function startCluster(nodes: number, memory: string): Promise<Cluster> {
+export async function startCluster(
+  nodes: number,
+  memory: string,
+  ...more: string[]
+): Promise<Cluster> {
   const dir = await mkdtemp(join(tmpdir(), "tidemark-"));
   const flags = [
     "--dir",
@@ -36,7 +44,7 @@ export async function startCluster(nodes: number, memory: string): Promise<Clust
     "--memory",
     memory,
   ];
-  const up = spawn(LAUNCHER, ["up", ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+  const up = spawn(LAUNCHER, ["up", ...flags, ...more], { stdio: ["ignore", "ignore", "inherit"] });
   const exited = once(up, "exit");
   const file = join(dir, "cluster.json");
   while (!existsSync(file)) {
@@ -44,9 +52,16 @@ export async function startCluster(nodes: number, memory: string): Promise<Clust
     await sleep(100);
   }
   const { processes } = JSON.parse(await readFile(file, "utf8")) as { processes: Process[] };
+  const url = processes.find((each) => each.role === "node")?.url ?? "";
   return {
     nodes: processes.filter((each) => each.role === "node"),
     workers: processes.filter((each) => each.role === "worker"),
+    coordinators: processes.filter((each) => each.role === "coordinator"),
+    dir,
+    cli: (...args) =>
+      new Promise((resolve) =>
+        execFile(LAUNCHER, [...args, "--url", url], (_, out, err) => resolve(out + err)),
+      ),
     async stop() {
       up.kill("SIGTERM");
       await exited;

@@ -6,6 +6,8 @@ export function clusterView(cluster) {
   const coordinators = (cluster.cells ?? [cluster]).flatMap((cell) => cell.coordinators);
   const members = coordinators.length;
   const membersUp = coordinators.filter((member) => member.up).length;
+  const { counts } = cluster.health;
+  const refusing = (counts.no_room ?? 0) + (counts.over_quota ?? 0);
   const cellsUp = cluster.cells?.length ?? 0;
   const cells = cellsUp + (cluster.unreachable?.length ?? 0);
   const nodes = cluster.nodes_up + cluster.nodes_down;
@@ -24,6 +26,20 @@ export function clusterView(cluster) {
       ["Collections", count(cluster.collections)],
       ["Rolling", count(cluster.rolling), cluster.rolling > 0 && "rolling"],
       ["Blocked", count(cluster.blocked), cluster.blocked > 0 && "blocked"],
+      ["Refusing writes", count(refusing), refusing > 0 && "trouble"],
     ]),
   ];
 }
+
+/**
+ * In place of counts that may no longer be true.
+ *
+ * @param {boolean} answers whether the page's own node does
+ */
+export const unknownView = (answers) => [
+  facts([
+    ["This node", answers ? "up" : "does not answer", !answers && "trouble"],
+    ["Leader", answers ? "none in reach" : "unknown", answers && "trouble"],
+    ["Nodes up", "unknown"],
+  ]),
+];

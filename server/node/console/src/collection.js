@@ -1,6 +1,7 @@
 /** @import { CollectionStatus, Schemas } from "tidemark-client" */
 import { h } from "./dom.js";
-import { badge, bytes, count, duration, facts, quiet, words } from "./parts.js";
+import { KINDS, stateBadge } from "./health.js";
+import { bytes, count, duration, facts, quiet, size, words } from "./parts.js";
 import { shardsView } from "./shards.js";
 
 const MAX_WAITS = 6;
@@ -22,7 +23,7 @@ const TONES = {
 
 /** @param {CollectionStatus} status */
 export function collectionView(status) {
-  const { current, next } = status;
+  const { current, next, recent_freshness: recent } = status;
   const delays = status.waits.filter((wait) => wait.cause !== "pin");
   const outdated =
     status.outdated_indexes > 0 ? ` · ${count(status.outdated_indexes)} indexes to rebuild` : "";
@@ -31,17 +32,17 @@ export function collectionView(status) {
       "div",
       { class: "title" },
       h("h2", {}, status.name),
-      badge(status.state, status.state),
-      quiet(
-        `${status.shards} shards × ${status.copies} · ${bytes(status.bytes)} a copy${outdated}`,
-      ),
+      stateBadge(status),
+      quiet(`${status.shards} shards × ${status.copies} · ${size(status)} a copy${outdated}`),
     ),
     facts([
       ["Current", `${current.version}, through ${current.through}`, "current"],
       ["Next", next ? `${next.version}, through ${next.through}` : "none", next !== null && "next"],
       ["Saved", `${status.saved}`],
       ["Lag", status.lag_ms > 0 ? duration(status.lag_ms) : "none"],
+      ["Freshness p99", recent && recent.seals > 0 ? duration(recent.p99_ms) : "–"],
     ]),
+    problemsView(status.problems),
     h("h3", {}, "Shards, with a bar for each copy"),
     ...shardsView(status),
     h("h3", {}, "Waiting for"),
@@ -50,6 +51,27 @@ export function collectionView(status) {
     ...barrierView(status),
   ];
 }
+
+/**
+ * What blocks it is left to its waits, which say more.
+ *
+ * @param {Schemas["Problem"][]} problems
+ */
+const problemsView = (problems) =>
+  h(
+    "ul",
+    { class: "waits own" },
+    problems
+      .filter(({ kind }) => kind !== "blocked")
+      .map(({ kind, message, remedy }) =>
+        h(
+          "li",
+          { class: KINDS[kind].tone },
+          h("p", {}, message),
+          h("p", {}, h("b", {}, "What would help: "), remedy),
+        ),
+      ),
+  );
 
 /** @param {CollectionStatus} status */
 function barrierView(status) {

@@ -1,24 +1,29 @@
 /** @import { Schemas } from "tidemark-client" */
 /** @typedef {Schemas["CollectionSummary"]} Summary */
 import { h } from "./dom.js";
-import { badge, byName, bytes, count, duration, quiet, words } from "./parts.js";
+import { KINDS, stateBadge } from "./health.js";
+import { byName, count, duration, linkTo, quiet, size } from "./parts.js";
 
 const MAX_ROWS = 200;
 
-/** A shorter lag is normal, and sorting by it would only make the rows jump about. */
-const NOTABLE_LAG_MS = 2000;
+const WORST_FIRST = Object.keys(KINDS);
 
 /** @param {Summary} collection */
-const urgency = (collection) =>
-  collection.blocked ? 2 : collection.lag_ms > NOTABLE_LAG_MS ? 1 : 0;
+const rank = ({ problems: [worst] }) =>
+  worst ? WORST_FIRST.indexOf(worst.kind) : WORST_FIRST.length;
 
 /**
- * The blocked ones, then the lagging ones, then the rest, each by name.
+ * Those with a problem come first, and then the slowest.
  *
  * @param {Summary[]} collections
  */
 export const byUrgency = (collections) =>
-  collections.toSorted((a, b) => urgency(b) - urgency(a) || byName(a.name, b.name));
+  collections.toSorted(
+    (a, b) =>
+      rank(a) - rank(b) ||
+      b.recent_freshness.p99_ms - a.recent_freshness.p99_ms ||
+      byName(a.name, b.name),
+  );
 
 /**
  * @param {Summary[]} collections
@@ -32,9 +37,10 @@ export function collectionsView(collections, filter, chosen) {
     (each) =>
       each.name.toLowerCase().includes(filter) ||
       each.state === filter ||
+      each.problems.some(({ kind }) => KINDS[kind].label.includes(filter)) ||
       each.cell?.toLowerCase() === filter,
   );
-  const columns = ["Name", "State", "Current", "Next", "Lag", "Segments", "Size"];
+  const columns = ["Name", "State", "Current", "Next", "Lag", "Fresh p99", "Size"];
   const head = h(
     "tr",
     {},
@@ -57,19 +63,19 @@ export function collectionsView(collections, filter, chosen) {
  * @param {string} chosen
  */
 function row(collection, chosen) {
-  const { name, state, blocked, current, next } = collection;
+  const { name, current, next, recent_freshness: recent } = collection;
   const cells = [
     h(
-      "a",
-      { href: `#${name}`, title: collection.cell ? `${name} (${collection.cell})` : name },
-      name,
+      "span",
+      { title: collection.cell ? `${name} (${collection.cell})` : name },
+      linkTo(name, name),
     ),
-    badge(state, blocked ? `blocked: ${words(blocked.cause)}` : state),
+    stateBadge(collection),
     `${current.version}`,
     next ? `${next.version}` : "–",
     collection.lag_ms > 0 ? duration(collection.lag_ms) : "–",
-    count(collection.segments),
-    bytes(collection.bytes),
+    recent.seals > 0 ? duration(recent.p99_ms) : "–",
+    size(collection),
   ];
   return h(
     "tr",

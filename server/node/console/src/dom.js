@@ -1,6 +1,6 @@
 /** @typedef {Node | string | false | null | undefined} Child */
 
-const SVG_TAGS = new Set(["svg", "rect"]);
+const SVG_TAGS = new Set(["svg", "rect", "polyline"]);
 
 /**
  * Makes an element. A string child is always text, never markup.

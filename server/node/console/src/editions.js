@@ -1,16 +1,25 @@
 /** @import { Schemas } from "tidemark-client" */
 import { h } from "./dom.js";
-import { badge, bytes, duration, quiet } from "./parts.js";
+import { stateBadge } from "./health.js";
+import { bytes, duration, linkTo, quiet } from "./parts.js";
 
-const MAX_CHECKPOINTS = 8;
+/** Every publish leaves one. The named ones are few, and are all shown. */
+const MAX_AUTOMATIC = 5;
+
+/** @param {Schemas["CheckpointList"]["checkpoints"][number]} checkpoint */
+const expires = (checkpoint) => typeof checkpoint.expires_in_ms === "number";
 
 /**
  * @param {Schemas["CollectionSummary"][]} drafts
  * @param {Schemas["CheckpointList"]["checkpoints"]} checkpoints
  */
 export function editionsView(drafts, checkpoints) {
-  const newest = checkpoints.slice(-MAX_CHECKPOINTS).reverse();
-  const more = checkpoints.length - newest.length;
+  const newestFirst = checkpoints.toReversed();
+  const shown = [
+    ...newestFirst.filter((each) => !expires(each)),
+    ...newestFirst.filter(expires).slice(0, MAX_AUTOMATIC),
+  ];
+  const more = checkpoints.length - shown.length;
   return [
     h("h2", {}, "Drafts and checkpoints"),
     h(
@@ -20,20 +29,20 @@ export function editionsView(drafts, checkpoints) {
         h(
           "li",
           { class: draft.blocked ? "trouble" : "staged" },
-          h("p", {}, h("b", {}, draft.name), " ", badge(draft.state, draft.state)),
+          h("p", {}, linkTo(draft.name, draft.name), " ", stateBadge(draft)),
           quiet(
             draft.blocked?.message ??
               `${draft.shards} shards · ${bytes(draft.bytes)} · saved ${draft.saved}, served ${draft.current.through}`,
           ),
         ),
       ),
-      newest.map((each) =>
+      shown.map((each) =>
         h(
           "li",
           { class: "superseded" },
           h("p", {}, h("b", {}, each.name), ` has the rows through ${each.through}`),
           quiet(
-            `${bytes(each.bytes)} · kept ${each.expires_in_ms ? `for ${duration(each.expires_in_ms)} more` : "until deleted"}`,
+            `${bytes(each.bytes)} · kept ${expires(each) ? `for ${duration(each.expires_in_ms ?? 0)} more` : "until deleted"}`,
           ),
         ),
       ),

@@ -4,6 +4,23 @@ const TOKEN = "tidemark-token";
 /** @param {string} token kept for this tab alone */
 export const useToken = (token) => sessionStorage.setItem(TOKEN, token.trim());
 
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+
+export const forgetToken = () => sessionStorage.removeItem(TOKEN);
+
+/** The code of the error that stands for no reply at all. */
+export const NO_ANSWER = "no_answer";
+
+/**
+ * A JavaScript number would round a long such as 1234567890123456789, so it keeps its digits.
+ *
+ * @param {string} _
+ * @param {unknown} value
+ * @param {{ source?: string }} [context]
+ */
+const exactly = (_, value, context) =>
+  Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+
 /**
  * One status call, made again and again while the page is visible. It keeps its last answer
  * through a failure, since that is when an operator wants it.
@@ -62,10 +79,10 @@ export async function ask(path, body) {
       },
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
-    const reply = await response.json();
+    const reply = JSON.parse(await response.text(), body && exactly);
     return response.ok ? { value: reply } : { error: reply.error };
   } catch {
-    const message = "this node does not answer, or cannot reach a leading coordinator";
-    return { error: { code: "unavailable", message, retryable: true } };
+    const message = `the node at ${location.host} does not answer, though others may`;
+    return { error: { code: NO_ANSWER, message, retryable: true } };
   }
 }

@@ -1,10 +1,12 @@
 /** @import { Schemas } from "tidemark-client" */
-import { clusterView } from "./cluster.js";
+import { clusterView, unknownView } from "./cluster.js";
 import { collectionView } from "./collection.js";
 import { byUrgency, collectionsView } from "./collections.js";
 import { find, show } from "./dom.js";
 import { editionsView } from "./editions.js";
-import { Feed, ask, useToken } from "./feed.js";
+import { Feed, NO_ANSWER, ask, forgetToken, hasToken, useToken } from "./feed.js";
+import { PLOT_MS, freshnessView, keyOf, slowView, traceView } from "./freshness.js";
+import { healthView } from "./health.js";
 import { nodesView } from "./nodes.js";
 import { quiet } from "./parts.js";
 import { rowsSearch, rowsView } from "./rows.js";
@@ -13,12 +15,16 @@ const collectionFilter = find("#collection-filter", HTMLInputElement);
 const nodeFilter = find("#node-filter", HTMLInputElement);
 const query = find("#query", HTMLInputElement);
 const signIn = find("#sign-in", HTMLFormElement);
+const signOut = find("#sign-out", HTMLButtonElement);
+const trace = find("#trace", HTMLDialogElement);
 
 /** @type {Feed<Schemas["ClusterStatus"]>} */
-const cluster = new Feed(
-  () => "v1/cluster",
-  1000,
-  () => draw("#cluster", cluster, clusterView),
+const cluster = new Feed(() => "v1/cluster", 1000, drawCluster);
+/** @type {Feed<Schemas["SlowChanges"]>} */
+const slow = new Feed(
+  () => "v1/changes/slow",
+  2000,
+  () => draw("#slow", slow, slowView),
 );
 /** @type {Feed<Schemas["CollectionList"]>} */
 const collections = new Feed(() => "v1/collections", 1000, drawCollections);
@@ -26,7 +32,7 @@ const collections = new Feed(() => "v1/collections", 1000, drawCollections);
 const nodes = new Feed(() => "v1/nodes", 1000, drawNodes);
 /** @type {Feed<Schemas["CollectionStatus"]>} */
 const collection = new Feed(
-  () => ofChosen(""),
+  () => pathOf(chosen, ""),
   250,
   () => {
     draw("#collection", collection, collectionView);
@@ -34,13 +40,50 @@ const collection = new Feed(
   },
 );
 /** @type {Feed<Schemas["DraftList"]>} */
-const drafts = new Feed(() => ofChosen("/drafts"), 1000, drawEditions);
+const drafts = new Feed(() => pathOf(owner(), "/drafts"), 1000, drawEditions);
 /** @type {Feed<Schemas["CheckpointList"]>} */
-const checkpoints = new Feed(() => ofChosen("/checkpoints"), 1000, drawEditions);
+const checkpoints = new Feed(() => pathOf(owner(), "/checkpoints"), 1000, drawEditions);
 
-/** @param {string} call */
-function ofChosen(call) {
-  return chosen() ? `v1/collections/${encodeURIComponent(chosen())}${call}` : undefined;
+/** The collection or draft in the address. Only the operator changes it, once there is one. */
+let chosen = inAddress();
+
+function inAddress() {
+  try {
+    return decodeURIComponent(location.hash.slice(1));
+  } catch {
+    return "";
+  }
+}
+
+const owner = () => chosen.replace(/\/.*/, "");
+
+/**
+ * @param {string} name of a collection, or of a draft such as `shop/nightly`
+ * @param {string} call
+ */
+function pathOf(name, call) {
+  const path = name.split("/").map(encodeURIComponent).join("/drafts/");
+  return name ? `v1/collections/${path}${call}` : undefined;
+}
+
+/** @type {{ at: number, recent: Schemas["RecentFreshness"] }[]} */
+let samples = [];
+
+function drawCluster() {
+  const { value, error } = cluster;
+  if (error?.retryable) show(find("#cluster", HTMLElement), unknownView(error.code !== NO_ANSWER));
+  else draw("#cluster", cluster, clusterView);
+  find("#health", HTMLElement).hidden = !value?.health.problems.length;
+  draw("#health", cluster, ({ health }) => healthView(health));
+
+  if (value && !error) {
+    const at = performance.now();
+    samples = [
+      ...samples.filter((each) => each.at > at - PLOT_MS),
+      { at, recent: value.recent_freshness },
+    ];
+  }
+  draw("#freshness", cluster, (status) => freshnessView(status.recent_freshness, samples));
 }
 
 function drawEditions() {
@@ -51,19 +94,15 @@ function drawEditions() {
   show(section, editionsView(made, kept));
 }
 
-/** The collection in the address, or else the most urgent one. */
-function chosen() {
-  return location.hash.slice(1) || (byUrgency(collections.value?.collections ?? [])[0]?.name ?? "");
-}
-
 /** @param {HTMLInputElement} input */
 const typed = (input) => input.value.trim().toLowerCase();
 
 function drawCollections() {
+  chosen ||= byUrgency(collections.value?.collections ?? [])[0]?.name ?? "";
   draw("#collections", collections, (list) =>
-    collectionsView(byUrgency(list.collections), typed(collectionFilter), chosen()),
+    collectionsView(byUrgency(list.collections), typed(collectionFilter), owner()),
   );
-  if (!chosen())
+  if (!chosen)
     show(find("#collection", HTMLElement), [quiet("A collection's shards and waits appear here.")]);
 
   const { error } = collections;
@@ -76,6 +115,7 @@ function drawCollections() {
   signIn.hidden = ![error, nodes.error].some(
     (each) => each?.code === "unauthenticated" || each?.code === "forbidden",
   );
+  signOut.hidden = !hasToken();
   find("main", HTMLElement).classList.toggle("stale", error !== undefined);
 }
 
@@ -100,7 +140,7 @@ async function drawRows() {
   )
     return;
   shown = asked;
-  const path = `v1/collections/${encodeURIComponent(status.name)}/search`;
+  const path = pathOf(status.name, "/search") ?? "";
   const { value, error } = await ask(path, rowsSearch(status, query.value));
   if (shown !== asked) return;
   if (error?.retryable) shown.version = 0;
@@ -130,7 +170,18 @@ collectionFilter.addEventListener("input", drawCollections);
 query.addEventListener("input", drawRows);
 nodeFilter.addEventListener("input", drawNodes);
 
+find("#slow", HTMLElement).addEventListener("click", ({ target }) => {
+  const key = target instanceof Element && target.closest("button")?.dataset.trace;
+  const found = slow.value?.changes.find((each) => keyOf(each) === key);
+  if (found === undefined) return;
+  show(find("#stages", HTMLElement), traceView(found));
+  trace.showModal();
+});
+find("#close-trace", HTMLButtonElement).addEventListener("click", () => trace.close());
+
 addEventListener("hashchange", () => {
+  chosen = inAddress();
+  trace.close();
   collection.value = drafts.value = checkpoints.value = undefined;
   drawEditions();
   drawCollections();
@@ -142,5 +193,11 @@ signIn.addEventListener("submit", (event) => {
   useToken(find("#token", HTMLInputElement).value);
   signIn.reset();
   shown.search = "";
-  for (const feed of [cluster, collections, nodes]) void feed.refresh();
+  for (const feed of [cluster, collections, nodes, slow]) void feed.refresh();
+});
+
+// Loading the page again leaves nothing on it that the token had fetched.
+signOut.addEventListener("click", () => {
+  forgetToken();
+  location.reload();
 });

@@ -8,7 +8,13 @@ const USES = /** @type {const} */ (["current", "next", "staged", "superseded"]);
 /** @param {NodeStatus} node */
 const troubled = (node) => Number(!node.up || node.draining || node.failed_frees > 0);
 
+/** @param {NodeStatus} node */
+const percentUsed = (node) =>
+  Math.round((100 * node.resident_bytes) / Math.max(node.budget_bytes, 1));
+
 /**
+ * Those in trouble come first, and then the fullest.
+ *
  * @param {NodeStatus[]} nodes
  * @param {string} filter in lower case
  */
@@ -19,7 +25,9 @@ export function nodesView(nodes, filter) {
         name?.toLowerCase().includes(filter),
       ),
     )
-    .toSorted((a, b) => troubled(b) - troubled(a) || byName(a.id, b.id))
+    .toSorted(
+      (a, b) => troubled(b) - troubled(a) || percentUsed(b) - percentUsed(a) || byName(a.id, b.id),
+    )
     .map(card);
   return [cards.length > 0 ? h("ul", { class: "nodes" }, cards) : quiet("No such nodes.")];
 }
@@ -39,7 +47,12 @@ function card(node) {
       !node.up && badge("trouble", "down"),
       node.draining && badge("moving", node.safe_to_stop ? "draining, safe to stop" : "draining"),
       node.failed_frees > 0 && badge("trouble", `failed frees: ${node.failed_frees}`),
-      quiet(`${bytes(node.resident_bytes)} of ${bytes(node.budget_bytes)}`),
+      h(
+        "p",
+        {},
+        h("b", {}, `${percentUsed(node)}%`),
+        h("span", { class: "quiet" }, ` of ${bytes(node.budget_bytes)}`),
+      ),
     ),
     bar(node),
     legend(used.map((use) => [use, bytes(node[`${use}_bytes`])])),

@@ -12,7 +12,7 @@ export function bytes(value) {
 
 /** @param {number} ms */
 export function duration(ms) {
-  if (ms < 1000) return `${ms} ms`;
+  if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 120_000) return `${(ms / 1000).toFixed(1)} s`;
   return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
 }
@@ -28,6 +28,18 @@ export const quiet = (text) => h("p", { class: "quiet" }, text);
  * @param {string} text
  */
 export const badge = (tone, text) => h("span", { class: `badge ${tone}` }, text);
+
+/**
+ * A link that chooses a collection or a draft.
+ *
+ * @param {string} name
+ * @param {string} text
+ */
+export const linkTo = (name, text) => h("a", { href: `#${encodeURI(name)}` }, text);
+
+/** @param {{ bytes: number, quota_bytes?: number }} collection */
+export const size = ({ bytes: used, quota_bytes: quota }) =>
+  quota === undefined ? bytes(used) : `${bytes(used)} of ${bytes(quota)}`;
 
 /** @param {[label: string, value: string, tone?: string | false][]} all */
 export const facts = (all) =>

@@ -30,7 +30,7 @@ test("it follows a collection as versions go by, and names who holds the barrier
 
   await fill("books");
   await fill("furniture");
-  await page.getByRole("link", { name: "furniture" }).click();
+  await page.getByRole("link", { name: "furniture", exact: true }).click();
   await page.getByRole("heading", { name: "furniture" }).waitFor();
   assert.equal(await page.locator(".shards > li").count(), 32);
   assert.equal(await page.locator(".nodes > li").count(), 3);
@@ -62,6 +62,37 @@ test("it shows a collection's fields and rows, and searches them as one types", 
   await page.screenshot({ path: "screenshots/rows.png", fullPage: true });
 });
 
+test("a long keeps every digit", async (t) => {
+  await client.create("longs", { fields: { code: "long" } });
+  const body = '{"id": "a", "code": 1234567890123456789}';
+  await fetch(`${url}/v1/collections/longs/rows`, { method: "POST", body });
+  const page = await strictPage(t, browser, url);
+  await page.goto("/#longs");
+  await page.getByRole("cell", { name: "1234567890123456789" }).waitFor();
+});
+
+test("the chosen collection stays when another becomes more urgent", async (t) => {
+  await Promise.all([fill("one"), fill("two")]);
+  const [sample] = await client.collections();
+  let order = ["one", "two"];
+  const page = await strictPage(t, browser, url);
+  await page.route("/v1/collections", (route) => {
+    const collections = order.map((name, i) => ({
+      ...sample,
+      name,
+      problems: [],
+      recent_freshness: { seals: 1, p99_ms: 9 - i },
+    }));
+    return route.fulfill({ json: { collections } });
+  });
+  await page.goto("/");
+  await page.getByRole("heading", { name: "one", exact: true }).waitFor();
+  order = ["two", "one"];
+  await page.locator("#collections tbody tr:first-child", { hasText: "two" }).waitFor();
+  assert.equal(await page.locator("tr.chosen a").innerText(), "one");
+  await page.waitForResponse("**/v1/collections/one");
+});
+
 test("a page from another origin cannot write", async (t) => {
   const other = createServer((_, response) => response.end("another site"));
   await once(other.listen(0, "127.0.0.1"), "listening");
@@ -84,28 +115,63 @@ test("1,200 collections and 300 nodes stay usable, and their text stays text", a
   await fill("sample");
   const [[collection], [node]] = await Promise.all([client.collections(), client.nodes()]);
   const markup = "<img src=x onerror=alert(1)>";
-  const blocked = { state: "blocked", blocked: { cause: "memory" } };
+  /** @type {(kind: string, subject: string) => object} */
+  const problem = (kind, subject) => ({
+    kind,
+    subject,
+    message: `${subject} ${markup}`,
+    remedy: "add a node",
+  });
+  const blocked = {
+    state: "blocked",
+    blocked: { cause: "memory" },
+    problems: [problem("blocked", "shop-1100")],
+  };
+  const status = await (await fetch(`${url}/v1/cluster`)).json();
+  const kinds = ["no_room", "blocked", "node_down", "warning", "copy_missing", "slow_freshness"];
+  const health = {
+    counts: Object.fromEntries(kinds.map((kind) => [kind, 300])),
+    problems: kinds.flatMap((kind) =>
+      Array.from({ length: 10 }, (_, i) => problem(kind, `shop-${i}`)),
+    ),
+  };
   const collections = Array.from({ length: 1200 }, (_, i) => ({
     ...collection,
     name: `shop-${i}`,
+    problems: i % 400 === 7 ? [problem("copy_missing", `shop-${i}`)] : [],
+    recent_freshness: { seals: 9, p50_ms: 1, p99_ms: i / 2, max_ms: i },
     ...(i === 1100 && blocked),
   }));
   const nodes = Array.from({ length: 300 }, (_, i) => ({
     ...node,
     id: i === 0 ? markup : `n${i}`,
     zone: `zone-${i % 3}`,
+    resident_bytes: i * 3,
+    current_bytes: i * 3,
+    reserve_bytes: 40,
+    budget_bytes: 1000,
   }));
   const page = await strictPage(t, browser, url);
   await page.route("/v1/collections", (route) => route.fulfill({ json: { collections } }));
   await page.route("/v1/nodes", (route) => route.fulfill({ json: { nodes } }));
+  await page.route("/v1/cluster", (route) =>
+    route.fulfill({ json: { ...status, nodes_up: 300, collections: 1200, health } }),
+  );
   await page.goto("/#sample");
 
   assert.match(
     await page.locator("#collections tbody tr").first().innerText(),
     /shop-1100\s+blocked: memory/,
   );
-  await page.getByText(markup).waitFor();
-  assert.equal(await page.locator("#nodes img").count(), 0);
+  const names = await page.locator("#collections tbody a").allTextContents();
+  assert.deepEqual(names.slice(1, 6), ["shop-807", "shop-407", "shop-7", "shop-1199", "shop-1198"]);
+  await page.locator("#health li", { hasText: "And 298 more" }).nth(5).waitFor();
+  await page.locator("#nodes").getByText(markup).waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+  const fullest = page.locator(".nodes > li").first();
+  assert.match(await fullest.innerText(), /n299\s+90%/);
+  const box = await fullest.boundingBox();
+  assert.ok(box && box.y + box.height < 720, "node memory is on the first screen");
   await page.screenshot({ path: "screenshots/large.png", fullPage: true });
 
   await page.getByLabel("Filter collections").fill("shop-119");
@@ -114,17 +180,30 @@ test("1,200 collections and 300 nodes stay usable, and their text stays text", a
   assert.equal(await page.locator(".nodes > li").count(), 100);
 });
 
-test("it shows a collection's drafts and checkpoints", async (t) => {
+test("a draft can be opened, and automatic checkpoints push out no named one", async (t) => {
   await fill("drafted");
   await client.createDraft("drafted", "nightly", { from: "empty" });
   await client.checkpoint("drafted", "monday");
+  await client.write("drafted/nightly", [{ id: "new", title: "only in the draft" }]);
+  const { checkpoints } = await client.checkpoints("drafted");
+  const automatic = Array.from({ length: 300 }, (_, i) => ({
+    ...checkpoints[0],
+    name: `before-${i}`,
+    expires_in_ms: 1e6,
+  }));
   const page = await strictPage(t, browser, url);
+  await page.route("/v1/collections/drafted/checkpoints", (route) =>
+    route.fulfill({ json: { checkpoints: [...checkpoints, ...automatic] } }),
+  );
   await page.goto("/#drafted");
-  await page.locator("#editions li", { hasText: "drafted/nightly" }).waitFor();
+  await page.getByRole("link", { name: "drafted/nightly", exact: true }).click();
+  await page.getByRole("heading", { name: "drafted/nightly" }).waitFor();
+  await page.locator("#rows td", { hasText: "only in the draft" }).waitFor();
+  await page.locator("#editions li", { hasText: "before-299" }).waitFor();
   await page.locator("#editions li", { hasText: "monday" }).getByText("until deleted").waitFor();
 });
 
-test("it asks for a token, and then sends it", async (t) => {
+test("it asks for a token, sends it, and forgets it at a sign-out", async (t) => {
   const page = await strictPage(t, browser, url);
   const error = { code: "unauthenticated", message: "send a token", retryable: false };
   await page.route("/v1/**", (route) =>
@@ -137,6 +216,11 @@ test("it asks for a token, and then sends it", async (t) => {
   await page.getByRole("button", { name: "Use token" }).click();
   await page.getByText("Coordinators up").waitFor();
   await page.getByLabel("needs a token").waitFor({ state: "hidden" });
+
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("needs a token").waitFor();
+  assert.equal(await page.getByText("Coordinators up").count(), 0);
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
 });
 
 test("it says what a delay waits for, and when it is itself out of date", async (t) => {

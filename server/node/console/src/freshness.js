@@ -1,0 +1,101 @@
+/** @import { Schemas } from "tidemark-client" */
+/** @typedef {Schemas["RecentFreshness"]} Recent */
+/** @typedef {Schemas["ChangeTrace"]} Trace */
+import { h } from "./dom.js";
+import { count, duration, facts, legend, linkTo, quiet } from "./parts.js";
+
+/** How far back the plot goes. The page keeps the samples, so it begins empty. */
+export const PLOT_MS = 120_000;
+
+/**
+ * @param {Recent} recent
+ * @param {{ at: number, recent: Recent }[]} samples oldest first
+ */
+export function freshnessView(recent, samples) {
+  const top = Math.max(1, ...samples.map((each) => each.recent.p99_ms));
+  const end = samples.at(-1)?.at ?? 0;
+  /** @type {(tone: string, stat: "p50_ms" | "p99_ms") => Element} */
+  const line = (tone, stat) =>
+    h("polyline", {
+      class: tone,
+      points: samples
+        .map(
+          (each) =>
+            `${100 - (100 * (end - each.at)) / PLOT_MS},${95 - (90 * each.recent[stat]) / top}`,
+        )
+        .join(" "),
+    });
+  /** @param {number} ms */
+  const time = (ms) => (recent.seals > 0 ? duration(ms) : "–");
+  return [
+    facts([
+      ["Changes", count(recent.seals)],
+      ["p50", time(recent.p50_ms)],
+      ["p99", time(recent.p99_ms)],
+      ["Max", time(recent.max_ms)],
+    ]),
+    h(
+      "svg",
+      {
+        viewBox: "0 0 100 100",
+        preserveAspectRatio: "none",
+        role: "img",
+        "aria-label": "Freshness over the last two minutes",
+      },
+      line("current", "p50_ms"),
+      line("superseded", "p99_ms"),
+    ),
+    legend([
+      ["current", "p50"],
+      ["superseded", `p99, up to ${duration(top)} in two minutes`],
+    ]),
+  ];
+}
+
+/** @param {Trace} trace */
+export const keyOf = (trace) => `${trace.collection} ${trace.change}`;
+
+/** @param {Schemas["SlowChanges"]} slow */
+export function slowView({ changes }) {
+  const items = changes.map((trace) =>
+    h(
+      "li",
+      {},
+      h(
+        "button",
+        { "data-trace": keyOf(trace) },
+        h("span", {}, `${trace.collection}, change ${trace.change}`),
+        h("b", {}, duration(trace.total_ms) + (trace.served ? "" : " so far")),
+      ),
+    ),
+  );
+  return [items.length > 0 ? h("ul", {}, items) : quiet("No changes in the last hour.")];
+}
+
+/** @param {Trace} trace */
+export function traceView({ collection, change, served, total_ms, stages }) {
+  let from = 0;
+  /** @param {number} ms */
+  const percent = (ms) => `${(100 * Math.max(ms, 0)) / Math.max(total_ms, 0.001)}%`;
+  const rows = stages.map(({ stage, process, ms }) => {
+    const bar = h("rect", { x: percent(from), width: percent(ms), height: "100%" });
+    from += ms;
+    const cells = [stage, process, `${ms.toFixed(1)} ms`, h("svg", { class: "current" }, bar)];
+    return h(
+      "tr",
+      {},
+      cells.map((cell) => h("td", {}, cell)),
+    );
+  });
+  const outcome = served ? "was served by every entry" : "was still not served by every entry";
+  return [
+    h(
+      "h2",
+      {},
+      `Change ${change} of `,
+      linkTo(collection, collection),
+      ` ${outcome} after ${duration(total_ms)}`,
+    ),
+    h("table", {}, h("tbody", {}, rows)),
+  ];
+}
