@@ -2,6 +2,8 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
 import java.util.ArrayList;
@@ -56,6 +58,28 @@ class HeatTest extends FullCluster {
     until(3 * SECOND, "more copies", () -> placed(SHOP) > 2);
 
     assertThat(machines(SHOP)).hasSize(sim.state(SHOP).placement().serving().size());
+  }
+
+  @Test
+  void aSilentEntryThatPinsAHotCollectionHoldsUpNoWrite() {
+    addNodes(NODES, 3);
+    load(0.87, true);
+    String name = names.getFirst();
+    heat(name);
+    until(10 * SECOND, "more copies", () -> offered(name) >= 6);
+    List<Copy> serving = sim.state(name).placement().serving();
+    sim.node(serving.getLast().node()).kill();
+
+    Tally tally = sim.resetTally();
+    sim.call(new Call.CompactAll(name));
+    int shards = sim.state(name).spec().shards();
+    for (int id = 0; id < 100; id++) {
+      write(name, IntStream.range(shards, 2 * shards), 15_000);
+      run(150);
+    }
+
+    assertThat(tally.refusedWrites).isZero();
+    assertThat(tally.freshnessMs).hasSize(100).allMatch(ms -> ms < SECOND);
   }
 
   /** Enough searches to use all the cores of two nodes. */

@@ -105,17 +105,24 @@ public final class Ledger {
   /**
    * How many bytes must be freed before a claim may load, or 0. A replacement leaves room for the
    * first claim ahead of it, so that small steps cannot starve a large one. It also leaves fresh
-   * seals two steps, or half of a smaller room, unless it is alone and little waits to be freed.
+   * seals two steps, or half of a smaller room. Only one that needs most of the rest may take the
+   * seals' part too, once it is alone and little waits to be freed.
    */
   long delay(Claim claim, long waitingSince) {
-    long half = Math.max(0, capacity() - total.steady()) / 2;
-    boolean alone = total.staged() == 0 && total.superseded() <= half;
-    long leftToOthers =
-        claim.queues()
-            ? waitlist.loadAhead(waitingSince) + (alone ? 0 : Math.min(half, 2 * step()))
-            : 0;
-    long free = capacity() - total.held();
-    return claim.load() == 0 ? 0 : Math.max(0, claim.load() + leftToOthers - free);
+    long leftToOthers = 0;
+    if (claim.queues()) {
+      long turning = Math.max(0, capacity() - total.steady());
+      long forSeals = Math.min(turning / 2, 2 * step());
+      boolean large = 2 * claim.load() > turning - forSeals;
+      boolean alone = total.staged() == 0 && total.superseded() <= turning / 2;
+      leftToOthers = waitlist.loadAhead(waitingSince) + (large && alone ? 0 : forSeals);
+    }
+    return claim.load() == 0 ? 0 : Math.max(0, claim.load() + leftToOthers - free());
+  }
+
+  /** What could be loaded at this moment. */
+  long free() {
+    return capacity() - total.held();
   }
 
   /** Has a claim wait here. Optional ones go if they are in its way. */

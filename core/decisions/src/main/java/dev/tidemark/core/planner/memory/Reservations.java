@@ -182,7 +182,7 @@ public final class Reservations {
         claims.put(replica, claim.asOptional());
       } else if (!kept.isOptional(replica)) {
         claims.put(replica, claim);
-      } else if (ledgers.of(replica.node()).lack(claim.asOptional()) == 0) {
+      } else if (fitsBesideOthers(replica, claim)) {
         claims.put(replica, claim.asOptional());
       } else if (KeptShards.isDispensable(replica)) {
         replica.setActive(List.of());
@@ -205,6 +205,16 @@ public final class Reservations {
             .filter(lost::contains)
             .orElse(null)
         : null;
+  }
+
+  /**
+   * A silent entry pins old versions for many seconds. A hot collection's seals then filled its extra
+   * copies' nodes, and waited there with those of every neighbour (HeatTest).
+   */
+  private boolean fitsBesideOthers(ReplicaState extra, Claim claim) {
+    Ledger ledger = ledgers.of(extra.node());
+    return ledger.lack(claim.asOptional()) == 0
+        && (claim.queues() || claim.load() + ledger.step() / 2 <= ledger.free());
   }
 
   /** Waits on each node that lacks the room for good, and returns the most that one lacks. */
