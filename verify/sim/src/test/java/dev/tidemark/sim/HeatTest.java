@@ -2,7 +2,6 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A collection that turns hot gains copies at once, on full nodes, and loses them again. */

@@ -102,6 +102,23 @@ class AllocatorTest {
   }
 
   @Test
+  void aRefusedWriteGetsItsRoomOnNodesThatAreAllNearlyFull() {
+    rig.addNodes(6, 1_000 * MB);
+    IntStream.range(0, 6).forEach(i -> collection("shop" + i, 1, 300));
+    for (int i = 0; i < 6; i++) {
+      rig.writePatiently("shop" + i, 9_800_000);
+      rig.writePatiently("shop" + i, i == 0 ? 11_100_000 : 10_500_000);
+    }
+    rig.pass(5_000);
+
+    assertThatThrownBy(() -> rig.write("shop0", 600_000)).hasMessageContaining("lacks");
+    rig.writePatiently("shop0", 600_000);
+    rig.pass(1_000);
+
+    assertThat(rig.state("shop0").waiting()).isEmpty();
+  }
+
+  @Test
   void copiesForHeatGiveWayToAWrite() {
     rig.addNodes(2, 1_000 * MB);
     collection("hot", 1, 400);

@@ -208,8 +208,8 @@ public final class Reservations {
   }
 
   /**
-   * A silent entry pins old versions for many seconds. A hot collection's seals then filled its extra
-   * copies' nodes, and waited there with those of every neighbour (HeatTest).
+   * A silent entry pins old versions for many seconds. A hot collection's seals then filled its
+   * extra copies' nodes, and waited there with those of every neighbour (HeatTest).
    */
   private boolean fitsBesideOthers(ReplicaState extra, Claim claim) {
     Ledger ledger = ledgers.of(extra.node());

@@ -25,9 +25,6 @@ import java.util.stream.Stream;
 final class Cluster {
   private static final int TARGETS_PER_ZONE = 8;
 
-  /** Moves cannot pack the nodes perfectly, so only this share of their room is counted on. */
-  private static final double PACKING = 0.97;
-
   private final Map<String, NodePlan> nodes = new LinkedHashMap<>();
   private final Map<String, CollectionPlan> collections = new HashMap<>();
   private final Map<Domain, Integer> domains = new EnumMap<>(Domain.class);
@@ -80,8 +77,8 @@ final class Cluster {
   }
 
   /**
-   * Whether moving shards can be expected to make room for a refused write. Moves for one that fits
-   * nowhere would only fill the other nodes to their lines.
+   * Whether moving shards can be expected to make room for a refused write. The last step of a node
+   * does not count, since moves into it would only have that node's writes refused instead.
    */
   private boolean hasRoomFor(CollectionPlan collection) {
     List<Content> demand = collection.view().demand();
@@ -95,9 +92,9 @@ final class Cluster {
     long room = 0;
     int largeEnough = 0;
     for (NodePlan node : nodes().stream().filter(this::takesCopies).toList()) {
-      long line = node.view().line();
-      room += (long) (PACKING * line) - node.view().kept() + node.total().leaving();
-      largeEnough += largestShard <= line ? 1 : 0;
+      Briefing.NodeView view = node.view();
+      room += Math.max(0, view.line() - view.step() - view.kept() + node.total().leaving());
+      largeEnough += largestShard <= view.line() ? 1 : 0;
     }
     return largeEnough >= collection.copies()
         && collection.copies() * Footprint.charge(demand, all) <= room;
