@@ -84,6 +84,9 @@ final class Commands {
     command.add(marker(dir));
     command.addAll(flagsIn("common"));
     command.addAll(flagsIn(role.command()));
+    if (role == Role.NODE && System.getProperty("os.name").equals("Linux")) {
+      command.addAll(flagsIn("node-linux"));
+    }
     command.addAll(shareOfMachine(role, memoryBytes));
     command.addAll(usersFlags());
     command.addAll(options.jvmFlagsOf(role));

@@ -6,6 +6,7 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.wire.Urgency;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -91,6 +92,7 @@ final class PlannerLoop implements AutoCloseable {
   }
 
   private void run() {
+    Urgency.claim();
     try {
       while (!closed) {
         turn(

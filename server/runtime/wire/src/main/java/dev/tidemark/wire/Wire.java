@@ -89,6 +89,7 @@ public final class Wire implements AutoCloseable {
     }
     eventLoops = newLoops(threads, "wire");
     linkLoops = newLoops(1, "link");
+    linkLoops.execute(Urgency::claim);
     for (EventExecutor loop : eventLoops) {
       pools.put((EventLoop) loop, newPool((EventLoop) loop, Pool.IDLE_SWEEPS));
     }
