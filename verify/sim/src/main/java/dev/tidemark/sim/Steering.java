@@ -4,7 +4,9 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A user who makes drafts and checkpoints, publishes and rolls back. */
@@ -41,6 +43,13 @@ final class Steering {
   Call<Call.Published> publishing(String draft, double minRowsShare, boolean discardChanges) {
     return guarded(
         new Call.Publish(DraftName.owner(draft), draft, null, minRowsShare, discardChanges, true));
+  }
+
+  TidemarkException refusalOf(Call<?> call) {
+    var refusals = new ArrayList<TidemarkException>();
+    sim.client.call(call, _ -> {}, refusals::add);
+    sim.await(30_000, () -> refusals.isEmpty() ? "a refusal of " + call : null);
+    return refusals.getFirst();
   }
 
   private List<String> draftsOf(String collection) {

@@ -6,7 +6,6 @@ import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,13 +42,6 @@ class DraftsTest {
         sim.client.write(name, sim.client.rows(IntStream.range(from, to), MB, false));
     sim.await(30_000, () -> write.ended() ? null : "a write");
     return write;
-  }
-
-  private TidemarkException refusalOf(Call<?> call) {
-    var refusals = new ArrayList<TidemarkException>();
-    sim.client.call(call, _ -> {}, refusals::add);
-    sim.await(30_000, () -> refusals.isEmpty() ? "a refusal of " + call : null);
-    return refusals.getFirst();
   }
 
   @ParameterizedTest
@@ -147,7 +139,7 @@ class DraftsTest {
     Wait blocked = sim.call(new Call.Status(DRAFT)).blocked();
     assertThat(blocked.cause()).isEqualTo(Wait.Cause.MEMORY);
     assertThat(blocked.bytes()).isBetween(100 * MB, 250 * MB);
-    assertThat(refusalOf(steering.publishing(DRAFT, 0)))
+    assertThat(steering.refusalOf(steering.publishing(DRAFT, 0)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
 
     sim.nodes.forEach(node -> node.restartWith(2_000 * MB));
@@ -167,10 +159,10 @@ class DraftsTest {
     sim.clock.run(120_000); // The sweep has its turns.
 
     Call<Call.Saved> back = steering.guarded(new Call.Rollback(SHOP, "good"));
-    assertThat(refusalOf(back)).hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
+    assertThat(steering.refusalOf(back)).hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
     sim.nodes.forEach(SimNode::kill);
     sim.clock.run(2_000);
-    assertThat(refusalOf(back))
+    assertThat(steering.refusalOf(back))
         .as("with its nodes down")
         .hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
     sim.nodes.forEach(SimNode::start);
@@ -190,7 +182,7 @@ class DraftsTest {
     sim.call(steering.creation(SHOP, "x", 4, true, false));
     sim.call(steering.publishing(DRAFT, 1));
 
-    assertThat(refusalOf(late)).hasFieldOrPropertyWithValue("code", ErrorCode.STALE_TOKEN);
+    assertThat(steering.refusalOf(late)).hasFieldOrPropertyWithValue("code", ErrorCode.STALE_TOKEN);
   }
 
   @Test
@@ -205,6 +197,7 @@ class DraftsTest {
     sim.clock.run(1_000);
 
     assertThat(sim.tally.refusedWrites).isZero();
-    assertThat(refusalOf(steering.publishing(DRAFT, 0))).hasMessageStartingWith(Draft.OVERRUN);
+    assertThat(steering.refusalOf(steering.publishing(DRAFT, 0)))
+        .hasMessageStartingWith(Draft.OVERRUN);
   }
 }

@@ -11,8 +11,6 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.TidemarkException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -58,13 +56,6 @@ class SwitchesTest {
     return write;
   }
 
-  private TidemarkException refusalOf(Call<?> call) {
-    var refusals = new ArrayList<TidemarkException>();
-    sim.client.call(call, _ -> {}, refusals::add);
-    sim.await(30_000, () -> refusals.isEmpty() ? "a refusal of " + call : null);
-    return refusals.getFirst();
-  }
-
   private Trail trail() {
     return sim.state(DRAFT).trail().orElseThrow();
   }
@@ -104,7 +95,8 @@ class SwitchesTest {
     sim.call(steering.creation(SHOP, "x", 4, false, false));
     put(DRAFT, 0, 10);
     put(SHOP, 50, 51);
-    assertThat(refusalOf(steering.publishing(DRAFT, 0.9))).hasMessageContaining("min_rows_share");
+    assertThat(steering.refusalOf(steering.publishing(DRAFT, 0.9)))
+        .hasMessageContaining("min_rows_share");
     assertThat(trail().isBehind()).isFalse();
 
     put(DRAFT, 10, 100);
@@ -119,7 +111,7 @@ class SwitchesTest {
     sim.call(steering.creation(SHOP, "y", 4, true, false));
     long other = sim.call(steering.publishing("shop/y", 1)).change();
 
-    assertThat(refusalOf(steering.publishing(DRAFT, 0)))
+    assertThat(steering.refusalOf(steering.publishing(DRAFT, 0)))
         .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
         .hasMessageContaining("as change " + other);
     sim.call(steering.publishing(DRAFT, 0, true));
@@ -150,7 +142,8 @@ class SwitchesTest {
     Field size = Field.of("size", FieldType.LONG);
     sim.call(new Call.AddField(SHOP, size, null));
 
-    assertThat(refusalOf(steering.publishing("shop/y", 0))).hasMessageContaining("field title");
+    assertThat(steering.refusalOf(steering.publishing("shop/y", 0)))
+        .hasMessageContaining("field title");
     sim.call(steering.publishing(DRAFT, 0));
     assertThat(sim.state(SHOP).newestSpec().fields()).contains(COLOUR, size);
     assertThat(sim.state(SHOP).newestSpec().indexes()).containsEntry(Client.TEXT, english);
@@ -161,7 +154,7 @@ class SwitchesTest {
     List<Piece> old = replaceAll();
     sim.store.lose(old.getFirst().content().rows());
 
-    assertThat(refusalOf(steering.guarded(new Call.Rollback(SHOP, "good"))))
+    assertThat(steering.refusalOf(steering.guarded(new Call.Rollback(SHOP, "good"))))
         .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
         .hasMessageContaining("has lost");
     assertThat(sim.tally.rollbacks).isZero();
