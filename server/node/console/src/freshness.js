@@ -4,7 +4,7 @@
 import { h } from "./dom.js";
 import { count, duration, facts, legend, linkTo, quiet } from "./parts.js";
 
-/** How far back the plot goes. The page keeps the samples, so it begins empty. */
+/** How far back the plot goes at most. The page keeps the samples, so it begins empty. */
 export const PLOT_MS = 120_000;
 
 /**
@@ -14,6 +14,7 @@ export const PLOT_MS = 120_000;
 export function freshnessView(recent, samples) {
   const top = Math.max(1, ...samples.map((each) => each.recent.p99_ms));
   const end = samples.at(-1)?.at ?? 0;
+  const span = Math.max(10_000, end - (samples[0]?.at ?? 0));
   /** @type {(tone: string, stat: "p50_ms" | "p99_ms") => Element} */
   const line = (tone, stat) =>
     h("polyline", {
@@ -21,7 +22,7 @@ export function freshnessView(recent, samples) {
       points: samples
         .map(
           (each) =>
-            `${100 - (100 * (end - each.at)) / PLOT_MS},${95 - (90 * each.recent[stat]) / top}`,
+            `${100 - (100 * (end - each.at)) / span},${95 - (90 * each.recent[stat]) / top}`,
         )
         .join(" "),
     });
@@ -40,14 +41,14 @@ export function freshnessView(recent, samples) {
         viewBox: "0 0 100 100",
         preserveAspectRatio: "none",
         role: "img",
-        "aria-label": "Freshness over the last two minutes",
+        "aria-label": "Freshness over time",
       },
       line("current", "p50_ms"),
       line("superseded", "p99_ms"),
     ),
     legend([
       ["current", "p50"],
-      ["superseded", `p99, up to ${duration(top)} in two minutes`],
+      ["superseded", `p99, up to ${duration(top)} in the last ${Math.round(span / 1000)} s`],
     ]),
   ];
 }

@@ -47,15 +47,16 @@ function card(node) {
       !node.up && badge("trouble", "down"),
       node.draining && badge("moving", node.safe_to_stop ? "draining, safe to stop" : "draining"),
       node.failed_frees > 0 && badge("trouble", `failed frees: ${node.failed_frees}`),
-      h(
-        "p",
-        {},
-        h("b", {}, `${percentUsed(node)}%`),
-        h("span", { class: "quiet" }, ` of ${bytes(node.budget_bytes)}`),
-      ),
+      node.up &&
+        h(
+          "p",
+          {},
+          h("b", {}, `${percentUsed(node)}%`),
+          h("span", { class: "quiet" }, ` of ${bytes(node.budget_bytes)}`),
+        ),
     ),
     bar(node),
-    legend(used.map((use) => [use, bytes(node[`${use}_bytes`])])),
+    legend(used.map((use) => [use, `${use} ${bytes(node[`${use}_bytes`])}`])),
   );
 }
 

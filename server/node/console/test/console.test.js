@@ -148,6 +148,7 @@ test("1,200 collections and 300 nodes stay usable, and their text stays text", a
     zone: `zone-${i % 3}`,
     resident_bytes: i * 3,
     current_bytes: i * 3,
+    next_bytes: 0,
     reserve_bytes: 40,
     budget_bytes: 1000,
   }));

@@ -60,13 +60,16 @@ final class ExplainCommand extends ClientCommand {
     // What blocks it is the first of its waits, which say more.
     List<Problem> own =
         status.problems().stream().filter(each -> each.kind() != Problem.Kind.BLOCKED).toList();
-    String reasons =
-        HealthText.of(own)
-            + status.waits().stream()
-                .map(wait -> "- " + StatusText.of(wait) + "\n")
-                .collect(Collectors.joining())
-            + HealthText.of(shared);
-    return reasons.isEmpty() ? "Nothing holds it up." : reasons;
+    boolean free =
+        status.waits().isEmpty()
+            && shared.isEmpty()
+            && own.stream().allMatch(each -> each.kind() == Problem.Kind.SLOW_FRESHNESS);
+    return (free ? "Nothing holds it up.\n" : "")
+        + HealthText.of(own)
+        + status.waits().stream()
+            .map(wait -> "- " + StatusText.of(wait) + "\n")
+            .collect(Collectors.joining())
+        + HealthText.of(shared);
   }
 
   private static String stages(ChangeTrace trace) {

@@ -91,8 +91,8 @@ public final class WriteGate {
             lack ->
                 problem(
                     Problem.Kind.NO_ROOM,
-                    lack + " in its memory budget",
-                    "add a node, give the nodes a larger budget, delete rows, or write smaller batches"));
+                    lack,
+                    "add a node, give the nodes a larger memory budget, delete rows, or write smaller batches"));
   }
 
   private Problem problem(Problem.Kind kind, String why, String remedy) {
