@@ -14,7 +14,7 @@ In 0.3.0 promotion and the barrier held in every fault history, and the features
 
 ## What failed
 
-- **A backup as part of the state.** The model first held a saved copy for the restore. A backup takes seconds and overlaps 30 or more calls, so every later state existed once for each moment that it might have had. One history of 80 calls was not decided in 100 s. A backup is now a read: it fits a state if the calls after the restore have an order from there. Reads, refusals and backups change nothing, so they are taken as soon as they fit. 400 simulated seeds then took about 5 CPU minutes, with their checks.
+- **A backup as part of the state.** The model first held a saved copy for the restore. A backup takes seconds and overlaps 30 or more calls, so every later state existed once for each moment that it might have had. One history of 80 calls was not decided in 100 s. A backup is now a read: it fits a state if the calls after the restore have an order from there. Reads, refusals and backups change nothing, so they are taken as soon as they fit. A simulated seed takes 0.1 to 0.2 s of CPU with its check.
 - **Change numbers as a total order.** A restore brings old numbers back, and 3 of the first 24 trials failed for that alone.
 - **Blaming the deepest dead end.** It often named a harmless read beside the call at fault. The checker now names the first call to end that no order has room for, and any other that no order took.
 - **Calling the catalog directly in the simulator.** A publish got 409, and a twin that the network had held back then took effect. That is real only without the node's fence, which the driver had left out. It now goes through the production `Arrival`.
@@ -30,12 +30,12 @@ On real processes, without `discard_changes` and fences, which 0.3.0 lacks. With
 | A publish undoes another publish or a rollback | yes, 14 of 96 |
 | A pipeline's compaction or swap is missing from a checkpoint, draft or backup | yes, 7 of 144 without drafts |
 | A version lacks its synonyms after a switch | yes, 14 of 144, through rollbacks too |
-| Regrouped synonyms never take effect | probably: 2 settled answers had the wrong group |
+| Regrouped synonyms never take effect | yes: settled answers had the old groups |
 | An object that a draft shares never opens | yes, 4 of 96 |
 | A reused key is acknowledged and ignored, also a publish's | yes, 4 of 96 |
-| A lost change is not refused in a collection that was created again | in the simulator, 8 of 400 seeds, before it was mended |
+| A lost change is not refused in a collection that was created again | yes, 1 of 144: the search waits for ever |
 | Copies differ on a patch, an added field's analyzer, a final 400 for a new field, a refused write that is saved | within reach, but not seen in these 240 seeds |
-| A rollback that cannot load, a discarded compaction, cursors, calls that are abandoned without a fence, cells, the coordinators' group, limits, the command line's defaults | out of reach: no lost files, cursors, cells, large data or commands |
+| A rollback that cannot load, a discarded compaction, cursors, calls that are abandoned, cells, the coordinators' group, limits, the command line's defaults | out of reach: no lost files, cursors, cells, large data or commands |
 
 It also found two faults that nobody had listed:
 
@@ -44,8 +44,29 @@ It also found two faults that nobody had listed:
 
 ## What it found in the cures
 
-FOUND
+The cures were written beside it, and each had its own passing tests. All of these have been mended.
 
-Real processes passed 96 seeds on a commit at which the simulator failed 2% of its seeds. The simulator finds races of a few milliseconds, and real processes are there for the rows' values and words, and for the HTTP layer.
+| fault | seen in |
+| --- | --- |
+| A draft with its own shards or analyzer was defined from an answer that an added field had overtaken. Its publish then removed the field. | simulator |
+| Two publishes of one draft, one of them discarding, laid the collection's changes on and lifted them off for ever. | simulator |
+| One failed job made a rebuild's publish a final 409 that advised discarding the changes. | simulator |
+| A pipeline's change in a following draft was acknowledged where it could be lifted off again. | both |
+| The cure for that let a draft's own later write overwrite one that the collection had acknowledged. | both |
+| A pipeline's compaction took the place of an acknowledged one whose file had only been read badly. | simulator |
+| A pipeline's change got 400 in place of 409 if a text field had been added meanwhile. | simulator |
+| The retry of a publish that had taken effect got 409, if a new draft had its name by then. | both |
+| A segment whose deletes could not go was compacted again for ever. | simulator |
 
-Three of the model's own rules were too strict, where the docs were silent: a swap of a file that a waiting compaction replaces may be acknowledged, a draft may stop following once it cannot be published, and a copy that follows may take a source's position in order of arrival.
+Real processes passed 96 seeds at a time when the simulator failed 2% of its seeds. The simulator finds races of a few milliseconds, and real processes are there for the rows' values and words, and for the HTTP layer.
+
+## Where the model gave way
+
+Its first rules were too strict in some places where the docs were silent. None of these loses an acknowledged change of the collection.
+
+- A swap of a file that a waiting compaction replaces may be acknowledged.
+- A draft that can no longer be published may stop following, or leave out a compaction or a definition.
+- A copy that follows may take a source's position in order of arrival.
+- A setting that was changed and changed back counts as unchanged.
+- A create may get 404 if what it made has gone before it was served, and a repeated setting 409 if its collection has been created again.
+- In the simulator, a rollback's 409 is repeated until it succeeds, since damaged reads make a checkpoint look lost.
