@@ -25,11 +25,11 @@ On real processes, without `discard_changes` and fences, which 0.3.0 lacks. With
 
 | known fault | found |
 | --- | --- |
-| A publish loses later writes and patches | yes, in about a third of all seeds |
+| A publish loses later writes and patches | yes, in over a quarter of the 96 |
 | A publish erases source positions | yes |
-| A publish undoes another publish or a rollback | yes, 14 of 96 |
+| A publish undoes another publish or a rollback | yes, up to 14 of 96 |
 | A pipeline's compaction or swap is missing from a checkpoint, draft or backup | yes, 7 of 144 without drafts |
-| A version lacks its synonyms after a switch | yes, 14 of 144, through rollbacks too |
+| A version lacks its synonyms after a switch | yes, 13 of 144, through rollbacks too |
 | Regrouped synonyms never take effect | yes: settled answers had the old groups |
 | An object that a draft shares never opens | yes, 4 of 96 |
 | A reused key is acknowledged and ignored, also a publish's | yes, 4 of 96 |
@@ -59,6 +59,8 @@ The cures were written beside it, and each had its own passing tests. All of the
 | A segment whose deletes could not go was compacted again for ever. | simulator |
 
 Real processes passed 96 seeds at a time when the simulator failed 2% of its seeds. The simulator finds races of a few milliseconds, and real processes are there for the rows' values and words, and for the HTTP layer.
+
+With those mended, 6,000 simulated seeds (463,000 calls) passed.
 
 ## Where the model gave way
 
