@@ -24,18 +24,17 @@ final class JsonFiles {
   private JsonFiles() {}
 
   static <T> T read(Path file, Class<T> type) {
-    return read(file, MAPPER.readerFor(type));
+    return read(file, type, MAPPER.reader());
   }
 
   /** For a file that a person wrote, in which an unknown key is a mistake. */
   static <T> T readStrictly(Path file, Class<T> type) {
-    return read(
-        file, MAPPER.readerFor(type).with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
+    return read(file, type, MAPPER.reader(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES));
   }
 
-  private static <T> T read(Path file, ObjectReader reader) {
+  private static <T> T read(Path file, Class<T> type, ObjectReader reader) {
     try {
-      return reader.readValue(file);
+      return reader.forType(type).readValue(file);
     } catch (JacksonException e) {
       throw new LocalClusterException("cannot read " + file + ": " + e.getOriginalMessage(), e);
     }

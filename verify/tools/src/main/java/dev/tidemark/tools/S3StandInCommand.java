@@ -1,9 +1,9 @@
 package dev.tidemark.tools;
 
 import dev.tidemark.bench.s3.S3StandIn;
+import dev.tidemark.wire.Addresses;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -35,7 +35,8 @@ final class S3StandInCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (var _ = new S3StandIn(new InetSocketAddress(host, port), self, keepers, dir, sync)) {
+    try (var _ =
+        new S3StandIn(Addresses.resolve(Addresses.format(host, port)), self, keepers, dir, sync)) {
       System.in.transferTo(OutputStream.nullOutputStream());
     }
     return 0;

@@ -34,11 +34,12 @@ class NameCacheTest {
     public static void main(String[] args) throws Exception {
       NameCache.shorten();
       try {
-        System.out.println("known too soon: " + InetAddress.getByName("member").getHostName());
+        System.out.println(
+            "known too soon: " + InetAddress.getAllByName("member")[0].getHostName());
       } catch (UnknownHostException _) {
         Files.writeString(Path.of(System.getProperty(HOSTS)), "127.0.0.9 member\n");
         Thread.sleep(1_100);
-        System.out.println(InetAddress.getByName("member"));
+        System.out.println(InetAddress.getAllByName("member")[0]);
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,7 +32,7 @@ class S3StandInTest {
   void start() throws IOException {
     List<String> all = ports.stream().map(port -> "127.0.0.1:" + port).toList();
     for (int port : ports) {
-      var address = new InetSocketAddress("127.0.0.1", port);
+      var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port);
       running.add(
           new S3StandIn(
               address, "127.0.0.1:" + port, all.subList(0, 2), dir.resolve("at" + port), true));
