@@ -26,9 +26,11 @@ final class Surveyor {
   /** A segment whose rewrite found no room is cut less finely, until its nodes have that room. */
   private record Coarser(Cut finest, long room) {}
 
-  private record Deletes(ShardSet shards, int count) {
+  /** What a rewrite that drops nothing leaves as it was. */
+  private record Deletes(ShardSet shards, int count, int checksum) {
     static Deletes of(Piece piece) {
-      return new Deletes(piece.shards(), piece.content().deleteCount());
+      return new Deletes(
+          piece.shards(), piece.content().deleteCount(), piece.content().rows().crc32c());
     }
   }
 
@@ -39,8 +41,8 @@ final class Surveyor {
   private long summaryRoom = Long.MIN_VALUE;
 
   /**
-   * The segment that had so many deletes when it was proposed for cleaning. Whether deletes can go
-   * is only estimated, and a job that dropped none would otherwise be repeated for ever.
+   * The segment that had these deletes when it was proposed for cleaning. Whether deletes can go is
+   * only estimated, and a job that dropped none would otherwise be repeated for ever.
    */
   private final Map<Deletes, Long> cleaned = new HashMap<>();
 
