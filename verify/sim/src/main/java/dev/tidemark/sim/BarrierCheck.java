@@ -60,6 +60,12 @@ final class BarrierCheck {
     final Map<String, Set<SliceId>> ready = new HashMap<>();
     final Map<String, Set<SliceId>> closed = new HashMap<>();
 
+    /**
+     * By node, the closed slices that it has been asked for again, with the last route before that.
+     * A later route may name it on trust while it loads them.
+     */
+    final Map<String, Map<SliceId, Long>> reopening = new HashMap<>();
+
     /** What any process has opened of current or later. */
     final Set<SliceId> everOpened = new HashSet<>();
   }
@@ -80,6 +86,7 @@ final class BarrierCheck {
       watch.open.remove(node);
       watch.ready.remove(node);
       watch.closed.remove(node);
+      watch.reopening.remove(node);
     }
     holdings.put(node, new HashMap<>());
     voices.computeIfAbsent(node, _ -> new Voice()).expiredRoutes = lastRoute;
@@ -126,6 +133,7 @@ final class BarrierCheck {
     Map<String, ReplicaReport> held = Objects.requireNonNull(holdings.get(entry));
     for (String collection : report.emptied()) {
       watch(collection).used.remove(entry);
+      watch(collection).reopening.remove(entry);
       held.remove(collection);
     }
     for (ReplicaReport holding : report.holdings()) {
@@ -134,6 +142,10 @@ final class BarrierCheck {
           .ready
           .computeIfAbsent(entry, _ -> new HashSet<>())
           .addAll(holding.ready());
+      Watch watch = watch(holding.collection());
+      Map<SliceId, Long> reopening = watch.reopening.computeIfAbsent(entry, _ -> new HashMap<>());
+      reopening.keySet().retainAll(holding.unready());
+      holding.unready().forEach(id -> reopening.putIfAbsent(id, lastRoute));
       var routes = new ArrayList<Long>();
       holding.pins().forEach(pin -> routes.add(pin.route()));
       if (holding.admitting() != null) {
@@ -183,6 +195,7 @@ final class BarrierCheck {
         var views = SliceId.of(version, copy.shards());
         if (watch.closed.getOrDefault(copy.node(), Set.of()).contains(views)
             && !serves(watch, copy, version)
+            && id <= watch.reopening.getOrDefault(copy.node(), Map.of()).getOrDefault(views, id)
             && !expired(copy.node(), id)) {
           throw new Violation(
               Kind.BARRIER,

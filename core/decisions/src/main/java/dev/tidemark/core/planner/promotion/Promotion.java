@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.promotion;
 
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
@@ -10,6 +11,7 @@ import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Copy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves one collection from version to version. The only transitions are:
@@ -53,6 +56,9 @@ public final class Promotion {
   private final ShardLeaders leaders;
   private final Map<Long, Mark> marks = new HashMap<>();
 
+  /** The last spec whose definition current was found to name. */
+  private @Nullable CollectionSpec servedSpec;
+
   private long chosenAt;
   private long promotedAt;
 
@@ -84,12 +90,22 @@ public final class Promotion {
       }
       step.add(seal.number());
     }
-    if (!step.isEmpty()
-        || (collection.state().opening() == null && collection.state().awaitsDefinition())) {
+    if (!step.isEmpty() || awaitsDefinition()) {
       collection.record(new CatalogRecord.NextChosen(collection.name(), step));
       chosenAt = collection.now();
       collection.wakeAtNextTick(); // A next that changes no view brings no report.
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It spares each pass a comparison of all the fields.
+  private boolean awaitsDefinition() {
+    CollectionState state = collection.state();
+    if (state.spec() == servedSpec || state.opening() != null) {
+      return false;
+    }
+    boolean awaits = state.awaitsDefinition();
+    servedSpec = awaits ? null : state.spec();
+    return awaits;
   }
 
   /**
