@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MutantsTest {
   private static final String BARRIER = "planner/barrier/Barrier.java";
   private static final String PROMOTION = "planner/promotion/Promotion.java";
-  private static final String PINS_COLLECTED = "new Pin(route.id(), route.version())));";
+  private static final String EACH_PIN = "for (Pin pin : pins) {";
 
   @TempDir Path folder;
   private String test;
@@ -26,6 +27,15 @@ class MutantsTest {
   @BeforeEach
   void name(TestInfo info) {
     test = info.getDisplayName();
+  }
+
+  /** The barrier, retaining what {@code edit} makes of the set {@code retained}. */
+  private Mutant retaining(String edit) throws IOException {
+    return new Mutant(
+        folder,
+        BARRIER,
+        EACH_PIN,
+        "var retained = new HashSet<>(pins); " + edit + " for (Pin pin : retained) {");
   }
 
   private void assertFails(String outcome, String how) {
@@ -38,31 +48,21 @@ class MutantsTest {
   @Test
   void promotingBeforeEveryShardHasNext() throws Exception {
     var mutant =
-        new Mutant(
-            folder,
-            PROMOTION,
-            "!collection.isCoveredBy(ready)",
-            "ready.isEmpty()",
-            "leaders.areAmong(ready)",
-            "true");
+        new Mutant(folder, PROMOTION, "!collection.isCoveredBy(copies)", "copies.isEmpty()");
     assertFails(mutant.run(Trials.RandomSeeds.class), "EARLY_PROMOTION");
   }
 
   @Test
   void notRetainingWhatEntriesPin() throws Exception {
-    var mutant = new Mutant(folder, BARRIER, "holding.pins();", "List.of();");
+    var mutant = new Mutant(folder, BARRIER, "holding.pins());", "List.of());");
     assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
   }
 
   @Test
   void notRetainingAnOfferThatIsNotYetAcknowledged() throws Exception {
     var mutant =
-        new Mutant(
-            folder,
-            BARRIER,
-            PINS_COLLECTED,
-            PINS_COLLECTED
-                + "pins.clear(); for (Reader entry : readers.values()) { pins.addAll(entry.pins); if (entry.admitting != null) pins.add(entry.admitting); }");
+        retaining(
+            "retained.clear(); for (ReplicaState entry : readers.entries()) { var its = pinsOf(entry); if (hasOpenOffer(entry)) its.removeLast(); retained.addAll(its); }");
     assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
   }
 
@@ -122,7 +122,7 @@ class MutantsTest {
 
   @Test
   void freeingWhatIsInNeitherTarget() throws Exception {
-    var mutant = new Mutant(folder, BARRIER, PINS_COLLECTED, PINS_COLLECTED + "pins.clear();");
+    var mutant = retaining("retained.clear();");
     assertFails(mutant.run(Trials.Wave.class), "BARRIER");
   }
 
@@ -136,12 +136,8 @@ class MutantsTest {
   @Test
   void retainingEverything() throws Exception {
     var mutant =
-        new Mutant(
-            folder,
-            BARRIER,
-            PINS_COLLECTED,
-            PINS_COLLECTED
-                + "if (collection.state().counters().rewrite() > 0) collection.state().superseded().forEach(old -> pins.add(new Pin(0, old.number())));");
+        retaining(
+            "if (collection.state().counters().rewrite() > 0) collection.state().superseded().forEach(old -> retained.add(new Pin(0, old.number())));");
     assertFails(mutant.run(Trials.Wave.class), "DEADLINE: waited 180000 ms for the wave");
   }
 
