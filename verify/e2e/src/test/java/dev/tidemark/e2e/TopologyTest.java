@@ -50,9 +50,11 @@ class TopologyTest {
       started.add(Cli.process(dir.resolve(machine + ".log"), on(machine, "up")).start());
     }
 
-    var other = CompletableFuture.supplyAsync(() -> bench("b"));
+    // The second machine goes straight on to a run of its own, while the first may still merge.
+    var other = CompletableFuture.supplyAsync(() -> List.of(bench("b"), bench("b", "--load-only")));
     assertThat(bench("a").out()).contains("parts [1/2, 2/2]");
-    assertThat(other.join().exitCode()).isZero();
+    assertThat(bench("a", "--load-only").err()).contains("loaded 0 of 0 rows");
+    assertThat(other.join()).allSatisfy(run -> assertThat(run.exitCode()).isZero());
 
     Report report = Report.read(dir.resolve("report.json"));
     assertThat(report.audit().checked()).isPositive();
@@ -90,17 +92,18 @@ class TopologyTest {
     assertThat(example.total(Topology.Machine::nodes)).isEqualTo(nodes);
   }
 
-  private Cli.Result bench(String machine) {
-    return Cli.OFFLINE.run(
-        on(
-            machine,
-            "bench",
-            "tiny",
-            "--set=data.collections=4",
-            "--set=rebuilds.at_once=0",
-            "--warmup=0",
-            "--seconds=2",
-            "--out=" + dir.resolve("report.json")));
+  private Cli.Result bench(String machine, String... more) {
+    return new Cli(List.of(more))
+        .run(
+            on(
+                machine,
+                "bench",
+                "tiny",
+                "--set=data.collections=4",
+                "--set=rebuilds.at_once=0",
+                "--warmup=0",
+                "--seconds=2",
+                "--out=" + dir.resolve("report.json")));
   }
 
   private Object[] on(String machine, String... command) {

@@ -44,7 +44,7 @@ public final class MachineRun {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration PROGRESS = Duration.ofSeconds(30);
 
-  /** For {@code up} to be ready, and for the meeting to answer. */
+  /** For the cluster to be ready. */
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
   /** One generator may wait out its batches and its collections when another has long finished. */
@@ -61,6 +61,7 @@ public final class MachineRun {
   private final Path dir;
   private final Workload workload;
   private final Consumer<String> progress;
+  private final long caller = new SecureRandom().nextLong();
   private final PlainHttp http = new PlainHttp();
 
   /** One part of the load, with its rows loaded. */
@@ -88,8 +89,13 @@ public final class MachineRun {
   public Optional<Report> execute(@Nullable Long seed, boolean loadOnly) throws IOException {
     Files.createDirectories(dir);
     try (http;
-        Meeting meeting = machine.equals(host) ? new Meeting(topology, chosen(seed)) : null) {
-      long agreed = say(new Meeting.Word(machine.name(), false, null)).seed();
+        Meeting meeting =
+            machine.equals(host) ? new Meeting(topology, workload, chosen(seed)) : null) {
+      Meeting.Notice notice = say(false, null);
+      if (!notice.workload().equals(workload)) {
+        throw new IllegalArgumentException(host.name() + " was given another workload");
+      }
+      long agreed = notice.seed();
       progress.accept("seed " + agreed);
       awaitCluster();
       int before = topology.before(machine, Machine::generators);
@@ -104,7 +110,7 @@ public final class MachineRun {
           Clock.sleep(Duration.between(Instant.now(), start));
           return Optional.empty();
         }
-        say(new Meeting.Word(machine.name(), true, measure(agreed, generators, start)));
+        say(true, measure(agreed, generators, start));
         return Optional.ofNullable(meeting).map(this::gather);
       } finally {
         generators.forEach(generator -> generator.testbed.close());
@@ -150,7 +156,7 @@ public final class MachineRun {
 
   private Instant awaitStart(@Nullable Meeting meeting) {
     for (long tell = Clock.after(PROGRESS); ; Clock.sleep(POLL)) {
-      Long wait = say(new Meeting.Word(machine.name(), true, null)).startsInMs();
+      Long wait = say(true, null).startsInMs();
       if (wait != null) {
         Instant start = Instant.now().plusMillis(wait);
         progress.accept("all are ready, and start at " + start);
@@ -209,9 +215,10 @@ public final class MachineRun {
     return machine.processes() > 0 && isUp() ? ClusterFile.read(dir).processes() : List.of();
   }
 
-  private Meeting.Notice say(Meeting.Word word) {
+  private Meeting.Notice say(boolean loaded, @Nullable Report report) {
+    var word = new Meeting.Word(machine.name(), caller, loaded, report);
     String url = "http://" + host.host() + ":" + host.meetingPort();
-    for (long deadline = Clock.after(PATIENCE); ; Clock.sleep(POLL)) {
+    for (long deadline = Clock.after(SLOWEST_GENERATOR); ; Clock.sleep(POLL)) {
       try {
         return Json.readReply(http.send("POST", url, Json.write(word)), Meeting.Notice.class);
       } catch (TidemarkException e) {

@@ -5,6 +5,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.api.Json;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.run.Clock;
+import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.local.Topology;
 import dev.tidemark.local.Topology.Machine;
 import java.io.IOException;
@@ -12,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
@@ -31,26 +31,29 @@ final class Meeting implements AutoCloseable {
   /**
    * What a machine says, each time that it calls.
    *
+   * @param caller a number that the calling process drew
    * @param loaded whether it is ready for the load to start
    * @param report what it measured, once it has finished
    */
-  record Word(String machine, boolean loaded, @Nullable Report report) {}
+  record Word(String machine, long caller, boolean loaded, @Nullable Report report) {}
 
   /**
    * What it is told.
    *
    * @param startsInMs is known once every machine is ready
    */
-  record Notice(long seed, @Nullable Long startsInMs) {}
+  record Notice(Workload workload, long seed, @Nullable Long startsInMs) {}
 
   private final Topology topology;
+  private final Workload workload;
   private final long seed;
   private final HttpServer server;
-  private final Set<String> loaded = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> loaded = new ConcurrentHashMap<>();
   private final Map<String, Report> reports = new ConcurrentHashMap<>();
   private @Nullable Long start;
 
-  Meeting(Topology topology, long seed) throws IOException {
+  Meeting(Topology topology, Workload workload, long seed) throws IOException {
+    this.workload = workload;
     this.topology = topology;
     this.seed = seed;
     var address = new InetSocketAddress(topology.listenHost(), host(topology).meetingPort());
@@ -77,20 +80,26 @@ final class Meeting implements AutoCloseable {
 
   private synchronized Notice hear(Word word) {
     String name = topology.machine(word.machine()).name();
+    // A machine that only watches ends first. If it went straight on to the next run, it would be
+    // given this run's start, and replace its own report (TopologyTest).
+    if (start != null && !Long.valueOf(word.caller()).equals(loaded.get(name))) {
+      throw new IllegalStateException("the connection is closed, and " + name + " calls again");
+    }
     if (word.report() != null) {
       reports.put(name, word.report());
     } else if (word.loaded()) {
-      loaded.add(name);
+      loaded.put(name, word.caller());
     }
     if (start == null && loaded.size() == topology.machines().size()) {
       start = Clock.after(NOTICE);
     }
-    return new Notice(seed, start == null ? null : (start - System.nanoTime()) / 1_000_000);
+    return new Notice(
+        workload, seed, start == null ? null : (start - System.nanoTime()) / 1_000_000);
   }
 
   /** The machines that have yet to say that they are ready. */
   List<String> notLoaded() {
-    return names(machine -> !loaded.contains(machine.name()));
+    return names(machine -> !loaded.containsKey(machine.name()));
   }
 
   /** Waits for some machines' reports, and names those that did not come in time. */
