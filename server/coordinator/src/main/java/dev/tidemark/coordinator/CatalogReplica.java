@@ -94,6 +94,10 @@ final class CatalogReplica implements Replica {
     }
   }
 
+  synchronized long position() {
+    return catalog.position();
+  }
+
   synchronized long term() {
     return catalog.term();
   }

@@ -94,6 +94,7 @@ public final class CoordinatorProcess implements AutoCloseable {
             parts.own(
                 new PlannerLoop(
                     inbox, config.planner(), new Surroundings(config.joining()), this::fail));
+        parts.own(new Understudy(replica, config.planner(), () -> leadingTerm() > 0));
         metrics.watch(log, inbox, planner, replica);
         listen(config);
         parts.own(new CellHeartbeat(config.joining(), fence, wire, roster, peers, inbox::call));

@@ -1,0 +1,141 @@
+package dev.tidemark.coordinator;
+
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.planner.Planner;
+import dev.tidemark.core.planner.Responder;
+import dev.tidemark.core.planner.state.Adviser;
+import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.core.protocol.Assignment;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.Route;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Memory;
+import dev.tidemark.wire.Cbor;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A take-over that goes nowhere: a planner on a private copy of the catalog, whose nodes do as they
+ * are told and whose log forgets. A follower has otherwise never run the planner's code, and would
+ * meet every collection in the interpreter just when all writes wait for it. See
+ * journal/failure-at-peak.md.
+ */
+final class Rehearsal implements Planner.Io {
+  private static final int TURNS = 12;
+
+  private final Catalog catalog;
+  private final Planner planner;
+  private final Queue<Runnable> replies = new ArrayDeque<>();
+  private int saved;
+
+  /** The planner works on a copy of {@code catalog}. */
+  Rehearsal(Catalog catalog, PlannerSettings settings) {
+    this.catalog = catalog;
+    planner = new Planner(catalog, settings, this, 0);
+  }
+
+  /** Returns how many seals it has saved. */
+  int run(BooleanSupplier stop) {
+    for (var node : catalog.nodes()) {
+      planner.receive(node.info().id(), new FromPeer.Hello(node.info(), 1, Session.NONE, false));
+    }
+    for (int turn = 1; turn <= TURNS && !stop.getAsBoolean(); turn++) {
+      if (turn == TURNS / 2) {
+        catalog.collections().forEach(this::sealAgain);
+      }
+      planner.advance(turn * Timing.TICK_MS);
+      for (int left = replies.size(); left > 0; left--) {
+        replies.remove().run();
+      }
+    }
+    return saved;
+  }
+
+  private void sealAgain(CollectionState state) {
+    var write = new Call.Write("rehearsal", 0, catalog.token());
+    state.current().rowPieces().stream()
+        .map(piece -> piece.content())
+        .filter(content -> content.loggedBytes() > 0)
+        .limit(1)
+        .map(
+            rows ->
+                Call.Submit.of(state.spec(), List.of(write), new Change.Seal(List.of(rows)), false))
+        .forEach(
+            seal ->
+                planner.call(
+                    seal,
+                    new Responder<>() {
+                      @Override
+                      public void reply(Call.Saved value) {
+                        saved++;
+                      }
+
+                      @Override
+                      public void refuse(TidemarkException refusal) {}
+                    }));
+  }
+
+  @Override
+  public void append(Batch batch) {
+    var _ = Format.encode(new LogEntry.Planned(batch));
+    replies.add(planner::committed);
+  }
+
+  @Override
+  public void confirm() {
+    replies.add(planner::confirmed);
+  }
+
+  @Override
+  public void consult(Adviser.Question question) {}
+
+  @Override
+  public void send(String node, ToPeer message) {
+    var _ = Cbor.write(message);
+    switch (message) {
+      case ToPeer.Open open -> report(node, open.session(), -1, List.of());
+      case ToPeer.Command it -> report(node, it.session(), it.sequence(), it.assignments());
+      default -> {}
+    }
+  }
+
+  private void report(String node, Session session, long applied, List<Assignment> told) {
+    List<ReplicaReport> holdings = told.stream().map(Rehearsal::obeyed).toList();
+    var report =
+        new FromPeer.Report(
+            session, applied + 1, applied, Memory.NONE, holdings, List.of(), 0, null);
+    replies.add(() -> planner.receive(node, report));
+  }
+
+  private static ReplicaReport obeyed(Assignment told) {
+    Route offer = told.offer();
+    ReplicaReport.Pin pin =
+        offer == null ? null : new ReplicaReport.Pin(offer.id(), offer.version());
+    return new ReplicaReport(
+        told.collection(),
+        told.slices(),
+        List.of(),
+        List.of(),
+        told.staged().stream().map(Assignment.Staged::change).toList(),
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        pin,
+        pin == null ? List.of() : List.of(pin),
+        List.of(),
+        List.of());
+  }
+}
