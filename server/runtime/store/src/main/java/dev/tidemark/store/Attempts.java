@@ -20,6 +20,7 @@ final class Attempts<T> implements AutoCloseable {
   private final Consumer<T> discard;
   private final List<Future<?>> started = new ArrayList<>();
   private final BlockingQueue<Future<T>> ended = new LinkedBlockingQueue<>();
+  private int polled;
   private boolean closed;
 
   Attempts(ExecutorService threads, Hedger.Attempt<T> attempt, Consumer<T> discard) {
@@ -43,7 +44,16 @@ final class Attempts<T> implements AutoCloseable {
   }
 
   @Nullable Future<T> poll(long timeoutMs) throws InterruptedException {
-    return ended.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    Future<T> outcome = ended.poll(timeoutMs, TimeUnit.MILLISECONDS);
+    if (outcome != null) {
+      polled++;
+    }
+    return outcome;
+  }
+
+  /** Whether some attempt's outcome has yet to be polled. */
+  boolean anyOpen() {
+    return polled < started.size();
   }
 
   private synchronized void end(Future<T> outcome) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets one kind of store request done although some attempts fail, dawdle or hang. A failed attempt
  * is replaced at once. A slow one is joined by another, and the first to succeed wins. A store that
- * asks for fewer requests gets no hedges, and retries only from their budget.
+ * asks for fewer requests gets no hedges, and retries only from their budget. A request fails only
+ * once each of its attempts has failed or hung.
  */
 final class Hedger {
   static final int MAX_ATTEMPTS = 6;
@@ -91,29 +92,35 @@ final class Hedger {
   private <T> T run(long bytes, Attempts<T> race) throws IOException, InterruptedException {
     long start = System.nanoTime();
     IOException failure = new IOException("the store did not answer");
-    for (int made = 1; made <= MAX_ATTEMPTS; made++) {
+    boolean mayRetry = true;
+    for (int made = 1; mayRetry; made++) {
+      mayRetry = made < MAX_ATTEMPTS;
       throttle.awaitTurn();
       long sentNanos = System.nanoTime();
       race.add();
       Future<T> done = await(race, bytes, made);
-      if (done == null) {
-        continue;
-      }
-      try {
-        T result = Interruptible.resultOf(done);
-        throttle.succeeded();
-        succeeded(bytes, (System.nanoTime() - start) / 1e6);
-        return result;
-      } catch (SlowDownException e) {
-        throttle.refused(sentNanos);
-        if (!takeHedge(0)) {
-          throw e;
+      while (done != null) {
+        try {
+          T result = Interruptible.resultOf(done);
+          throttle.succeeded();
+          succeeded(bytes, (System.nanoTime() - start) / 1e6);
+          return result;
+        } catch (SlowDownException e) {
+          throttle.refused(sentNanos);
+          mayRetry = mayRetry && takeHedge(0);
+          failure = e;
+        } catch (IOException e) {
+          failure = e;
         }
-        failure = e;
-      } catch (IOException e) {
-        failure = e;
+        // S3 refuses a hedge while the upload that it doubles is under way, as it would every
+        // retry. Giving up then would cancel an upload that was about to succeed (S3FailureTest).
+        if (race.anyOpen() && (!mayRetry || failure instanceof ConflictException)) {
+          done = race.poll(hangMs(bytes));
+        } else {
+          done = null;
+          Thread.sleep(mayRetry ? PAUSE_AFTER_FAILURE_MS * (made - 1) * (made - 1) : 0);
+        }
       }
-      Thread.sleep(PAUSE_AFTER_FAILURE_MS * (made - 1) * (made - 1));
     }
     throw failure;
   }
@@ -132,7 +139,11 @@ final class Hedger {
         return done;
       }
     }
-    return race.poll(HANG_MS + bytes / SLOWEST_BYTES_PER_MS);
+    return race.poll(hangMs(bytes));
+  }
+
+  private static long hangMs(long bytes) {
+    return HANG_MS + bytes / SLOWEST_BYTES_PER_MS;
   }
 
   private synchronized void ended(@Nullable IOException failure) {

@@ -56,6 +56,9 @@ record ObservedBackend(Backend backend, StoreObserver observer) implements Backe
       T result = call.make();
       succeeded = true;
       return result;
+    } catch (ConflictException e) {
+      succeeded = true; // A hedge has met the upload that it doubles: nothing is wrong.
+      throw e;
     } finally {
       observer.ended(request, bytes, succeeded, System.nanoTime() - start);
     }

@@ -30,6 +30,7 @@ final class S3Backend implements Backend {
   private static final int MAX_KEYS = 1_000;
 
   private static final int SERVICE_UNAVAILABLE = 503;
+  private static final int BEING_WRITTEN = 409;
   private static final int ALREADY_THERE = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -171,10 +172,13 @@ final class S3Backend implements Backend {
   private IOException failure(String action, RuntimeException cause) {
     String message =
         "cannot " + action + " in s3://" + bucket + "/" + prefix + ": " + cause.getMessage();
-    return cause instanceof S3Exception refusal
-            && (refusal.isThrottlingException() || refusal.statusCode() == SERVICE_UNAVAILABLE)
-        ? new SlowDownException(message, cause)
-        : new IOException(message, cause);
+    return switch (cause) {
+      case S3Exception e when e.isThrottlingException() || e.statusCode() == SERVICE_UNAVAILABLE ->
+          new SlowDownException(message, cause);
+      case S3Exception e when e.statusCode() == BEING_WRITTEN ->
+          new ConflictException(message, cause);
+      default -> new IOException(message, cause);
+    };
   }
 
   /** Tells a broken connection, which may look like the end of the stream, from a short file. */

@@ -52,7 +52,7 @@ final class S3Clients {
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
             .region(region(location))
-            .credentialsProvider(credentials(location))
+            .credentialsProvider(new DetachedCredentials(credentials(location)))
             .httpClientBuilder(http())
             // The Hedger retries. Its attempts times the SDK's would swamp a store that struggles.
             .overrideConfiguration(all -> all.retryStrategy(AwsRetryStrategy.doNotRetry()))

@@ -46,6 +46,29 @@ class HedgerTest {
   }
 
   @Test
+  void aSlowAttemptOutlastsHedgesThatAllFail() throws Exception {
+    var othersFailed = new CountDownLatch(Hedger.MAX_ATTEMPTS - 1);
+    String result =
+        hedger.run(
+            1,
+            () -> {
+              if (attempts.incrementAndGet() > 1) {
+                othersFailed.countDown();
+                throw new IOException("down");
+              }
+              try {
+                othersFailed.await();
+                Thread.sleep(400);
+              } catch (InterruptedException e) {
+                throw Interruptible.interrupted(e);
+              }
+              return "done";
+            },
+            _ -> {});
+    assertThat(result).isEqualTo("done");
+  }
+
+  @Test
   void failuresAreRetriedABoundedNumberOfTimes() {
     assertThatThrownBy(
             () ->

@@ -138,6 +138,45 @@ class S3FailureTest {
   }
 
   @Test
+  void aHedgeThatConflictsWithItsUploadWaitsForIt() throws IOException {
+    var begun = new AtomicBoolean();
+    var hedged = new CountDownLatch(1);
+    HttpHandler slow =
+        exchange -> {
+          if (begun.getAndSet(true)) {
+            answer(exchange, 409, "<Error><Code>ConditionalRequestConflict</Code></Error>");
+            hedged.countDown();
+          } else {
+            await(hedged, 30_000);
+            await(new CountDownLatch(1), 1_000); // Longer than five retries would take.
+            answer(exchange, 200, "");
+          }
+        };
+    try (ObjectStore store = openAt(serve(slow))) {
+      store.put("1/1-a", Payload.of(StoreContract.BYTES));
+      assertThat(requests).hasSizeLessThan(Hedger.MAX_ATTEMPTS);
+    }
+  }
+
+  @Test
+  void aConflictWithNoOtherAttemptIsRetried() throws IOException {
+    var refused = new AtomicBoolean();
+    try (ObjectStore store =
+        openAt(serve(exchange -> answer(exchange, refused.getAndSet(true) ? 200 : 409, "")))) {
+      store.put("1/1-a", Payload.of(StoreContract.BYTES));
+      assertThat(requests).hasSizeGreaterThan(1);
+    }
+  }
+
+  private static void await(CountDownLatch latch, long atMostMs) throws IOException {
+    try {
+      var _ = latch.await(atMostMs, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      throw Interruptible.interrupted(e);
+    }
+  }
+
+  @Test
   void aBatchOfDeletesCarriesItsMd5AndOneThatKeepsFailingIsReported() throws Exception {
     var refusing = new AtomicBoolean();
     var bodies = new CopyOnWriteArrayList<byte[]>();
@@ -219,10 +258,9 @@ class S3FailureTest {
     }
   }
 
-  @Test
-  void aWebIdentityIsExchangedForKeys(@TempDir Path dir) throws IOException {
+  /** Serves both S3 and STS, which runs {@code beforeLending} on each request for keys. */
+  private String serveWithWebIdentity(Path dir, HttpHandler beforeLending) throws IOException {
     assumeTrue(System.getenv("AWS_ACCESS_KEY_ID") == null, "keys in the environment go first");
-    var forms = new CopyOnWriteArrayList<String>();
     String endpoint =
         serve(
             exchange -> {
@@ -230,7 +268,7 @@ class S3FailureTest {
                 answer(exchange, 200, NO_KEYS);
                 return;
               }
-              forms.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+              beforeLending.handle(exchange);
               answer(
                   exchange,
                   200,
@@ -244,11 +282,42 @@ class S3FailureTest {
     set("aws.endpointUrlSts", endpoint);
     set("aws.webIdentityTokenFile", Files.writeString(dir.resolve("token"), "pod").toString());
     set("aws.roleArn", "arn:aws:iam::123456789012:role/tidemark");
-    try (var store = ObjectStore.open("s3://bucket?region=eu-west-1&endpoint=" + endpoint)) {
+    return endpoint;
+  }
+
+  @Test
+  void aWebIdentityIsExchangedForKeys(@TempDir Path dir) throws IOException {
+    var forms = new CopyOnWriteArrayList<String>();
+    String endpoint =
+        serveWithWebIdentity(
+            dir, sts -> forms.add(new String(sts.getRequestBody().readAllBytes(), UTF_8)));
+    try (var store = ObjectStore.open(location(endpoint))) {
       store.check();
     }
     assertThat(forms).singleElement().asString().contains("WebIdentityToken=pod");
     assertThat(header(requests.getLast(), "Authorization")).contains("BORROWED/");
+  }
+
+  @Test
+  void aRefreshOfCredentialsOutlivesTheAttemptThatBeganIt(@TempDir Path dir) throws Exception {
+    var asked = new CountDownLatch(1);
+    var abandoned = new CountDownLatch(1);
+    String endpoint =
+        serveWithWebIdentity(
+            dir,
+            _ -> {
+              asked.countDown();
+              await(abandoned, 30_000);
+            });
+    try (var s3 = new S3Backend(S3Location.parse(location(endpoint)))) {
+      Thread loser = Thread.ofPlatform().start(new FutureTask<>(() -> s3.list("", "", 1)));
+      asked.await();
+      loser.interrupt();
+      loser.join();
+      abandoned.countDown();
+      assertThat(s3.list("", "", 1)).isEmpty();
+    }
+    assertThat(requests).filteredOn(each -> each.getRequestMethod().equals("POST")).hasSize(1);
   }
 
   @Test
