@@ -126,7 +126,6 @@ public final class CallRules {
 
   private static Subjects subjects(Catalog catalog, Call<?> call) {
     return switch (call) {
-      case Call.CreateAt at -> subjects(catalog, at.create());
       case Call.Create create when catalog.collection(create.spec().name()).isPresent() ->
           new Subjects(
               settings(create.spec().name()),

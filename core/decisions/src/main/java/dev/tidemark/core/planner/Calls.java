@@ -124,8 +124,7 @@ final class Calls {
         lifecycle.forget(planner.node(c.node()));
         listings.list(CellView::nodes, outcome);
       }
-      case Call.Create create -> create(create, null, reply, refuse);
-      case Call.CreateAt at -> create(at.create(), at.home(), reply, refuse);
+      case Call.Create create -> create(create, reply, refuse);
       default -> reply.accept(answer(call));
     }
   }
@@ -134,7 +133,6 @@ final class Calls {
   private void answerRepeat(
       Call<?> call, Consumer<Object> reply, Consumer<TidemarkException> refuse) {
     switch (call) {
-      case Call.CreateAt at -> answerRepeat(at.create(), reply, refuse);
       case Call.Create create -> {
         CollectionRuntime runtime = runtimes.get(create.spec().name());
         lifecycle.whenSearchable(runtime, () -> reply.accept(statuses.status(runtime)), refuse);
@@ -151,10 +149,9 @@ final class Calls {
 
   private void create(
       Call.Create create,
-      Call.@Nullable Home home,
       Consumer<Object> reply,
       Consumer<TidemarkException> refuse) {
-    membership.admit(home);
+    membership.admit(create.home());
     CollectionRuntime runtime = lifecycle.create(create.spec(), create.expectedBytes());
     lifecycle.whenSearchable(runtime, () -> reply.accept(statuses.status(runtime)), refuse);
   }
@@ -182,7 +179,6 @@ final class Calls {
           Call.Drain _,
           Call.Forget _,
           Call.Create _,
-          Call.CreateAt _,
           Call.Guarded<?> _,
           Call.Trace _,
           Call.ListSlow _,

@@ -38,7 +38,6 @@ public sealed interface Call<R> {
   static String collectionOf(Call<?> call) {
     return switch (call) {
       case Guarded<?> guarded -> collectionOf(guarded.call());
-      case CreateAt at -> collectionOf(at.create());
       case Create create -> create.spec().name();
       case About about -> about.collection();
       case Submit submit -> submit.collection();
@@ -76,8 +75,18 @@ public sealed interface Call<R> {
    * searched. For one that exists with the same shards and fields, it sets the copies.
    *
    * @param expectedBytes how large one copy is expected to grow, to guide its first placement, or 0
+   * @param home where its name is bound, or null in a cluster without cells
    */
-  record Create(CollectionSpec spec, long expectedBytes) implements OnCollection {}
+  record Create(CollectionSpec spec, long expectedBytes, @Nullable Home home)
+      implements OnCollection {
+    public Create(CollectionSpec spec, long expectedBytes) {
+      this(spec, expectedBytes, null);
+    }
+
+    public Create at(Home bound) {
+      return new Create(spec, expectedBytes, bound);
+    }
+  }
 
   record SetCopies(String collection, int copies) implements OnCollection, About {}
 
@@ -470,7 +479,4 @@ public sealed interface Call<R> {
    * @param floor above every number that the name can have had in another cell
    */
   record Home(String cell, long floor) {}
-
-  /** A {@link Create} where there are several cells. */
-  record CreateAt(Home home, Create create) implements OnCollection {}
 }

@@ -16,7 +16,7 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
-/** Hands other members' requests to Ratis, if the roster and the gate allow. It never blocks. */
+/** Hands other members' requests to Ratis, if the roster and the gate allow. Votes, snapshots and changes of role run on other threads. A follower's entries are appended on the event loop, where Ratis waits if its write queue is full, so a disk that is far behind stalls the connections of that loop. */
 final class Receiver {
   private final RaftServer.Division division;
   private final ReplicaMachine machine;
@@ -82,7 +82,7 @@ final class Receiver {
     return division.getRaftServer().requestVote(request).toByteArray();
   }
 
-  /** Ratis blocks only when the term or the role changes, so the rest stays on the event loop. */
+  /** Ratis syncs a change of term or role before it returns, so those leave the event loop. */
   private CompletableFuture<byte[]> append(AppendEntriesRequestProto request) throws IOException {
     checkLeader(request.getLeaderTerm());
     DivisionInfo info = division.getInfo();

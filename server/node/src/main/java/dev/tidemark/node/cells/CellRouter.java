@@ -197,7 +197,7 @@ public final class CellRouter implements HttpService {
             home ->
                 naming(
                     home.cell(),
-                    changeIn(homes.bound(name, home), new Call.CreateAt(home, create), arrival)));
+                    changeIn(homes.bound(name, home), create.at(home), arrival)));
   }
 
   private <R> CompletableFuture<R> ask(Home home, Call<R> call) {

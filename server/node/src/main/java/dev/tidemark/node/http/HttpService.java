@@ -59,7 +59,7 @@ public interface HttpService {
     if (call instanceof Call.Guarded<?> guarded) {
       return timeoutMs(guarded.call());
     }
-    return call instanceof Call.Create || call instanceof Call.CreateAt ? 30_000 : 10_000;
+    return call instanceof Call.Create ? 30_000 : 10_000;
   }
 
   /** The names of the service's cells, or none for a cluster on its own. */
