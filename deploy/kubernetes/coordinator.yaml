@@ -5,7 +5,10 @@ metadata: {name: coordinator}
 spec:
   serviceName: peers
   replicas: 3
+  # No member of a new group is ready until all are up, so they cannot start in order.
   podManagementPolicy: Parallel
+  # A rolling update of Parallel pods stops one while another is down. ./restart does not.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 10
   selector:
     matchLabels: &labels {app.kubernetes.io/name: tidemark, app.kubernetes.io/component: coordinator}

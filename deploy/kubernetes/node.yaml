@@ -6,6 +6,8 @@ spec:
   serviceName: peers
   replicas: 3
   podManagementPolicy: Parallel
+  # A rolling update of Parallel pods stops one while another is down. ./restart does not.
+  updateStrategy: {type: OnDelete}
   minReadySeconds: 15
   selector:
     matchLabels: &labels {app.kubernetes.io/name: tidemark, app.kubernetes.io/component: node}

@@ -17,7 +17,6 @@ import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Answers calls. Every answer, even a refusal, waits until this planner is known still to lead. */
 final class Calls {
@@ -148,9 +147,7 @@ final class Calls {
   }
 
   private void create(
-      Call.Create create,
-      Consumer<Object> reply,
-      Consumer<TidemarkException> refuse) {
+      Call.Create create, Consumer<Object> reply, Consumer<TidemarkException> refuse) {
     membership.admit(create.home());
     CollectionRuntime runtime = lifecycle.create(create.spec(), create.expectedBytes());
     lifecycle.whenSearchable(runtime, () -> reply.accept(statuses.status(runtime)), refuse);

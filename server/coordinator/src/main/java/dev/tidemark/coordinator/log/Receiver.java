@@ -16,7 +16,12 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
-/** Hands other members' requests to Ratis, if the roster and the gate allow. Votes, snapshots and changes of role run on other threads. A follower's entries are appended on the event loop, where Ratis waits if its write queue is full, so a disk that is far behind stalls the connections of that loop. */
+/**
+ * Hands other members' requests to Ratis, if the roster and the gate allow. Votes, snapshots and
+ * changes of role run on other threads. A follower's entries are appended on the event loop, where
+ * Ratis waits if its write queue is full, so a disk that is far behind stalls the connections of
+ * that loop.
+ */
 final class Receiver {
   private final RaftServer.Division division;
   private final ReplicaMachine machine;

@@ -195,9 +195,7 @@ public final class CellRouter implements HttpService {
     return naming(FIRST, ask(Home.in(FIRST), bind))
         .thenCompose(
             home ->
-                naming(
-                    home.cell(),
-                    changeIn(homes.bound(name, home), create.at(home), arrival)));
+                naming(home.cell(), changeIn(homes.bound(name, home), create.at(home), arrival)));
   }
 
   private <R> CompletableFuture<R> ask(Home home, Call<R> call) {

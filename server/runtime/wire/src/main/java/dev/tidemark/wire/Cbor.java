@@ -9,7 +9,8 @@ import tools.jackson.dataformat.cbor.CBORMapper;
 public final class Cbor {
   /**
    * Writes a record's components and nothing derived. It skips fields that it does not know and
-   * zeroes those that are absent, so that what an earlier release stored still opens. Processes of two releases never talk, since their hellos must have one version.
+   * zeroes those that are absent, so that what an earlier release stored still opens. Processes of
+   * two releases never talk, since their hellos must have one version.
    */
   public static final CBORMapper MAPPER =
       CBORMapper.builder()
