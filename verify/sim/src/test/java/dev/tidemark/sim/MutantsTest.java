@@ -100,7 +100,7 @@ class MutantsTest {
     var mutant =
         new Mutant(
             folder,
-            "planner/compaction/Compaction.java",
+            "planner/compaction/Surveyor.java",
             "!ids.contains(piece.id())",
             "!ids.contains(piece.id()) && run.inputs().stream().noneMatch(input -> input.content().editCount() > 0 && input.content().deleteCount() == 0)");
     assertFails(mutant.run(Trials.PatchSeeds.class), "lacks the rows of its seals");
