@@ -17,6 +17,8 @@ Every figure at 300 nodes came from scripts outside the repository, with a store
 
 The stand-in confirms "there already" only after syncing its directory. A writer takes that answer as proof, and the upload that won may not have synced yet.
 
+In the second load at full size, one stand-in ran out of its 1 GB of heap, after thousands of abandoned reads in a minute. We took no heap dump. It now bounds its calls under way, has smaller buffers and 3 GB, and `up` says if it ends.
+
 ## The first runs timed the virtual machines
 
 At a tenth of full size, searches had a p99 of 20 and 25 ms in two runs and of 108 to 2,703 ms in five others. Each bad run had one spell of 1 to 5 s, in which the generator itself sent up to 700 ms late.

@@ -105,7 +105,12 @@ final class UpCommand implements Callable<Integer> {
   /** Reports deaths and restarts, until a signal has the cluster stopped. */
   private void watch(LocalCluster cluster) throws InterruptedException {
     var down = new HashSet<LocalProcess>();
+    boolean toldOfStandIn = false;
     while (!cluster.isStopped()) {
+      if (!toldOfStandIn && cluster.hasLostStandIn()) {
+        toldOfStandIn = true;
+        say("The stand-in for S3 has stopped: see logs/store.log, and run 'up' again.");
+      }
       for (LocalProcess process : cluster.processes()) {
         if (process.isAlive()) {
           if (down.remove(process)) {

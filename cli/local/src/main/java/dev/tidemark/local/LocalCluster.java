@@ -230,6 +230,11 @@ public final class LocalCluster implements AutoCloseable {
         .waitFor();
   }
 
+  /** Whether this machine's stand-in for S3 has ended by itself. */
+  public boolean hasLostStandIn() {
+    return standIn != null && !standIn.isAlive() && !stopped;
+  }
+
   /** Whether it has been closed, or this JVM is ending. */
   public boolean isStopped() {
     return stopped;

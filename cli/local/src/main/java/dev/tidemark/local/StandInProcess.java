@@ -31,6 +31,10 @@ final class StandInProcess {
     }
   }
 
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
   void stop() {
     process.destroyForcibly().onExit().join();
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -47,9 +48,17 @@ public final class S3StandIn implements AutoCloseable {
   private static final String DECODED_LENGTH = "x-amz-decoded-content-length";
 
   private static final int TIMEOUT_MS = 20_000;
-  private static final int BUFFER_BYTES = 128 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_KEYS = 1_000;
 
+  /**
+   * A slow keeper gets more and more calls, as they are hedged and retried, and one ran out of heap
+   * for their buffers. Calls that were passed on have places of their own, since they wait for
+   * nobody: with one bound, two full stand-ins could wait for each other.
+   */
+  private final Semaphore ownPlaces = new Semaphore(512, true);
+
+  private final Semaphore passedOnPlaces = new Semaphore(128, true);
   private final String self;
   private final List<String> keepers;
   private final Shelf shelf;
@@ -76,22 +85,26 @@ public final class S3StandIn implements AutoCloseable {
   }
 
   private void handle(HttpExchange call) throws IOException {
+    boolean passedOn = call.getRequestHeaders().containsKey(PASSED_ON);
+    Semaphore places = passedOn ? passedOnPlaces : ownPlaces;
+    places.acquireUninterruptibly();
     try {
-      route(call);
+      route(call, passedOn);
     } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
       LOG.warn("{} {}: {}", call.getRequestMethod(), call.getRequestURI(), e.toString());
       if (call.getResponseCode() != -1) {
         throw e; // The server breaks the connection, so that the caller sees a short reply.
       }
       refuse(call, e instanceof IllegalArgumentException ? 400 : 500, "InternalError");
+    } finally {
+      places.release();
     }
     call.close();
   }
 
-  private void route(HttpExchange call) throws IOException {
+  private void route(HttpExchange call, boolean passedOn) throws IOException {
     String[] path = call.getRequestURI().getPath().split("/", 3);
     String key = path.length < 3 ? "" : path[2];
-    boolean passedOn = call.getRequestHeaders().containsKey(PASSED_ON);
     if (call.getRequestURI().getPath().equals("/readyz")) {
       reply(call, 200, "");
     } else if (!key.isEmpty() && !Shelf.isKey(key)) {
