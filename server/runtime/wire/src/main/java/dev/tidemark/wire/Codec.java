@@ -9,12 +9,11 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 
 /** Turns a value into a frame's payload and back. */
-public interface Codec<T extends @Nullable Object> {
+public interface Codec<T> {
   /** Passes bytes through as they are. */
   Codec<byte[]> BYTES = of((bytes, out) -> out.writeBytes(bytes), ByteBufUtil::getBytes);
 
@@ -23,8 +22,7 @@ public interface Codec<T extends @Nullable Object> {
   /** Reads a whole payload. The buffer is reused afterwards, so the value must not refer to it. */
   T read(ByteBuf in);
 
-  static <T extends @Nullable Object> Codec<T> of(
-      BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
+  static <T> Codec<T> of(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
     return new Codec<>() {
       @Override
       public void write(T value, ByteBuf out) {

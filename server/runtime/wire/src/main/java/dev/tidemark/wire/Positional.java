@@ -2,6 +2,7 @@ package dev.tidemark.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.model.ShardSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.DecoderException;
@@ -32,19 +33,29 @@ import org.jspecify.annotations.Nullable;
 final class Positional {
   private static final Map<Class<?>, Codec<?>> PLAIN =
       Map.of(
-          long.class, Codec.<Long>of((value, out) -> out.writeLong(value), ByteBuf::readLong),
-          int.class, Codec.<Integer>of((value, out) -> out.writeInt(value), ByteBuf::readInt),
+          ShardSet.class,
+          Codec.<ShardSet>of(
+              (set, out) ->
+                  out.writeLong(set.w0())
+                      .writeLong(set.w1())
+                      .writeLong(set.w2())
+                      .writeLong(set.w3()),
+              in -> new ShardSet(in.readLong(), in.readLong(), in.readLong(), in.readLong())),
+          long.class,
+          Codec.<Long>of((value, out) -> out.writeLong(value), ByteBuf::readLong),
+          int.class,
+          Codec.<Integer>of((value, out) -> out.writeInt(value), ByteBuf::readInt),
           double.class,
-              Codec.<Double>of((value, out) -> out.writeDouble(value), ByteBuf::readDouble),
+          Codec.<Double>of((value, out) -> out.writeDouble(value), ByteBuf::readDouble),
           boolean.class,
-              Codec.<Boolean>of((value, out) -> out.writeBoolean(value), ByteBuf::readBoolean),
-          byte[].class, Codec.of(Positional::writeBytes, Positional::readBytes),
+          Codec.<Boolean>of((value, out) -> out.writeBoolean(value), ByteBuf::readBoolean),
+          byte[].class,
+          Codec.of(Positional::writeBytes, Positional::readBytes),
           String.class,
-              Codec.<String>of(
-                  (text, out) -> writeBytes(text.getBytes(UTF_8), out),
-                  in -> new String(readBytes(in), UTF_8)));
+          Codec.<String>of(
+              (text, out) -> writeBytes(text.getBytes(UTF_8), out),
+              in -> new String(readBytes(in), UTF_8)));
 
-  /** A class is looked into when its first value comes, so that a type may contain itself. */
   private static final ClassValue<Codec<Object>> BY_CLASS =
       new ClassValue<>() {
         @Override
@@ -95,43 +106,67 @@ final class Positional {
         : Stream.of(type);
   }
 
-  /** The codec of a component, of an item or of a key. Any of them may be null. */
-  private static Codec<@Nullable Object> of(Type type) {
-    Codec<Object> present =
-        type instanceof ParameterizedType generic ? ofGeneric(generic) : lazily((Class<?>) type);
-    return Codec.of(
-        (value, out) -> {
-          out.writeBoolean(value != null);
-          if (value != null) {
-            present.write(value, out);
-          }
-        },
-        in -> in.readBoolean() ? present.read(in) : null);
-  }
+  /**
+   * The place of a component, an item or a key, any of which may be null. Most are numbers, which
+   * it writes itself: going through a codec for each took as long as CBOR had.
+   */
+  private static final class Slot {
+    private final Type type;
+    private final boolean isLong;
 
-  private static Codec<Object> lazily(Class<?> type) {
-    return type.isRecord() || type.isSealed()
-        ? Codec.of((value, out) -> write(type, value, out), in -> read(type, in))
-        : BY_CLASS.get(type);
+    /** Found when the first value comes, so that a type may contain itself. */
+    private volatile @Nullable Codec<Object> codec;
+
+    Slot(Type type) {
+      this.type = type;
+      this.isLong = type == long.class || type == Long.class;
+    }
+
+    void write(@Nullable Object value, ByteBuf out) {
+      out.writeBoolean(value != null);
+      if (value instanceof Long number && isLong) {
+        out.writeLong(number);
+      } else if (value != null) {
+        codec().write(value, out);
+      }
+    }
+
+    @Nullable Object read(ByteBuf in) {
+      if (!in.readBoolean()) {
+        return null;
+      }
+      return isLong ? (Object) in.readLong() : codec().read(in);
+    }
+
+    private Codec<Object> codec() {
+      Codec<Object> found = codec;
+      if (found == null) {
+        found =
+            type instanceof ParameterizedType generic
+                ? ofGeneric(generic)
+                : BY_CLASS.get((Class<?>) type);
+        codec = found;
+      }
+      return found;
+    }
   }
 
   private static Codec<Object> ofGeneric(ParameterizedType type) {
     Type[] arguments = type.getActualTypeArguments();
     if (type.getRawType() == List.class) {
-      return ofItems(of(arguments[0]), ArrayList::new);
+      return ofItems(new Slot(arguments[0]), ArrayList::new);
     } else if (type.getRawType() == Set.class) {
-      return ofItems(of(arguments[0]), LinkedHashSet::new);
+      return ofItems(new Slot(arguments[0]), LinkedHashSet::new);
     } else if (type.getRawType() == Map.class) {
-      return ofMap(of(arguments[0]), of(arguments[1]));
+      return ofMap(new Slot(arguments[0]), new Slot(arguments[1]));
     }
     if (type.getRawType() instanceof Class<?> raw && (raw.isSealed() || raw.isRecord())) {
-      return lazily(raw);
+      return BY_CLASS.get(raw);
     }
     throw new IllegalArgumentException("cannot write " + type);
   }
 
-  private static Codec<Object> ofItems(
-      Codec<@Nullable Object> item, Supplier<Collection<@Nullable Object>> empty) {
+  private static Codec<Object> ofItems(Slot item, Supplier<Collection<@Nullable Object>> empty) {
     return Codec.of(
         (items, out) -> {
           out.writeInt(((Collection<?>) items).size());
@@ -148,7 +183,7 @@ final class Positional {
         });
   }
 
-  private static Codec<Object> ofMap(Codec<@Nullable Object> key, Codec<@Nullable Object> value) {
+  private static Codec<Object> ofMap(Slot key, Slot value) {
     return Codec.of(
         (map, out) -> {
           out.writeInt(((Map<?, ?>) map).size());
@@ -176,10 +211,10 @@ final class Positional {
 
   /** The number of components comes first, to catch a sender whose record has others. */
   private static final class OfRecord implements Codec<Object> {
-    private record Component(MethodHandle accessor, Codec<@Nullable Object> codec) {}
+    private record Component(MethodHandle accessor, Slot slot) {}
 
     private final Class<?> type;
-    private final List<Component> components = new ArrayList<>();
+    private final Component[] components;
     private final MethodHandle constructor;
 
     OfRecord(Class<?> type) {
@@ -187,10 +222,12 @@ final class Positional {
       RecordComponent[] declared = type.getRecordComponents();
       try {
         MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-        for (RecordComponent each : declared) {
+        components = new Component[declared.length];
+        for (int i = 0; i < declared.length; i++) {
+          RecordComponent each = declared[i];
           MethodHandle accessor =
               lookup.unreflect(each.getAccessor()).asType(MethodType.genericMethodType(1));
-          components.add(new Component(accessor, of(each.getGenericType())));
+          components[i] = new Component(accessor, new Slot(each.getGenericType()));
         }
         Class<?>[] types =
             Stream.of(declared).map(RecordComponent::getType).toArray(Class<?>[]::new);
@@ -206,10 +243,10 @@ final class Positional {
 
     @Override
     public void write(Object value, ByteBuf out) {
-      out.writeByte(components.size());
+      out.writeByte(components.length);
       try {
         for (Component component : components) {
-          component.codec().write((Object) component.accessor().invokeExact(value), out);
+          component.slot().write((Object) component.accessor().invokeExact(value), out);
         }
       } catch (Throwable e) {
         throw unchecked(e);
@@ -218,12 +255,12 @@ final class Positional {
 
     @Override
     public Object read(ByteBuf in) {
-      var values = new @Nullable Object[components.size()];
+      var values = new @Nullable Object[components.length];
       if (in.readByte() != values.length) {
         throw new DecoderException("its " + type.getSimpleName() + " is of another release");
       }
       for (int i = 0; i < values.length; i++) {
-        values[i] = components.get(i).codec().read(in);
+        values[i] = components[i].slot().read(in);
       }
       try {
         return (Object) constructor.invokeExact(values);
