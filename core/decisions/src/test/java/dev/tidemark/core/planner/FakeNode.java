@@ -34,6 +34,8 @@ final class FakeNode {
   final Set<StoredObject> lost = new HashSet<>();
 
   boolean silent;
+  List<ReplicaReport.Waste> waste = List.of();
+  List<String> workers = List.of();
   Map<String, Long> heat = Map.of();
   private final Set<String> changed = new LinkedHashSet<>();
   Session session = Session.NONE;
@@ -53,6 +55,7 @@ final class FakeNode {
       return true;
     } else if (message instanceof ToPeer.Command command) {
       applied = command.sequence();
+      workers = command.directory() == null ? workers : command.directory().workers();
       changed.addAll(command.released());
       command.released().forEach(assigned::remove);
       for (Assignment each : command.assignments()) {
@@ -112,7 +115,7 @@ final class FakeNode {
                     .toList(),
                 admitting.get(name),
                 pins.getOrDefault(name, List.of()),
-                List.of(),
+                name.equals("shop") ? waste : List.of(),
                 List.of()));
       }
     }

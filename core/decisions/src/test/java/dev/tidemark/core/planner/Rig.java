@@ -16,6 +16,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
@@ -34,7 +35,7 @@ import java.util.function.Consumer;
 
 /**
  * A planner with a log that commits at once, and nodes that obey at once unless a test holds them
- * up. Its collections have no indexes, so a segment is one object.
+ * up. Most of its collections have no indexes, so a segment is one object.
  */
 final class Rig implements Planner.Io {
   static final long MB = 1 << 20;
@@ -69,6 +70,14 @@ final class Rig implements Planner.Io {
     settle();
   }
 
+  /** Starts a node again, empty and with another budget. */
+  void restart(String id, long budgetBytes) {
+    planner.disconnected(id);
+    now += Timing.HEARTBEAT_MS;
+    settle();
+    addNode(new NodeInfo(id, id, id, id, "", budgetBytes, 8));
+  }
+
   void create(String name, int shards, int copies) {
     call(new Call.Create(new CollectionSpec(name, 0, shards, copies, List.of(), Map.of()), 0));
   }
@@ -89,7 +98,18 @@ final class Rig implements Planner.Io {
 
   Content content(String name, ShardSet shards, int rows, long bytes) {
     var file = new FileName(state(name).spec().id(), log.uploadEpoch(), "f" + ++files);
-    return new Content(shards, rows, 0, new StoredObject(file.toString(), 0, bytes, 0), List.of());
+    var indexes = new ArrayList<Index>();
+    state(name)
+        .spec()
+        .indexes()
+        .forEach(
+            (field, settings) ->
+                indexes.add(
+                    new Index(
+                        field,
+                        settings,
+                        new StoredObject(file.toString(), bytes + indexes.size(), 1, 0))));
+    return new Content(shards, rows, 0, new StoredObject(file.toString(), 0, bytes, 0), indexes);
   }
 
   Call.Submit submit(String name, Change change) {

@@ -133,7 +133,7 @@ final class CompactionPolicy {
         || fresh.stream().noneMatch(piece -> isOrdered(piece) && canSplit(List.of(piece)))) {
       buckets.values().forEach(bucket -> survey(bucket, false));
     }
-    runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::yield).reversed());
+    runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
   }
 
   /** A run's rows are a little less than the largest segment, which is charged more than that. */
@@ -255,7 +255,7 @@ final class CompactionPolicy {
       return false;
     }
     List<Piece> run = withSmaller(splittable.removeLast(), splittable, true);
-    split(canSplit(run) ? run : run.subList(0, 1), !edits);
+    split(canSplit(run) ? run : run.subList(0, 1), !edits && length(free) <= maxRunBytes);
     return true;
   }
 

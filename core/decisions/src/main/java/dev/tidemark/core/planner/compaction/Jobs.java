@@ -176,7 +176,8 @@ public final class Jobs {
       for (Job job : collection.candidates()) {
         if (job.quick() != quick) {
           continue;
-        } else if ((started && !turns.isEmpty()) || workers.idlest(quick) == null) {
+        }
+        if ((started && !turns.isEmpty()) || workers.idlest(quick) == null) {
           turns.add(collection);
           break;
         } else if (collection.take(job)) {

@@ -22,7 +22,7 @@ record Run(
     long freedBytes) {
 
   /** The bytes that it frees for each that it reads. */
-  double yield() {
+  double gain() {
     return (double) freedBytes / CompactionPolicy.length(inputs);
   }
 }

@@ -67,7 +67,7 @@ final class Surveyor {
     }
     boolean more = summary == Summaries.Need.SOON;
     boolean tight = now.conditions().pressure().isTight();
-    long outstanding =
+    int outstanding =
         now.running().size() + state.behindNext().size() - state.sealsBehindNext().size();
     long wantedBytes = 0;
     for (Run run : policy.runs()) {

@@ -1,0 +1,183 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
+import dev.tidemark.model.status.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** When copies move, and how many at once. */
+class PlacementTest {
+  private final Rig rig = new Rig();
+
+  private void collection(String name, int shards, int copies, long megabytes) {
+    rig.create(name, shards, copies);
+    rig.writePatiently(name, megabytes * MB / shards);
+  }
+
+  private List<Copy> serving(String name) {
+    return rig.state(name).placement().serving();
+  }
+
+  private long copiesOn(String node) {
+    return rig.log.collections().stream()
+        .filter(it -> !it.placement().servedBy(node).isEmpty())
+        .count();
+  }
+
+  @Test
+  void aNewCollectionGivesNoNodeMoreThanAThirdOfItsBudget() {
+    rig.addNodes(3, 1_000 * MB);
+    rig.call(new Call.Create(new CollectionSpec("shop", 0, 32, 1, List.of(), Map.of()), 600 * MB));
+    assertThat(serving("shop")).hasSize(2);
+  }
+
+  @Test
+  void aShardWithNoLiveCopyGetsANewOneAfterThreeSeconds() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("shop", 4, 1, 10);
+    String home = serving("shop").getFirst().node();
+    rig.nodes.get(home).silent = true;
+    rig.planner.disconnected(home);
+
+    rig.pass(2_500);
+    assertThat(copiesOn(home)).isOne();
+    rig.pass(1_500);
+    assertThat(copiesOn(home)).isZero();
+  }
+
+  @Test
+  void aNodeLoadsOnlyFourNewCopiesAtOnce() {
+    rig.addNodes(1, 1_000 * MB);
+    IntStream.range(0, 12).forEach(i -> collection("shop" + i, 4, 1, 10));
+    rig.addNodes(1, 1_000 * MB);
+    rig.nodes.get("n2").loadsBefore = 0;
+    rig.call(new Call.Drain("n1", true));
+    rig.pass(3_000);
+    assertThat(copiesOn("n2")).isEqualTo(4);
+  }
+
+  @Test
+  void nodesThatAreNearlyEvenMoveNothing() {
+    rig.addNodes(2, 1_000 * MB);
+    IntStream.range(0, 20).forEach(i -> collection("shop" + i, 4, 1, 20));
+    rig.log.collections().stream()
+        .filter(state -> !state.placement().servedBy("n1").isEmpty())
+        .map(state -> state.spec().name())
+        .toList()
+        .forEach(name -> rig.write(name, 2 * MB));
+    long revision = rig.log.revision();
+    rig.pass(5_000);
+    assertThat(rig.log.revision()).isEqualTo(revision);
+  }
+
+  @Test
+  void aSplitCopyIsJoinedAgainWhenThatCostsLittle() {
+    rig.addNodes(2, 1_000 * MB);
+    rig.call(new Call.Create(new CollectionSpec("shop", 0, 32, 1, List.of(), Map.of()), 600 * MB));
+    rig.write("shop", 1_000);
+    assertThat(serving("shop")).hasSize(2);
+    rig.pass(15 * 60_000);
+    rig.create("other", 32, 1);
+    rig.write("other", 5 * MB);
+    rig.pass(5_000);
+    assertThat(serving("shop")).hasSize(1);
+  }
+
+  @Test
+  void aSecondCopyWithoutRoomIsGivenUpOnlyAfterSomeSeconds() {
+    rig.addNodes(2, 1_000 * MB);
+    List.of("a", "b").forEach(name -> collection(name, 40, 2, 400));
+    rig.restart("n1", 430 * MB);
+    rig.pass(5_000);
+    assertThat(copiesOn("n1")).isEqualTo(2);
+    assertThat(Stream.of("a", "b").flatMap(name -> serving(name).stream()))
+        .allMatch(copy -> copy.shards().size() == 40);
+    rig.pass(3_000);
+    assertThat(
+            Stream.of("a", "b")
+                .flatMap(name -> serving(name).stream())
+                .mapToInt(copy -> copy.shards().size())
+                .sum())
+        .isLessThan(160);
+  }
+
+  @Test
+  void secondCopiesGiveWayToAnOnlyCopyAfterThreeSeconds() {
+    rig.addNodes(2, 1_000 * MB);
+    List.of("a", "b").forEach(name -> collection(name, 40, 2, 400));
+    rig.restart("n1", 430 * MB);
+    rig.restart("n2", 430 * MB);
+    rig.pass(2_500);
+    assertThat(List.of("a", "b")).anyMatch(name -> rig.status(name).state() == State.BLOCKED);
+    rig.pass(3_000);
+    assertThat(List.of("a", "b")).noneMatch(name -> rig.status(name).state() == State.BLOCKED);
+  }
+
+  @Test
+  void theAdviserIsToldOfAndProposesOnlySoMuchAtOnce() {
+    rig.checks = false;
+    rig.addNodes(4, 1_000 * MB);
+    for (int i = 0; i < 600; i++) {
+      var spec = new CollectionSpec("shop" + i, 0, 1, 1, List.of(), Map.of());
+      rig.offer(new Call.Create(spec, 0), _ -> {}, _ -> {});
+    }
+
+    var placed = new ArrayList<Long>();
+    while (rig.turn()) {
+      placed.add(
+          rig.log.collections().stream().filter(it -> !it.placement().serving().isEmpty()).count());
+    }
+
+    assertThat(placed.subList(0, 4)).as("while it is being briefed").containsOnly(0L);
+    assertThat(placed.getLast()).isEqualTo(600);
+    assertThat(IntStream.range(1, placed.size()))
+        .allMatch(at -> placed.get(at) - placed.get(at - 1) <= 16);
+  }
+
+  @Test
+  void searchesThatFindNothingAreSpreadOverManyAnswers() {
+    rig.checks = false;
+    rig.addNodes(100, 1_000 * MB);
+    IntStream.range(0, 400).forEach(i -> rig.create("shop" + i, 1, 1));
+    rig.nodes.keySet().forEach(id -> rig.restart(id, 10 * MB));
+    IntStream.range(0, 400).forEach(i -> rig.write("shop" + i, MB));
+    rig.nodes.keySet().forEach(id -> rig.restart(id, 5 * MB));
+    rig.pass(2_000);
+    rig.advisersStall = true;
+    IntStream.range(0, 400)
+        .forEach(i -> rig.offer(new Call.SetCopies("shop" + i, 2), _ -> {}, _ -> {}));
+    rig.settle();
+    rig.advisersStall = false;
+
+    assertThat(rig.call(new Call.Cluster()).rolling()).isPositive();
+    rig.pass(5_000);
+    assertThat(rig.call(new Call.Cluster()).rolling()).isZero();
+  }
+
+  @Test
+  void aProposalIsRejectedIfItsRoomHasGoneMeanwhile() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("a", 40, 1, 400);
+    collection("b", 40, 1, 400);
+    rig.pass(1_000);
+    rig.advisersStall = true;
+    rig.offer(new Call.SetCopies("a", 2), _ -> {}, _ -> {});
+    rig.settle();
+    rig.write("b", 13 * MB);
+    rig.advisersStall = false;
+    rig.pass(2_000);
+
+    assertThat(rig.state("b").waiting()).isEmpty();
+
+    assertThat(rig.status("a").placement()).allMatch(copy -> copy.readable() > 0);
+  }
+}

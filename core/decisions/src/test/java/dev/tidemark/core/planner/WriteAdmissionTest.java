@@ -1,0 +1,66 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.ShardSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A write is acknowledged only with its room in hand. */
+class WriteAdmissionTest {
+  private final Rig rig = new Rig();
+
+  WriteAdmissionTest() {
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("shop", 50, 1);
+  }
+
+  private void offer(String key) {
+    List<Call.Write> writes = List.of(new Call.Write(key, 0, null));
+    rig.call(Call.Submit.of(rig.state("shop").spec(), writes, rig.seal("shop", 2 * MB), false));
+  }
+
+  private void ask(String key) {
+    rig.call(new Call.Admit("shop", new Call.Write(key, 0, null), MB));
+  }
+
+  @Test
+  void aRefusedWriteIsNotBuiltAgainUntilItFits() {
+    rig.write("shop", 18 * MB);
+    for (int write = 0; write < 17; write++) {
+      String key = "key" + write;
+      assertThatThrownBy(() -> offer(key)).hasMessageContaining("lacks");
+    }
+
+    assertThatThrownBy(() -> ask("key16")).hasMessageContaining("lacks");
+    ask("key0"); // Only so many are remembered.
+    rig.restart("n1", 2_000 * MB);
+    ask("key16");
+    offer("key16");
+  }
+
+  @Test
+  void savedSealsCountBeforeTheyAreLoaded() {
+    rig.nodes.get("n1").loadsBefore = rig.state("shop").current().number() + 1;
+    rig.write("shop", 9 * MB);
+    rig.write("shop", 9 * MB);
+    assertThatThrownBy(() -> offer("key")).hasMessageContaining("lacks");
+  }
+
+  @Test
+  void aNodeIsToldOfOnlySoManySealsAhead() {
+    FakeNode node = rig.nodes.get("n1");
+    node.loadsBefore = rig.state("shop").current().number() + 1;
+    rig.checks = false;
+    for (int seals = 0; seals < 300; seals++) {
+      rig.call(
+          rig.submit(
+              "shop", new Change.Seal(List.of(rig.content("shop", ShardSet.of(0), 1, 100)))));
+    }
+    assertThat(node.assigned.get("shop").staged()).hasSize(256);
+  }
+}
