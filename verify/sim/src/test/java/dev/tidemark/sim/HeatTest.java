@@ -82,6 +82,19 @@ class HeatTest extends FullCluster {
     assertThat(tally.freshnessMs).hasSize(100).allMatch(ms -> ms < SECOND);
   }
 
+  @Test
+  void aWriteEvictsTheCopiesForHeatThatAreInItsWay() {
+    cluster(2, GB);
+    collection("hot", 40, 1, 10 * MB);
+    collection(SHOP, 40, 1, 10 * MB);
+    heat("hot");
+    until(10 * SECOND, "another copy", () -> offered("hot") == 2);
+
+    served(SHOP, saved(write(SHOP, IntStream.range(40, 80), 10 * MB)), 10 * SECOND);
+
+    assertNoSearchWasRefused();
+  }
+
   /** Enough searches to use all the cores of two nodes. */
   private Traffic heat(String name) {
     Traffic traffic = keepSearching(10, name);

@@ -33,20 +33,16 @@ class LoadMutantsTest {
     assertFails(mutant.run(Trials.RestartUnderLoad.class), "DEADLINE", "to catch up under load");
   }
 
-  /**
-   * A write is admitted into the room of the extra copies, and then never gets it. Later ones are
-   * refused.
-   */
+  /** A write is admitted into the room of the extra copies, and then never gets it. */
   @Test
   void keepingHotCopiesThatAreInTheWay() throws Exception {
     var mutant =
         new Mutant(
             folder,
-            "planner/placement/Cost.java",
-            "Term.IN_THE_WAY, (double)",
-            "Term.IN_THE_WAY, 0.0 *");
-    assertThat(mutant.run(Trials.HeatUnderLoad.class))
-        .containsPattern("DEADLINE.* to serve seal|LOCKED_OUT.* until shards have moved");
+            "planner/memory/ReplicaAdmission.java",
+            "if (isInTheWay(replica)) {",
+            "if (false) {");
+    assertThat(mutant.run(Trials.WriteBesideHeat.class)).containsPattern("DEADLINE.* to be served");
   }
 
   @Test
@@ -55,7 +51,7 @@ class LoadMutantsTest {
         new Mutant(
             folder,
             "planner/placement/MoveSearch.java",
-            "cluster.isCornered(from) || layout.isCramped(new Copy(from.id(), served))",
+            "from.view().cornered() || isCramped(from)",
             "false");
     assertFails(mutant.run(Trials.RoomForOneCopy.class), "DEADLINE", "one copy of every shard");
   }

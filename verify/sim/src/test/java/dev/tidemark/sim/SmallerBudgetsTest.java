@@ -38,7 +38,7 @@ class SmallerBudgetsTest extends Script {
     }
     settle();
     long bytes = sim.nodes.stream().mapToLong(node -> node.memory().bytes()).sum();
-    long budget = (long) (bytes / nodes / 0.85);
+    long budget = (long) (bytes / 0.85 / nodes);
     assertThat(largestSegment(names)).isGreaterThan(budget / 20);
 
     sim.nodes.forEach(node -> node.restartWith(budget));

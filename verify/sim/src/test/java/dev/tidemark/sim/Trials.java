@@ -88,6 +88,13 @@ final class Trials {
     }
   }
 
+  static final class WriteBesideHeat implements Supplier<String> {
+    @Override
+    public String get() {
+      return of(new HeatTest(), HeatTest::aWriteEvictsTheCopiesForHeatThatAreInItsWay);
+    }
+  }
+
   static final class DrainUnderLoad implements Supplier<String> {
     @Override
     public String get() {

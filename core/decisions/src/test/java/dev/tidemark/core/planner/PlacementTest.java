@@ -36,7 +36,7 @@ class PlacementTest {
   @Test
   void aNewCollectionGivesNoNodeMoreThanAThirdOfItsBudget() {
     rig.addNodes(3, 1_000 * MB);
-    rig.call(new Call.Create(new CollectionSpec("shop", 0, 32, 1, List.of(), Map.of()), 600 * MB));
+    rig.call(new Call.Create(new CollectionSpec("shop", 0, 32, 1, List.of(), Map.of()), 450 * MB));
     assertThat(serving("shop")).hasSize(2);
   }
 
@@ -143,24 +143,49 @@ class PlacementTest {
         .allMatch(at -> placed.get(at) - placed.get(at - 1) <= 16);
   }
 
+  /**
+   * No node can take another's copies, so every search is as long as it can be and finds nothing.
+   */
   @Test
-  void searchesThatFindNothingAreSpreadOverManyAnswers() {
+  void anAnswerTakesBoundedEffortHoweverMuchIsWrong() {
     rig.checks = false;
-    rig.addNodes(100, 1_000 * MB);
-    IntStream.range(0, 400).forEach(i -> rig.create("shop" + i, 1, 1));
-    rig.nodes.keySet().forEach(id -> rig.restart(id, 10 * MB));
-    IntStream.range(0, 400).forEach(i -> rig.write("shop" + i, MB));
-    rig.nodes.keySet().forEach(id -> rig.restart(id, 5 * MB));
-    rig.pass(2_000);
+    rig.addNodes(300, 1_000 * MB);
+    IntStream.range(0, 300).forEach(i -> collection("shop" + i, 1, 1, 1));
     rig.advisersStall = true;
-    IntStream.range(0, 400)
-        .forEach(i -> rig.offer(new Call.SetCopies("shop" + i, 2), _ -> {}, _ -> {}));
+    rig.nodes.keySet().forEach(id -> rig.offer(new Call.Drain(id, true), _ -> {}, _ -> {}));
     rig.settle();
     rig.advisersStall = false;
+    rig.mostAllocatedByAnAdviser = 0;
 
-    assertThat(rig.call(new Call.Cluster()).rolling()).isPositive();
+    rig.pass(1_000);
+
+    assertThat(rig.mostAllocatedByAnAdviser).isBetween(1L, 50 * MB);
+  }
+
+  @Test
+  void aCopyIsNotSplitForALittleBalance() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("small", 32, 1, 400);
+    collection("large", 32, 1, 620);
     rig.pass(5_000);
-    assertThat(rig.call(new Call.Cluster()).rolling()).isZero();
+    assertThat(serving("large")).hasSize(1);
+  }
+
+  /** The shards of a moving copy that another copy serves are given up, and the only ones kept. */
+  @Test
+  void aStuckNodeLetsGoOfWhatItIsMovingAwayAndOthersServe() {
+    rig.addNodes(2, 1_000 * MB);
+    List.of("a", "b").forEach(name -> collection(name, 40, 2, 400));
+    rig.addNodes(1, 1_000 * MB);
+    rig.nodes.get("n3").loadsBefore = 0;
+    rig.restart("n1", 400 * MB);
+    rig.pass(10_000);
+
+    assertThat(List.of("a", "b"))
+        .allMatch(
+            name ->
+                rig.state(name).placement().moving().stream()
+                    .noneMatch(copy -> copy.node().equals("n1")));
   }
 
   @Test

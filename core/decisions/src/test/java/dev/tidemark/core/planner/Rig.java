@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CollectionState;
@@ -23,6 +24,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,6 +41,7 @@ import java.util.function.Consumer;
  */
 final class Rig implements Planner.Io {
   static final long MB = 1 << 20;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   final Catalog log = new Catalog();
   final Map<String, FakeNode> nodes = new LinkedHashMap<>();
@@ -49,7 +52,10 @@ final class Rig implements Planner.Io {
   boolean advisersStall;
   boolean checks = true;
   long now;
-  long plannerNanos;
+
+  /** Stands for an answer's effort, and unlike time does not depend on the machine. */
+  long mostAllocatedByAnAdviser;
+
   private final Deque<Batch> appended = new ArrayDeque<>();
   private final SequencedSet<FakeNode> commanded = new LinkedHashSet<>();
   private final Deque<Adviser.Question> questions = new ArrayDeque<>();
@@ -157,21 +163,19 @@ final class Rig implements Planner.Io {
   }
 
   <R> void offer(Call<R> call, Consumer<R> reply, Consumer<TidemarkException> refusal) {
-    tell(
-        () ->
-            planner.call(
-                call,
-                new Responder<>() {
-                  @Override
-                  public void reply(R value) {
-                    reply.accept(value);
-                  }
+    planner.call(
+        call,
+        new Responder<>() {
+          @Override
+          public void reply(R value) {
+            reply.accept(value);
+          }
 
-                  @Override
-                  public void refuse(TidemarkException why) {
-                    refusal.accept(why);
-                  }
-                }));
+          @Override
+          public void refuse(TidemarkException why) {
+            refusal.accept(why);
+          }
+        });
   }
 
   CollectionState state(String name) {
@@ -200,22 +204,25 @@ final class Rig implements Planner.Io {
   boolean turn() {
     while (!logStalls && !appended.isEmpty()) {
       assertThat(log.apply(appended.remove())).isTrue();
-      tell(planner::committed);
+      planner.committed();
     }
     for (; rounds > 0; rounds--) {
-      tell(planner::confirmed);
+      planner.confirmed();
     }
     for (int left = advisersStall ? 0 : questions.size(); left > 0; left--) {
       Adviser.Question question = questions.remove();
+      long allocated = THREADS.getCurrentThreadAllocatedBytes();
       question.think();
-      tell(question::conclude);
+      mostAllocatedByAnAdviser =
+          Math.max(mostAllocatedByAnAdviser, THREADS.getCurrentThreadAllocatedBytes() - allocated);
+      question.conclude();
     }
     for (int left = Math.min(commanded.size(), reportsPerTurn); left > 0; left--) {
       FakeNode node = commanded.removeFirst();
       FromPeer.Report report = node.report();
-      tell(() -> planner.receive(node.id, report));
+      planner.receive(node.id, report);
     }
-    tell(() -> planner.advance(now));
+    planner.advance(now);
     if (checks) {
       planner.checkInvariants();
     }
@@ -230,12 +237,6 @@ final class Rig implements Planner.Io {
     node.touchAll();
     commanded.add(node);
     settle();
-  }
-
-  void tell(Runnable event) {
-    long start = System.nanoTime();
-    event.run();
-    plannerNanos += System.nanoTime() - start;
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -88,7 +87,7 @@ public final class Jobs {
   }
 
   private void end(Workers.Worker worker, long id, boolean done, FromPeer.@Nullable JobEnded news) {
-    Workers.Running job = Objects.requireNonNull(worker.running.remove(id));
+    Workers.Running job = worker.end(id);
     Compaction owner = job.owner();
     if (owner != null) {
       owner.conversions().ended(job.job(), news);
@@ -212,7 +211,7 @@ public final class Jobs {
     if (worker == null) {
       return false;
     }
-    worker.running.put(++lastJob, new Workers.Running(owner, job, planner.now()));
+    worker.start(++lastJob, new Workers.Running(owner, job, planner.now()));
     planner.output().send(worker.id, new ToPeer.Work(planner.catalog().term(), lastJob, job));
     return true;
   }

@@ -31,6 +31,7 @@ public final class Workers {
     final Map<Long, Running> running = new LinkedHashMap<>();
     private FromPeer.WorkerBeat beat;
     private long heardAt;
+    private int quickJobs;
     private int failures;
     private long pausedUntil;
 
@@ -42,10 +43,18 @@ public final class Workers {
     /** It has a lane for quick jobs and one for long. A sick worker is tried with one job. */
     private int freeSlots(boolean quick) {
       int free = failures >= SICK_AFTER ? 1 : beat.slots() * (quick ? Job.QUICK_PER_SLOT : 1);
-      for (Running each : running.values()) {
-        free -= each.job().quick() == quick ? 1 : 0;
-      }
-      return free;
+      return free - (quick ? quickJobs : running.size() - quickJobs);
+    }
+
+    void start(long id, Running job) {
+      running.put(id, job);
+      quickJobs += job.job().quick() ? 1 : 0;
+    }
+
+    Running end(long id) {
+      Running job = Objects.requireNonNull(running.remove(id));
+      quickJobs -= job.job().quick() ? 1 : 0;
+      return job;
     }
   }
 

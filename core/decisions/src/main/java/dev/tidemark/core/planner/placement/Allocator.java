@@ -33,7 +33,7 @@ public final class Allocator {
   /** How long a copy waits for other moves to make room for it. */
   private static final long CRAMPED_MS = 2 * STUCK_MS;
 
-  /** A briefing has so many collections at most, so that making one is a short step. */
+  /** A briefing ends once it has so many replicas, so that making one is a short step. */
   private static final int MAX_BRIEFED = 256;
 
   private final PlannerState planner;
@@ -52,6 +52,9 @@ public final class Allocator {
   private Map<String, Long> lackToDrain = Map.of();
 
   private boolean due;
+
+  /** How many collections the adviser must yet hear of before it searches, or -1 between rounds. */
+  private int untold = -1;
 
   public Allocator(PlannerState planner, Runtimes runtimes, Ledgers ledgers, Adviser adviser) {
     this.planner = planner;
@@ -93,10 +96,18 @@ public final class Allocator {
       return;
     }
     var views = new ArrayList<Briefing.CollectionView>();
-    while (!changed.isEmpty() && views.size() < MAX_BRIEFED) {
-      views.add(view(changed.removeFirst()));
+    for (int replicas = 0; !changed.isEmpty() && replicas < MAX_BRIEFED; ) {
+      CollectionRuntime runtime = changed.removeFirst();
+      replicas += Math.max(1, runtime.replicas().replicas().size());
+      views.add(view(runtime));
     }
-    due = !changed.isEmpty();
+    // Busy collections could keep changing for ever, so a search waits only for those that had
+    // changed when its first briefing was made.
+    untold =
+        Math.min(untold < 0 ? changed.size() : Math.max(0, untold - views.size()), changed.size());
+    boolean whole = untold == 0;
+    untold = whole ? -1 : untold;
+    due = !whole;
     var briefing =
         new Briefing(
             planner.now(),
@@ -104,7 +115,6 @@ public final class Allocator {
             views,
             List.copyOf(dropped));
     dropped.clear();
-    boolean whole = changed.isEmpty();
     adviser.ask(() -> placement.advise(briefing, whole), this::take);
   }
 

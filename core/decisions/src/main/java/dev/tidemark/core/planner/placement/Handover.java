@@ -14,7 +14,9 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ShardSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Sees moves through: load the new copy, switch the route, and only then release the old one. */
@@ -25,49 +27,65 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     if (collection.isDraft()) {
       placeBesideOwner(runtime);
     }
-    Placement placement = collection.placement();
-    for (Copy copy : placement.leaving()) {
-      ReplicaState replica = collection.of(copy);
-      boolean routedTo =
-          replica.held().slices().stream()
-              .map(slice -> new Copy(copy.node(), slice.id().shards()))
-              // A route from before the shards changed names copies that the placement no longer
-              // has.
-              .anyMatch(
-                  held ->
-                      held.equals(copy) || (!replica.isEntry() && !placement.all().contains(held)));
-      // The last copy's record is what tells a later planner to wait for this entry's pins.
-      boolean pinning = !replica.isEntry() && !runtime.barrier().pinsOf(replica).isEmpty();
-      if (!routedTo
-          && !pinning
-          && (replica.node().isLive() || replica.node().presence() == NodeState.Presence.EXPIRED)) {
-        place(runtime, collection.placement().remove(copy));
+    Placement before = collection.placement();
+    if (before.moving().isEmpty() && before.leaving().isEmpty()) {
+      return;
+    }
+    // One record for all, since a collection that has cooled lets go of many copies at once.
+    Placement after = before;
+    for (Copy copy : before.leaving()) {
+      after = isReleased(runtime, copy) ? after.remove(copy) : after;
+    }
+    var inSync = new HashSet<>(collection.inSync());
+    Coverage ready = Coverage.of(before.serving().stream().filter(inSync::contains).toList());
+    Coverage awaited =
+        Coverage.of(
+            before.serving().stream().filter(copy -> !isLost(collection.of(copy).node())).toList());
+    for (Copy copy : before.moving()) {
+      NodeState node = collection.of(copy).node();
+      boolean useless = !inSync.contains(copy) && (node.isLive() || isLost(node));
+      if (isReplaced(collection, copy, ready, useless ? new Coverage() : awaited)) {
+        after = after.leave(copy);
+      } else if (ledgers.of(node).stuckMs() >= Allocator.STUCK_MS) {
+        after = cutDown(after, copy, inSync);
       }
     }
-    for (Copy copy : placement.moving()) {
-      if (isReplaced(collection, copy)) {
-        place(runtime, collection.placement().leave(copy));
-      } else if (ledgers.of(collection.of(copy).node()).stuckMs() >= Allocator.STUCK_MS) {
-        cutDown(runtime, copy);
-      }
+    if (!after.equals(before)) {
+      place(runtime, after);
     }
+  }
+
+  /** Whether no route uses a leaving copy any more. */
+  private static boolean isReleased(CollectionRuntime runtime, Copy copy) {
+    ReplicaState replica = runtime.replicas().of(copy);
+    Placement placement = runtime.replicas().placement();
+    boolean routedTo =
+        replica.held().slices().stream()
+            .map(slice -> new Copy(copy.node(), slice.id().shards()))
+            // A route from before the shards changed names copies that the placement no longer has.
+            .anyMatch(
+                held ->
+                    held.equals(copy) || (!replica.isEntry() && !placement.all().contains(held)));
+    // The last copy's record is what tells a later planner to wait for this entry's pins.
+    boolean pinning = !replica.isEntry() && !runtime.barrier().pinsOf(replica).isEmpty();
+    return !routedTo
+        && !pinning
+        && (replica.node().isLive() || replica.node().presence() == NodeState.Presence.EXPIRED);
   }
 
   /**
    * A stuck node keeps only those shards of a moving copy that no other copy serves. Its
-   * replacements may be on a slow node, or be waiting for the room that it holds (SeedsTest, seed
-   * 1499).
+   * replacements may be on a slow node, or be waiting for the room that it holds (PlacementTest).
    */
-  private static void cutDown(CollectionRuntime runtime, Copy moving) {
-    Placement placement = runtime.replicas().placement();
+  private static Placement cutDown(Placement placement, Copy moving, Set<Copy> inSync) {
     List<Copy> others =
-        runtime.replicas().inSync().stream()
-            .filter(copy -> !copy.equals(moving) && placement.following().contains(copy))
+        placement.following().stream()
+            .filter(copy -> !copy.equals(moving) && inSync.contains(copy))
             .toList();
     ShardSet needed = moving.shards().minus(Copy.shardsOf(others));
-    if (!needed.equals(moving.shards())) {
-      place(runtime, placement.leave(moving).keepMoving(new Copy(moving.node(), needed)));
-    }
+    return needed.equals(moving.shards())
+        ? placement
+        : placement.leave(moving).keepMoving(new Copy(moving.node(), needed));
   }
 
   /** A draft has no moves of its own. It looks each tick where to be, and whether to give way. */
@@ -81,21 +99,13 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     draft.replicas().wakeAtNextTick();
   }
 
-  private boolean isReplaced(ReplicaSet collection, Copy moving) {
-    List<Copy> inSync = collection.inSync();
-    List<Copy> serving = collection.placement().serving();
-    NodeState node = collection.of(moving).node();
-    if (node.isLive() && !collection.of(moving).active().contains(moving)) {
+  /** Whether as many serving copies of its shards are ready as can be waited for. */
+  private static boolean isReplaced(
+      ReplicaSet collection, Copy moving, Coverage ready, Coverage awaited) {
+    ReplicaState replica = collection.of(moving);
+    if (replica.node().isLive() && !replica.active().contains(moving)) {
       return true; // It has no room, and would only compete for some with the copies that stay.
     }
-    boolean useless = !inSync.contains(moving) && (node.isLive() || isLost(node));
-    Coverage ready = Coverage.of(serving.stream().filter(inSync::contains).toList());
-
-    Coverage awaited =
-        Coverage.of(
-            useless
-                ? List.of()
-                : serving.stream().filter(copy -> !isLost(collection.of(copy).node())).toList());
     return ready.atLeast(1).containsAll(moving.shards())
         && IntStream.rangeClosed(2, collection.state().spec().copies())
             .allMatch(
