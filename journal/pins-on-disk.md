@@ -26,6 +26,13 @@ They were mapped from temporary files and left to the garbage collector, which h
 
 A replica keeps those of the last version that it opened, even once that is closed. Without them a copy that is behind would build every patched row again for each version.
 
+Charging them made two new ways to wedge, found by patching every row of a collection on a real node:
+
+- The planner's estimate took its row size from the first segment, which is often a tiny one, and was forgotten once the seal was saved. At 86% memory such a patch was acknowledged, and then blocked for good. The estimate is now the mean of the segments without edits, and is held until the seal is in service.
+- At 46% the same patch was served, and took the node to 92%. The compaction that stores patched rows is one step, however many there are, and it counted as growth, so it never got its room and writes were refused for good. Patched rows are now kept twice in the planner's ledger, and that compaction does not count as growth.
+
+The cost is that a patch is refused unless twice its rows fit. The catalog cannot tell a patch from a whole row with a revision, so those need that room too while they wait.
+
 ## Indexes of keywords
 
 A `query` of a keyword builds an index of its values. For two million product names that took seconds and hundreds of MiB, on every thread that asked.

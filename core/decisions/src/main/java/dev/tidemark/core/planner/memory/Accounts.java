@@ -46,7 +46,11 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       long patched = Footprint.patched(replica);
       long steady =
           footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
-      long saved = footprint.saved(kept) + (kept.isEmpty() ? 0 : patched);
+      long saved =
+          footprint.saved(kept)
+              + (kept.isEmpty()
+                  ? 0
+                  : Footprint.PATCHED_COPIES * (patched + footprint.patchEstimate(kept)));
       // What a replacement will free is counted on only once it is in next.
       long growth = 0;
       for (Waiting change : replacements) {

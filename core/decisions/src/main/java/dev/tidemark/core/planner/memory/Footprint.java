@@ -15,15 +15,26 @@ import dev.tidemark.model.Version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What one collection's versions and changes cost a node that holds some of its shards. */
 public final class Footprint {
-  /** What some shards of one version come to. */
-  record Weight(long charge, long largestSegment) {
-    static final Weight NONE = new Weight(0, 0);
+  /**
+   * What some shards of one version come to.
+   *
+   * @param wholeRows the rows of the segments that have no edits
+   * @param wholeBytes the length of those segments
+   */
+  record Weight(long charge, long largestSegment, long wholeRows, long wholeBytes) {
+    static final Weight NONE = new Weight(0, 0, 0, 0);
   }
+
+  /**
+   * A patched row is kept twice: as its node built it, and for the compaction that stores it, which
+   * is one step however many rows it has. With no room for that, a node that patches had filled
+   * took no write again ({@code PatchRoomTest}).
+   */
+  static final int PATCHED_COPIES = 2;
 
   private final ReplicaSet collection;
 
@@ -132,21 +143,31 @@ public final class Footprint {
           long largest = Math.max(old.largestSegment(), more.largestSegment());
           return less.largestSegment() >= largest && more.largestSegment() < largest
               ? weigh(newest.pieces(), shards)
-              : new Weight(old.charge() + more.charge() - less.charge(), largest);
+              : new Weight(
+                  old.charge() + more.charge() - less.charge(),
+                  largest,
+                  old.wholeRows() + more.wholeRows() - less.wholeRows(),
+                  old.wholeBytes() + more.wholeBytes() - less.wholeBytes());
         });
   }
 
   private static Weight weigh(List<Piece> pieces, ShardSet shards) {
     long charge = 0;
     long largest = 0;
+    long rows = 0;
+    long bytes = 0;
     for (Piece piece : pieces) {
       if (piece.shards().intersects(shards)) {
-        long its = piece.content().charge();
+        Content content = piece.content();
+        int whole = content.editCount() == 0 ? content.rowCount() - content.deleteCount() : 0;
+        rows += whole;
+        bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
+        long its = content.charge();
         charge += its;
         largest = Math.max(largest, its);
       }
     }
-    return new Weight(charge, largest);
+    return new Weight(charge, largest, rows, bytes);
   }
 
   public static long charge(Version version, ShardSet shards) {
@@ -175,12 +196,19 @@ public final class Footprint {
               .map(index -> index.object().charge())
               .orElse(0L);
     } else if (replacement instanceof Waiting.Compaction compaction) {
+      boolean settles = false;
       for (Change.Input input : compaction.inputs()) {
         Piece piece = newest.piece(input.segment()).orElse(null);
+        settles |= piece != null && piece.content().editCount() > 0;
         ShardSet read = piece == null ? ShardSet.EMPTY : piece.shards().intersection(shards);
         if (piece != null && !read.isEmpty() && input.shards().containsAll(read)) {
           growth -= piece.content().charge();
         }
+      }
+      if (settles && growth > 0) {
+        // What it adds are rows that the nodes have patched, and then free.
+        long patched = collection.replicas().stream().mapToLong(Footprint::patched).max().orElse(0);
+        growth = Math.max(0, growth - patched);
       }
     }
     return growth;
@@ -193,24 +221,48 @@ public final class Footprint {
   }
 
   /**
-   * About what nodes will build from a seal's patches, for some shards: a row like those of the
-   * first segment for each. Their reports correct that.
+   * About what a copy's node will build from a seal's patches: a row of the usual size for each.
+   * Its reports correct that.
    */
-  long patchEstimate(List<Content> contents, ShardSet shards) {
-    double edits = 0;
+  long patchEstimate(List<Content> contents, ShardSet placed) {
+    double patches = 0;
     for (Content content : contents) {
-      edits +=
-          (double) content.editCount()
-              * content.shards().intersection(shards).size()
-              / content.shards().size();
+      patches += patchesIn(content, placed);
     }
-    Optional<Piece> like =
-        edits == 0
-            ? Optional.empty()
-            : collection.state().current().pieces().stream()
-                .filter(piece -> piece.content().rowCount() > 0)
-                .findFirst();
-    return (long) (edits * like.map(piece -> piece.content().lengthOf(1)).orElse(0L));
+    return patchedRows(patches, placed);
+  }
+
+  /**
+   * The same for all the seals that are not in service yet. Without it, each of several patches was
+   * given the same room ({@code PatchRoomTest}).
+   */
+  long patchEstimate(ShardSet placed) {
+    double patches = 0;
+    for (Waiting change : collection.state().waiting()) {
+      if (change instanceof Waiting.Seal seal && seal.transfer() == null) {
+        for (Segment segment : seal.segments()) {
+          patches += patchesIn(segment.content(), placed);
+        }
+      }
+    }
+    return patchedRows(patches, placed);
+  }
+
+  private double patchesIn(Content content, ShardSet placed) {
+    int patches = Math.min(content.editCount(), content.rowCount() - content.deleteCount());
+    if (patches == 0) {
+      return 0;
+    }
+    CollectionState state = collection.state();
+    ShardSet shards = placed.scaled(state.spec().shards(), state.newestSpec().shards());
+    return (double) patches
+        * content.shards().intersection(shards).size()
+        / content.shards().size();
+  }
+
+  private long patchedRows(double count, ShardSet placed) {
+    Weight weight = count == 0 ? Weight.NONE : ofNewest(placed);
+    return (long) (count * weight.wholeBytes() / Math.max(1, weight.wholeRows()));
   }
 
   long largestInput(Waiting change) {

@@ -50,7 +50,9 @@ public final class WriteAdmission {
     requireRoom(keys, contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS);
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
-      long bytes = Footprint.charge(contents, inNewest(kept.on(replica)));
+      long bytes =
+          Footprint.charge(contents, inNewest(kept.on(replica)))
+              + Footprint.PATCHED_COPIES * footprint.patchEstimate(contents, kept.on(replica));
       ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes));
     }
   }
@@ -100,7 +102,10 @@ public final class WriteAdmission {
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = inNewest(kept.on(replica));
-      long bytes = line == Ledger.Line.ROWS ? footprint.patchEstimate(contents, shards) : 0;
+      long bytes =
+          line == Ledger.Line.ROWS
+              ? Footprint.PATCHED_COPIES * footprint.patchEstimate(contents, kept.on(replica))
+              : 0;
       long largest = 0;
       for (Content content : contents) {
         long charge = content.shards().intersects(shards) ? content.charge() : 0;

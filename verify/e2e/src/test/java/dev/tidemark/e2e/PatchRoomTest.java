@@ -1,0 +1,70 @@
+package dev.tidemark.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Filter;
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.client.Batch;
+import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tiny patches of large rows, on a node that those rows half fill. */
+class PatchRoomTest {
+  private static final int ROWS = 4_000;
+
+  private static Batch patches(int from, int to, int stock) {
+    var batch = new Batch();
+    IntStream.range(from, to).forEach(id -> batch.patch("p" + id, Map.of("stock", stock)));
+    return batch;
+  }
+
+  @Test
+  void oneThatCouldNotBeSettledIsRefusedAndSmallerOnesAreAllServed() {
+    try (LocalCluster cluster = Clusters.named("patch-room").nodes(1).memory(32 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      List<Field> fields =
+          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+      client.admin().create("shop", CreateRequest.of(4, 1, fields));
+      client.write("shop", new Batch().put("tiny", Map.of()));
+      var random = new Random(1);
+      for (int from = 0; from < ROWS; from += 500) {
+        var batch = new Batch();
+        for (int id = from; id < from + 500; id++) {
+          var details = new byte[1_800];
+          random.nextBytes(details);
+          batch.put("p" + id, Map.of("details", HexFormat.of().formatHex(details)));
+        }
+        client.write("shop", batch);
+      }
+      Eventually.settled(client, "shop");
+
+      String all = new String(patches(0, ROWS, 1).toJsonLines(), UTF_8);
+      assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
+          .contains("no_room");
+
+      long change = 0;
+      for (int from = 0; from < ROWS; from += ROWS / 4) {
+        change = client.write("shop", patches(from, from + ROWS / 4, 2));
+      }
+      SearchRequest patched =
+          SearchRequest.builder()
+              .filter(List.of(Filter.eq("stock", 2)))
+              .minChange(change)
+              .timeoutMs(Limits.MAX_TIMEOUT_MS)
+              .build();
+      assertThat(client.search("shop", patched).total()).isEqualTo(ROWS);
+      Eventually.settled(client, "shop");
+    }
+  }
+}
