@@ -56,7 +56,7 @@ Side by side on eight quiet cores each, after 100 s of warm-up, one run:
 | before the codec was flattened | 1,435 | 5.7 | 5,858 | 18.4 |
 | the same, with each promotion riding in the next seal's entry | 1,628 | 9.9 | 5,782 | 26.6 |
 
-So this release is **about 9% dearer** than the last. In a pair of profiles, the largest new costs were the coordinators' concurrent collector, at 3% of all CPU, and the node's check that a writer has not hung up. The trace had under 1%.
+So this release is **about 9% dearer** than the last. In a pair of profiles, the largest new cost was the coordinators' [concurrent collector](collectors.md), at 3% of all CPU. The tracer's thread had 0.3%, and we did not find the rest.
 
 One entry for each seal gains 13% with 16 writers and nothing with 256, and costs 4 to 8 ms of freshness, so it was not kept. It was one line in `PlannerState.record`. Sixteen writers already share each seal, and what a seal costs is spread over some thirty pieces.
 

@@ -20,7 +20,7 @@ Between the machines that we used, a round trip takes 2.2 ms and one TCP stream 
 
 "Before" and "now" are the [traces'](tracing-a-seal.md) means over the quicker half of a run: of 20 seals at a tenth of full size, and of 1,182 at full size. We changed nothing in the build. In the first run the generator shared the workers' machine, which probably explains its 43 ms.
 
-The rest of the old 363 ms was not on this path. We believe that it was waiting for [the planner's searches](planner-rewrite.md) and for collectors, since it went with them, but the traces did not exist yet.
+The rest of the old 363 ms was not on this path. We believe that it was waiting for [the planner's searches](advisers.md) and for collectors, since it went with them, but the traces did not exist yet.
 
 ## What each change gained
 
