@@ -85,8 +85,8 @@ class HeatTest extends FullCluster {
   @Test
   void aWriteEvictsTheCopiesForHeatThatAreInItsWay() {
     cluster(2, GB);
-    collection("hot", 40, 1, 10 * MB);
-    collection(SHOP, 40, 1, 10 * MB);
+    collection("hot", 30, 1, 10 * MB);
+    collection(SHOP, 30, 1, 10 * MB);
     heat("hot");
     until(10 * SECOND, "another copy", () -> offered("hot") == 2);
 
