@@ -86,7 +86,9 @@ class HeatTest extends FullCluster {
   void aWriteEvictsTheCopiesForHeatThatAreInItsWay() {
     cluster(2, GB);
     collection("hot", 30, 1, 10 * MB);
-    collection(SHOP, 30, 1, 10 * MB);
+    // Its one shard cannot move out of the way instead.
+    collection(SHOP, 1, 1, 0);
+    served(SHOP, saved(write(SHOP, IntStream.range(0, 30), 10 * MB)), 10 * SECOND);
     heat("hot");
     until(10 * SECOND, "another copy", () -> offered("hot") == 2);
 
