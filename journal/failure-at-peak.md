@@ -8,21 +8,21 @@ At 300 nodes and 400 seals a second, the slowest save took 11 s when the leader 
 
 The fault hooks drop frames on a connection that stays healthy, so they cannot show this. We cut a link between two network namespaces by giving each side a wrong hardware address for the other. One side had a coordinator, a worker and a node, the other a worker and a node, and three Java clients wrote 20 rows a second each.
 
-TCP doubles its pause at each loss, so a connection is silent after a cut for up to as long as the cut lasted. The longest wait past the healing, one run each on a busy machine:
+TCP doubles its pause at each loss, so a connection is silent after a cut for up to as long as the cut lasted. This is the longest wait past the healing, on a busy machine: the worse of two runs, and of one for the first two rows' "before".
 
 | client | cut | before | after |
 | --- | --- | --- | --- |
-| cut off from the only node that it knows | 30 s | 26.2 s | 6.0 s |
-| | 7 s | 6.6 s | 1.1 s |
-| beside the node that is cut off | 30 s | 0.3 s | 2.5 s |
-| | 7 s | 4.3 s | 3.3 s |
-| on the healthy side | either | 0.6 s | 0.5 s |
+| cut off from the only node that it knows | 30 s | 26.2 s | 1.1 s |
+| | 7 s | 6.6 s | 1.7 s |
+| beside the node that is cut off | 30 s | 0.5 s | 1.3 s |
+| | 7 s | 4.3 s | 1.2 s |
+| on the healthy side | either | 1.0 s | 0.7 s |
 
 We had suspected the connections between processes. Those were already dropped after 8 s, and cost a few seconds only after short cuts. They now go after 2.5 s without the kernel's acknowledgement, which a paused process still gives. The 26 s were the client's: it never asked a node twice, and doubled the gap between hedges without end. Now the gap stops at 2 s, and a node is asked again on a fresh connection. The first attempt is never replaced, since a call that is only slow would then never end.
 
-The table's "after" still had two faults, found by reading its outliers. Attempts that were still connecting held all 256 of a node's turns, and an attempt on a dead connection was given ten times as long once its node answered others. Both are mended. RERUN
+That alone gave 6 s for the first row and 3.3 s for the fourth. An attempt on a dead connection was given ten times as long once its node answered others, and attempts that were still connecting could hold all 256 of a node's turns. Mending those took the first row back up, to 29 s. A dump showed 42 calls on dead connections that did not hedge: the cut had used their budget up on hedges that went nowhere. So a call whose node is back from a silence gets one hedge free. By the gaps, the worst case is 4 s.
 
-At 300 nodes, with a zone cut off for 30 s and memory 93% full, the slowest save after the healing then took 4.9 s: a bulk seal that was refused for room. That run was before those two mends.
+At 300 nodes, with a zone cut off for 30 s and memory 93% full, the slowest save after the healing then took 4.9 s: a bulk seal that was refused for room. That run was before those three mends.
 
 ## After the leader is killed
 

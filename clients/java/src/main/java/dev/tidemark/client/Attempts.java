@@ -81,6 +81,7 @@ final class Attempts {
   private long lastStart;
   private int failures;
   private int hedged;
+  private boolean wasOwed;
   private @Nullable TidemarkException lastFailure;
 
   Attempts(
@@ -232,7 +233,20 @@ final class Attempts {
         choose(asked()) == null
             ? 2 * longest
             : Math.min(patience << Math.min(Math.max(0, hedged + 1 - PROMPT_HEDGES), 8), longest);
-    return System.nanoTime() - lastStart >= gap && hedges.trySpend();
+    return System.nanoTime() - lastStart >= gap && (isOwedAHedge(patience) || hedges.trySpend());
+  }
+
+  /**
+   * A call whose node is back from a silence gets one hedge free. The cut has used the budget up on
+   * hedges that went nowhere, and the call would wait for TCP (journal/failure-at-peak.md).
+   */
+  private boolean isOwedAHedge(long patience) {
+    Attempt latest = running.getLast();
+    if (wasOwed || !latest.metSilence || latest.node.silentSince(System.nanoTime() - patience)) {
+      return false;
+    }
+    wasOwed = true;
+    return true;
   }
 
   /** The first attempt is always left to run, in case the call is only slow. */
