@@ -21,11 +21,7 @@ const trace = find("#trace", HTMLDialogElement);
 /** @type {Feed<Schemas["ClusterStatus"]>} */
 const cluster = new Feed(() => "v1/cluster", 1000, drawCluster);
 /** @type {Feed<Schemas["SlowChanges"]>} */
-const slow = new Feed(
-  () => "v1/changes/slow",
-  2000,
-  () => draw("#slow", slow, slowView),
-);
+const slow = new Feed(() => "v1/changes/slow", 2000, drawSlow);
 /** @type {Feed<Schemas["CollectionList"]>} */
 const collections = new Feed(() => "v1/collections", 1000, drawCollections);
 /** @type {Feed<Schemas["NodeList"]>} */
@@ -84,6 +80,15 @@ function drawCluster() {
     ];
   }
   draw("#freshness", cluster, (status) => freshnessView(status.recent_freshness, samples));
+}
+
+/** The trace that was last clicked. One that is not finished yet gains its stages later. */
+let opened = "";
+
+function drawSlow() {
+  draw("#slow", slow, slowView);
+  const found = slow.value?.changes.find((each) => keyOf(each) === opened);
+  if (found) show(find("#stages", HTMLElement), traceView(found));
 }
 
 function drawEditions() {
@@ -172,9 +177,9 @@ nodeFilter.addEventListener("input", drawNodes);
 
 find("#slow", HTMLElement).addEventListener("click", ({ target }) => {
   const key = target instanceof Element && target.closest("button")?.dataset.trace;
-  const found = slow.value?.changes.find((each) => keyOf(each) === key);
-  if (found === undefined) return;
-  show(find("#stages", HTMLElement), traceView(found));
+  if (!key) return;
+  opened = key;
+  drawSlow();
   trace.showModal();
 });
 find("#close-trace", HTMLButtonElement).addEventListener("click", () => trace.close());

@@ -35,14 +35,15 @@ test("it follows a collection as versions go by, and names who holds the barrier
   assert.equal(await page.locator(".shards > li").count(), 32);
   assert.equal(await page.locator(".nodes > li").count(), 3);
 
-  const pinned = await client.search("furniture", { pin: true });
+  const { entries } = await client.status("furniture");
+  const silent = cluster.nodes.find((node) => node.url !== url && entries.includes(node.url));
+  assert.ok(silent);
+  process.kill(silent.pid, "SIGSTOP");
+  t.after(() => process.kill(silent.pid, "SIGCONT"));
   const change = await client.write("furniture", products(50));
   await page.locator(".facts .current", { hasText: `through ${change}` }).waitFor();
-  await page.getByText(new RegExp(`still retained: .*\\b${pinned.version}\\b`)).waitFor();
-  await page
-    .getByText(/^pin · node n\d/)
-    .first()
-    .waitFor();
+  await page.getByText(/still retained: \d/).waitFor();
+  await page.getByText(`entry ${silent.id} is silent, and may still read version`).waitFor();
   await page.screenshot({ path: "screenshots/barrier.png", fullPage: true });
 });
 
