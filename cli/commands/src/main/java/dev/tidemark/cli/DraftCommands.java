@@ -30,7 +30,7 @@ final class DraftCommands {
   private DraftCommands() {}
 
   /** A command that replaces all rows. */
-  private abstract static class Switch extends ClientCommand {
+  abstract static class Switch extends ClientCommand {
     @Override
     TidemarkClient open() throws IOException {
       return connection.open(SWITCH_TIMEOUT);
