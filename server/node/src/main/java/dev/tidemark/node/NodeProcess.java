@@ -143,9 +143,10 @@ public final class NodeProcess implements AutoCloseable {
 
     @Override
     public void lease(String node, Lease lease, Runnable taken) {
+      NodeInfo holder = shell.keeper.directory().node(node);
       if (node.equals(wire.id())) {
         var _ = shards.take(lease).thenRun(taken);
-      } else if (shell.keeper.directory().node(node) instanceof NodeInfo holder) {
+      } else if (holder != null) {
         var _ =
             wire.call(holder.address(), ShardServer.LEASE, lease, CALL_TIMEOUT_MS).thenRun(taken);
       }
