@@ -161,7 +161,7 @@ class ParkingTest {
     park("a");
     var page = new Page(1);
     node.loaded("a");
-    for (int number = 3; number <= 4; number++) {
+    for (long number = 3; number <= 4; number++) {
       node.serve(version(10 * number, "n" + number));
       lease(10 * number, slice(10 * number));
       node.serve(version(10 * number + 1));
