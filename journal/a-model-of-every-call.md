@@ -1,6 +1,6 @@
 # One model for every call
 
-In 0.3.0 promotion and the barrier held in every fault history, and the features around them did not. Each feature had its own test and its own checker, and each checker had been written from the code. The simulator's `History` took a publish to be "the draft's rows replace the collection's", so it passed every publish that lost writes. [The model-based test](../docs/model.md) judges replies by the docs instead, and makes all the calls together.
+In 0.3.0 promotion and the barrier held in every fault history, and the features around them did not. Each feature had its own test and its own checker, and each checker had been written from the code. The simulator's `History` took a publish to be "the draft's rows replace the collection's", so it passed every publish that lost writes. [The model-based test](../docs/testing.md#the-model-based-test) judges replies by the docs instead, and makes all the calls together.
 
 ## Choices
 

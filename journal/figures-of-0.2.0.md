@@ -62,7 +62,7 @@ One run each at `c8399d6`, on a quiet machine. Both passed every guard.
 
 `bench tiny --scale 1 --seed 9 --warmup 36 --seconds 50`, set to 16 nodes with `--cores=4` and `-XX:TieredStopAtLevel=1`, two workers with `--slots=32`, 100 collections of 40 to 80 rows a shard, and 2,000 writes and 2,000 searches a second. The hottest collection takes about 390 of the writes. The two versions ran in turn on a quiet machine, with the store in memory, and every run passed every guard.
 
-| three runs | a seal for each write (`6db396a`) | [shared seals](../docs/worker.md#shared-seals) (`3f5d3ac`) |
+| three runs | a seal for each write (`6db396a`) | [shared seals](../docs/limits.md#writes) (`3f5d3ac`) |
 | --- | --- | --- |
 | freshness p99, ms | 96, 76, 78 | 86, 63, 71 |
 | its maximum | 238, 154, 193 | 272, 159, 157 |
@@ -109,7 +109,7 @@ throughout, and the cold JVMs took longer than that to catch up with it.
 
 ### One fault at a time
 
-One run of the [chaos load](../docs/chaos.md#the-load) (`chaos --url … --fill 55 --rate 100`, about 55 batches
+One run of the [chaos load](../docs/testing.md#chaos) (`chaos --url … --fill 55 --rate 100`, about 55 batches
 a second, with its compactions, rebuilds and drains) on `up --nodes 5 --workers 2 --memory 32m
 --fault-hooks`, all on one 8-core virtual machine. Each fault lasted 15 s. Requests sent to the failed
 node itself are left out, and so are pinned pages. The Java client failed no search but in the last row.
@@ -178,7 +178,7 @@ After every process was killed and started again, without load, all 1,200 collec
 
 ### Room to grow
 
-`bench tiny --scale 1 --seed 8 --warmup 60 --seconds 90`: 1,000 node processes, 12,000 collections, 4,000 seals and 4,000 searches a second, in four [cells](../docs/cells.md) of 250 nodes and two workers. The nodes ran 25 to a machine of 8 cores, with `-XX:TieredStopAtLevel=1`. The store had twelve servers and no added delay, and most of its garbage was not deleted. The code was `6db396a`, so writes did not yet [share seals](../docs/worker.md).
+`bench tiny --scale 1 --seed 8 --warmup 60 --seconds 90`: 1,000 node processes, 12,000 collections, 4,000 seals and 4,000 searches a second, in four [cells](../docs/cells.md) of 250 nodes and two workers. The nodes ran 25 to a machine of 8 cores, with `-XX:TieredStopAtLevel=1`. The store had twelve servers and no added delay, and most of its garbage was not deleted. The code was `6db396a`, so writes did not yet [share seals](../docs/architecture.md#a-write).
 
 | ms | p50 | p99 | |
 | --- | --- | --- | --- |
@@ -295,7 +295,7 @@ One collection is flooded by clients that never back off, beside four that take 
 | 32 heavy | 8.5 | 66 | 733 | 0 | |
 | 512 heavy | 12 | 96 | 4,653 | 9,918 | 49 |
 
-Every search of the neighbours was answered, and saves kept a p99 of 105 ms. The largest flood costs 12% of the peak throughput. Its refusals wait because these clients retry at once, which takes them past [the pace of refusals](../docs/query-node.md#sharing-the-cores). The 512 heavy clients follow a plain flood, so at first their queue takes in too many of them.
+Every search of the neighbours was answered, and saves kept a p99 of 105 ms. The largest flood costs 12% of the peak throughput. Its refusals wait because these clients retry at once, which takes them past [the pace of refusals](../docs/limits.md#searches). The 512 heavy clients follow a plain flood, so at first their queue takes in too many of them.
 
 A node's largest resident set was 477, 478 and 566 MiB, of which about 190 MiB were mapped data. So one run went some 80 MiB past the allowance.
 

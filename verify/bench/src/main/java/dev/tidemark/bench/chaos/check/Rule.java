@@ -3,7 +3,7 @@ package dev.tidemark.bench.chaos.check;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** What a history is checked for. docs/chaos.md says which promise each stands for. */
+/** What a history is checked for. docs/testing.md#chaos says which promise each stands for. */
 public enum Rule {
   WHOLE_VERSION,
   ONE_MEANING,

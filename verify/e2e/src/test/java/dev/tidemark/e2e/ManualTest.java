@@ -12,18 +12,23 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the commands of docs/drafts.md in a shell, and looks for the output that it shows. */
-class DraftsGuideTest {
+/**
+ * Runs the commands of the manual's first three tasks in a shell, and looks for the output shown.
+ */
+class ManualTest {
   private static final Pattern COMMAND = Pattern.compile("(?m)^\\$ (.*)\n((?:[^$`].*\n)*)");
 
   @TempDir Path dir;
 
   @Test
   void everyCommandDoesAsThePageSays() throws Exception {
-    List<MatchResult> commands =
-        COMMAND.matcher(Files.readString(Path.of("../../docs/drafts.md"))).results().toList();
-    assertThat(commands).hasSizeGreaterThan(20);
-    try (LocalCluster cluster = Clusters.named("drafts-guide").nodes(2).start()) {
+    var pages = new StringBuilder();
+    for (String page : List.of("run.md", "import.md", "drafts.md")) {
+      pages.append(Files.readString(Path.of("../../docs", page)));
+    }
+    List<MatchResult> commands = COMMAND.matcher(pages).results().toList();
+    assertThat(commands).hasSizeGreaterThan(25);
+    try (LocalCluster cluster = Clusters.named("manual").nodes(2).start()) {
       for (MatchResult command : commands) {
         String printed = run(command.group(1), cluster);
         command
