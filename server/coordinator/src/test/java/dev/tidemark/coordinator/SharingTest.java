@@ -48,7 +48,8 @@ class SharingTest {
     CollectionState state = read.collections().getFirst();
     byte[] logged = state.current().pieces().getFirst().content().rows().logged();
     assertThat(state.checkpoints())
-        .allMatch(each -> each.rows().pieces().getFirst().content().rows().logged() == logged);
+        .extracting(each -> each.rows().pieces().getFirst().content().rows().logged())
+        .allSatisfy(bytes -> assertThat(bytes).isSameAs(logged));
   }
 
   @Test

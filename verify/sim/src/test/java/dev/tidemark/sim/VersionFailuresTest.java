@@ -255,6 +255,27 @@ class VersionFailuresTest extends Script {
   }
 
   @Test
+  void aLostIndexOfAWaitingSealIsBuiltAgainAloneAndNothingElseIsLoadedTwice() {
+    cluster(1, GB);
+    collection(SHOP, 8, 1, MB);
+    SimNode node = holderOf(0);
+    node.hangsOn = _ -> true;
+    long change = saved(write(SHOP, IntStream.range(800, 808), 10 * MB));
+    List<StoredObject> all = sim.state(SHOP).waiting().getFirst().objects();
+    StoredObject index = all.getLast();
+    sim.store.lose(index);
+    Tally tally = sim.resetTally();
+    node.hangsOn = _ -> false;
+
+    served(SHOP, change, 10 * SECOND);
+
+    assertThat(all).hasSize(16);
+    assertThat(objects(current(SHOP))).containsAll(all.subList(0, 15)).doesNotContain(index);
+    assertThat(tally.loadedBytes)
+        .isLessThan(all.stream().mapToLong(StoredObject::length).sum() + MB);
+  }
+
+  @Test
   @DisplayName("druid#379: nodes and catalog reject a deposed coordinator")
   void aDeposedCoordinatorChangesNothing() {
     cluster(2, GB);
