@@ -4,6 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Step;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
@@ -67,6 +68,25 @@ class PromotionTest {
     assertThat(leader.routes.get("shop").copies())
         .extracting(Copy::node)
         .containsExactly(leader.id);
+  }
+
+  @Test
+  void aCopyThatJoinedWhileNextLoadedIsNotRoutedToOnTrust() {
+    holdUp(leader);
+    holdUp(follower);
+    rig.write("shop", MB);
+    rig.addNodes(1, 1_000 * MB);
+    holdUp(rig.nodes.get("n3"));
+    rig.call(new Call.SetCopies("shop", 3));
+    rig.pass(1_000);
+    assertThat(leader.routes.get("shop").copies()).hasSize(3);
+
+    leader.loadsBefore = Long.MAX_VALUE;
+    rig.report(leader);
+    assertThat(through()).isOne();
+    assertThat(leader.routes.get("shop").copies())
+        .extracting(Copy::node)
+        .containsExactlyInAnyOrder(leader.id, follower.id);
   }
 
   @Test

@@ -133,7 +133,8 @@ public final class Promotion {
     for (ReplicaState replica : collection.replicas()) {
       var keepingUp = new ArrayList<Copy>(1);
       for (Copy copy : replica.active()) {
-        if (keepsUp(replica, copy)) {
+        // One that was evicted or placed since has all of next's load ahead (PromotionTest).
+        if (replica.hasFollowed(next.version()) && keepsUp(replica, copy)) {
           keepingUp.add(copy);
         }
       }

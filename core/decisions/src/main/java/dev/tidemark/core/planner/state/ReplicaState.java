@@ -31,6 +31,10 @@ public final class ReplicaState {
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
+
+  /** The last version number that had been given out when {@link #active} last changed. */
+  private long activeAfter;
+
   private Role role = Role.NONE;
   private List<Copy> expected = List.of();
   private long expectedUntil;
@@ -64,7 +68,13 @@ public final class ReplicaState {
     if (!active.equals(copies)) {
       active = List.copyOf(copies);
       activeShards = Copy.shardsOf(active);
+      activeAfter = collection.state().counters().version();
     }
+  }
+
+  /** Whether its copies have been active ever since a version was chosen. */
+  public boolean hasFollowed(Version version) {
+    return activeAfter < version.number();
   }
 
   public ShardSet activeShards() {
