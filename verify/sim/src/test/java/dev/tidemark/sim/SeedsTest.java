@@ -54,6 +54,12 @@ class SeedsTest {
     assertThat(Seeds.run(11_570, null).failure()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {141, 142, 243})
+  void theRoomForPatchesDoesNotKeepTheirCollectionMoving(long seed) {
+    Seeds.run(seed, 1, Seeds.Kind.PATCHES, 1, outcome -> assertThat(outcome.failure()).isNull());
+  }
+
   @Test
   void aSecondFullCompactionOvertakesTheFirst() {
     assertThat(Seeds.run(15_624, null).failure()).isNull();

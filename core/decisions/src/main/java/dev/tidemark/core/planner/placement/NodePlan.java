@@ -114,9 +114,13 @@ final class NodePlan {
     return spareRoom() - total.extra();
   }
 
-  /** What it is meant to keep once its moves are done. */
+  /**
+   * What it is meant to keep once its moves are done. The unlisted bytes take room, but do not
+   * count here, since no move is known to take them along. The room for patches would otherwise
+   * send their collection from node to node for ever ({@code SeedsTest}).
+   */
   long planned() {
-    return total.kept() + unlisted - total.leaving() + total.expected();
+    return total.kept() - total.leaving() + total.expected();
   }
 
   /** What must move to other nodes. It is negative if there is that much to spare. */
