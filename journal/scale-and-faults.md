@@ -47,7 +47,7 @@ the restart, and all 12,040 had settled within a minute.
 
 ## Tidewell's size
 
-The [figures](../docs/performance.md#many-machines) are of the last attempt: 6 nodes on each of 50 machines in three
+The [figures](figures-0.3.0.md#many-machines) are of the last attempt: 6 nodes on each of 50 machines in three
 zones, 12 workers, 3 coordinators, 8 generators, and the stand-in on 18 machines with `--store-conditions slow`.
 
 The 269 million rows were saved in 234 s, with the stop for memory. They then took about 320 s to settle. Twelve
@@ -99,7 +99,7 @@ one's own, pipelines, vectors, typos, S3, TLS, five coordinators or restored cel
 
 ## The last checks
 
-These ran on the system as it is released, whose code is that of `b5acde44`. [Performance](../docs/performance.md#failures) has the results of chaos and the simulator.
+These ran on the system as it is released, whose code is that of `b5acde44`. [The figures of 0.3.0](figures-0.3.0.md#failures) have the results of chaos and the simulator.
 
 Of the simulator's seeds 0 to 99,999, **seed 34141 fails, and is open**. A minute after its load had stopped, a collection of 30 GB still had three changes waiting. They were compactions, 182 in the run, and one node was loading them at a little over one a second. Nothing was stuck and no answer was wrong. We did not find out why so many were owed, and left the deadline as it is.
 
