@@ -1,29 +1,37 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook says so at its top, and is marked † here. [The manual](../README.md#the-manual) describes the present.
+Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook, wholly or in part, is marked †. Its line here or a note at its top names the later entry. [The manual](../README.md#the-manual) describes the present.
 
 ## Versions and the barrier
 
 - [The barrier retains intervals, and safety does not rest on it](barrier.md): retain exactly the versions that entries may read, and leave safety to reference counts.
 - [The barrier beside epoch-based and interval-based reclamation](reclamation-schemes.md): what one stalled reader holds under each.
-- [Slices and stamps instead of per-shard views](slices-and-stamps.md) †: one reference and one number for all of a node's shards.
+- [Slices and stamps instead of per-shard views](slices-and-stamps.md) †: one reference and one number for all of a node's shards. See [Promoting on the leaders' reports](leaders-that-matter.md).
+- [Promoting on the leaders' reports](leaders-that-matter.md): why promotion waits for no follower.
+- [A version names its definition](definitions-in-versions.md): fields, index settings and synonyms change with the version.
 - [One way to recover: the session](sessions.md): every break between a node and the planner is mended in the same way.
 - [A copy that is behind](catching-up.md): how a restarted copy gets in sync under writes.
 - [The obvious policies, tried in the simulator](naive-policies.md): how each of them fails.
 
 ## The planner: memory, placement and compaction
 
-- [One ledger, one allocator, one compaction policy](planner-rewrite.md): an order of rights, one cost to lower, and tiers by size.
-- [A higher claim takes room anywhere in the cluster](room-anywhere.md): why full clusters stalled with memory to spare, and when pins end.
+- [One ledger, one allocator, one compaction policy](planner-rewrite.md) †: an order of rights, one cost to lower, and tiers by size. See [One memory rule](one-memory-rule.md).
+- [A higher claim takes room anywhere in the cluster](room-anywhere.md) †: why full clusters stalled with memory to spare, and when pins end. See [One memory rule](one-memory-rule.md).
+- [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
+- [Advisers: choices leave the promoting thread](advisers.md): placement and compaction are chosen on other threads.
+- [Making a step cost what it changes](what-a-step-costs.md): shared pieces, views for status, and a target that was missed.
 - [The planner runs ahead of the log](speculative-planner.md) †: decide at once, and hold the outputs until the commit.
-- [A reserve in two halves](reserve.md) †: room that lets a full node compact and delete.
-- [Pinned cursors yield to changes that wait for room](cursors-and-room.md) †: when a pin ends early.
+- [A reserve in two halves](reserve.md) †: room that lets a full node compact and delete. See [One memory rule](one-memory-rule.md).
+- [Pinned cursors yield to changes that wait for room](cursors-and-room.md) †: when a pin ends early. See [Pinned versions go to the disk](pins-on-disk.md).
+- [Pinned versions go to the disk](pins-on-disk.md): cursors hold no memory, and patched rows are counted.
 - [One segment for a wide batch](spanning-segments.md) †: a small batch is not cut by shard.
-- [Eager or lazy compaction](eager-or-lazy-compaction.md) †: what segments cost searches, against what merges cost workers.
+- [Eager or lazy compaction](eager-or-lazy-compaction.md) †: what segments cost searches, against what merges cost workers. See [Compaction by yield in bytes](compaction-by-yield.md).
+- [Compaction by yield in bytes](compaction-by-yield.md): fewer rewrites, and waste that rows did not show.
 - [A copy on one node, or spread](packed-or-spread.md): a copy stays whole until its size forces a split.
 - [Dead rows that nobody reported](dead-rows-on-split-copies.md): an emptied collection that kept full nodes full.
 - [Keeping copies in different zones](zones.md) †: what a zone cut showed.
-- [Copies for a collection that turns hot](hot-collections.md) †: how fast they come and go.
+- [Copies for a collection that turns hot](hot-collections.md) †: how fast they come and go. See [Copies for heat cost freshness](heat-and-freshness.md).
+- [Copies for heat cost freshness](heat-and-freshness.md): why a hot collection gets fewer copies.
 
 ## Coordinators and cells
 
@@ -31,33 +39,43 @@ Each entry records one design decision: the problem, the options with their numb
 - [The start-up gate](start-up-gate.md) †: a member with an old or empty disk.
 - [Restarting a coordinator while another is dead](absent-members.md): the leader marks members absent.
 - [What may cost a leader its office](staying-in-office.md): busy threads, pauses, and a save that outlasted a cut.
-- [What one commit costs](one-commit.md): wake-ups, pipelining and the floor.
+- [Failure at peak, and retries that multiply](failure-at-peak.md): cuts, rehearsed take-overs, and one layer that retries.
+- [What one commit costs](one-commit.md) †: wake-ups, pipelining and the floor. See [The hops of a small seal](the-hops-of-a-small-seal.md).
 - [Load beside the first entry, and keep the second](one-entry-or-two.md): nodes load a next while its entry commits.
 - [Reads are confirmed by a round of heartbeats](reads-by-heartbeat.md): no entry and no disk for a read.
 - [Reads go through the log](reads-through-the-log.md) †: the way before that.
 - [Cells behind one address](cells.md) †: several groups, and one directory of names.
-- [Fencing a cell that has been replaced](ghost-cells.md): what a cell must learn before it acknowledges anything.
+- [Fencing a cell that has been replaced](ghost-cells.md) †: what a cell must learn before it acknowledges anything. See [A reply is final, and a name says which one it means](final-replies.md).
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
+- [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 
 ## Writes
 
-- [One token on every changing call](write-tokens.md): no late call undoes a later one.
+- [One token on every changing call](write-tokens.md) †: no late call undoes a later one. See [A reply is final, and a name says which one it means](final-replies.md).
+- [A reply is final, and a name says which one it means](final-replies.md): fences, keys and breaks in history.
 - [Upload epochs carry both the sweep and idempotency](receipts-and-epochs.md) †: how long keys and uploads count.
 - [Small seals in the log](small-seals-in-the-log.md) †: taking the store off a small write's path.
-- [The path of a small seal, hop by hop](the-path-of-a-small-seal.md): where its time and CPU go, and what each step gained.
+- [The path of a small seal, hop by hop](the-path-of-a-small-seal.md) †: where its time and CPU go, and what each step gained. See [The hops of a small seal](the-hops-of-a-small-seal.md).
+- [The hops of a small seal](the-hops-of-a-small-seal.md): the floor, the hops that stay, and the targets that were missed.
 - [Emptying the log of 12,000 collections](emptying-the-log.md): room for each collection, and where one group saturates.
 - [Concurrent small writes share a seal](shared-seals.md) †: group commit in the worker.
-- [The seal's path: hedged uploads, delivery to nodes, parallel builds](seal-path.md) †: where a seal's time goes.
-- [Patches and revisions](patches-and-revisions.md): edits that need no read.
-- [Drafts are collections, and a publish is a seal](drafts-and-editions.md): publishing, resharding and rollback at one instant.
-- [Importing files](import.md): order under parallel batches, and types that lose nothing.
+- [The seal's path: hedged uploads, delivery to nodes, parallel builds](seal-path.md) †: where a seal's time goes. See [The path of a bulk seal](the-path-of-a-bulk-seal.md).
+- [The path of a bulk seal](the-path-of-a-bulk-seal.md): the roofline, and what each overlap gained.
+- [Tracing every seal](tracing-a-seal.md): a critical path without comparing clocks.
+- [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md).
+- [Drafts are collections, and a publish is a seal](drafts-and-editions.md) †: publishing, resharding and rollback at one instant. See [A publish carries the collection's history over](carrying-a-publish-over.md).
+- [A publish carries the collection's history over](carrying-a-publish-over.md): a draft's trail, and rollbacks that load first.
+- [Importing files](import.md) †: order under parallel batches, and types that lose nothing. See [Types that leave room for tomorrow's file](types-for-tomorrow.md).
+- [Types that leave room for tomorrow's file](types-for-tomorrow.md): import takes the wide type, and reads conventions from the file.
 
 ## The object store
 
 - [The store's requests, and finding what it has lost](one-hedger-and-the-scrub.md): hedges, back-off and the scrub.
+- [What S3, the SDK and Kubernetes really do](hedges-and-rollouts.md): 409s for hedges, interrupted refreshes, and rollouts by eviction.
 - [Slow saves on an S3 store](saving-on-s3.md) †: which part was the store's, and which ours.
 - [When a worker may delete its own upload](uploads-in-doubt.md) †: only when no change can name it.
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
+- [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
 
 ## The engine
 
@@ -68,23 +86,25 @@ Each entry records one design decision: the problem, the options with their numb
 - [Live rows, for each slice](live-rows.md) †: which rows a version hides.
 - [Visiting only the ids that changed](visiting-only-changed-ids.md): opening a version at the cost of its change.
 - [The search loop](search-loop.md) †: exact counts, cheaply.
-- [Shop search](shop-search.md): typos, compounds and BM25 from a frozen summary.
+- [Shop search](shop-search.md) †: typos, compounds and BM25 from a frozen summary. See [Typos, forms, synonyms and sizes that work together](composed-expansions.md).
 - [Scores without collection statistics](scores-without-statistics.md) †: why `text` ignores rarity.
-- [One analyzer for every way to write a word](folded-analyzer.md): case, accents, codes and scripts.
-- [Graphs without a second copy of the vectors](vectors-once.md): our own HNSW layout.
+- [One analyzer for every way to write a word](folded-analyzer.md) †: case, accents, codes and scripts. See [Typos, forms, synonyms and sizes that work together](composed-expansions.md).
+- [Typos, forms, synonyms and sizes that work together](composed-expansions.md): how expansions compose, and revisions of analyzers.
+- [Graphs without a second copy of the vectors](vectors-once.md) †: our own HNSW layout.
 
 ## The query node
 
-- [Which threads run a search](search-threads.md) †: light searches stay on the network thread.
+- [Which threads run a search](search-threads.md) †: light searches stay on the network thread. See [Collectors, pauses and who goes first](collectors.md).
 - [Where a flood waits](overload.md) †: one queue for each collection.
 - [Shared limits, slow nodes and large pages](shares-and-slow-nodes.md): no collection holds more than stays free.
 - [What a search costs a node](what-a-search-costs.md) †: the roofline, and a target that was missed.
-- [Eight times box load](eight-times-box-load.md): where the cores go, and why nodes inline less.
+- [Eight times box load](eight-times-box-load.md) †: where the cores go, and why nodes inline less.
 - [A search waits for memory](waiting-for-memory.md): fetching together what was read in chains, and what the flags cost.
 - [What a small seal costs a node](what-a-seal-costs-a-node.md) †: a profile under many small writes.
 - [Small objects on the heap](small-objects.md): no file or mapping for a tiny seal.
 - [Lanes, and telling a hung load from a slow one](loading.md) †: a seal never waits behind a large load.
-- [Keeping memory flat](flat-memory.md): the heap in a long run.
+- [Keeping memory flat](flat-memory.md) †: the heap in a long run. See [Collectors, pauses and who goes first](collectors.md).
+- [Collectors, pauses and who goes first](collectors.md): ZGC, the cause of full collections, and control threads.
 - [A new cluster's slow seconds](cold-start.md): what the JVM compiles again.
 
 ## Networks, clients and tools
@@ -94,19 +114,23 @@ Each entry records one design decision: the problem, the options with their numb
 - [Connections name their cluster and their process](who-is-at-the-other-end.md): reused addresses and ids.
 - [The HTTP server: Netty on the node's own event loops](http-server.md): against Vert.x, and refusing on the headers.
 - [Clients that take room and do not use it](stalled-clients.md): room for bodies is only lent.
-- [The Java client: transport and hedging](java-client.md): hedge on silence.
-- [Tokens, browsers, metrics and the console](access-and-monitoring.md) †: tokens in a file, and bounded series.
+- [The Java client: transport and hedging](java-client.md) †: hedge on silence. See [Failure at peak, and retries that multiply](failure-at-peak.md).
+- [Tokens, browsers, metrics and the console](access-and-monitoring.md) †: tokens in a file, and bounded series. See [One account of health, and quotas](health-and-quotas.md).
+- [One account of health, and quotas](health-and-quotas.md): one list of problems, and why a quota counts dead rows.
 - [The launcher, local clusters and start-up time](launcher-and-start-up.md) †: builds that never change.
+- [A manual that starts from tasks](a-manual-from-tasks.md): what stayed in the docs, and where each tuning rule is.
+- [A launcher for many machines, and what the machines did to it](many-machines-launcher.md): one topology file, and why the first runs timed the machines.
 
 ## Checking
 
 - [A simulator around the real state machines](simulator.md) †: its choices, and what it found.
 - [The simulator judges a busy cluster](judging-under-load.md): the faults that a quiet end hid.
+- [One model for every call](a-model-of-every-call.md): replies are judged by the docs, not by the code.
 - [Checking answers without holding the rows](answer-checker.md): each row is a function of its batch.
 - [The independent check](chaos.md) †: faults on real processes, and every finding.
 - [Chaos gives commands, and meets strangers](chaos-commands.md): drops, SIGTERM, long pauses and reused addresses.
 - [Fault tests that changed after they were written](changed-fault-tests.md): an audit of each change.
-- [Three hangs before 0.3.0](three-hangs.md): a stream, a queue and a class initialiser.
+- [Three hangs before 0.3.0](three-hangs.md) †: a stream, a queue and a class initialiser. See [Making a step cost what it changes](what-a-step-costs.md).
 - [Followers that were left behind](followers-left-behind.md): two ways in which a brief fault stopped replication for good.
 - [A new operator's trial](new-user-trial.md): a model installs it from the manual alone.
 - [A review of the layout](layout-review.md) †: a model reads the code.
@@ -114,7 +138,8 @@ Each entry records one design decision: the problem, the options with their numb
 ## Measurements
 
 - [The baseline](baseline.md) †: the first run that met every guard.
-- [Running 0.3.0 on many machines](scale-and-faults.md): what stopped each attempt, the faults at full size, and the chaos seeds that still fail.
-- [What broke at 300 and at 1,000 nodes](scale.md) †: the runs on many machines.
+- [Running 0.4.0 at full size](full-size-0.4.0.md): the peak, faults and power loss, with the targets met and missed.
+- [Running 0.3.0 on many machines](scale-and-faults.md) †: what stopped each attempt, the faults at full size, and the chaos seeds that still fail. See [Making a step cost what it changes](what-a-step-costs.md).
+- [What broke at 300 and at 1,000 nodes](scale.md) †: the runs on many machines. See [Making a step cost what it changes](what-a-step-costs.md).
 - [Comparing with OpenSearch](opensearch.md): making the comparison fair.
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
