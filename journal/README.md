@@ -142,4 +142,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [Running 0.3.0 on many machines](scale-and-faults.md) †: what stopped each attempt, the faults at full size, and the chaos seeds that still fail. See [Making a step cost what it changes](what-a-step-costs.md).
 - [What broke at 300 and at 1,000 nodes](scale.md) †: the runs on many machines. See [Making a step cost what it changes](what-a-step-costs.md).
 - [Comparing with OpenSearch](opensearch.md): making the comparison fair.
+- [The figures of 0.3.0](figures-0.3.0.md) †: every table of that release.
 - [The figures of 0.2.0](figures-of-0.2.0.md) †: every table of that release.
