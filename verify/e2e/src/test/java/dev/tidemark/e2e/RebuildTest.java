@@ -112,6 +112,24 @@ class RebuildTest {
         .isEqualTo(Map.of("idle", 5L, "busy", discard ? 5L : 6L, "both", 2L));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardingKeepsTheRevisionsOfRowsDeletedBeforeTheDraft(boolean refusedFirst) {
+    client.write(NAME, puts(1, "x", "y", "z").put("before", 1, price(1)));
+    client.write(NAME, new Batch().delete("before", 10));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY);
+    client.write(NAME, new Batch().delete("since", 10).put("dropped", price(7)));
+    client.write(DRAFT, puts(2, "own"));
+    if (refusedFirst) {
+      assertThatThrownBy(() -> admin.publish(NAME, "next", new PublishRequest(null, 1.0)))
+          .hasMessageContaining("min_rows_share");
+    }
+    admin.publish(NAME, "next", ANY_SHARE.discardingChanges());
+    client.write(NAME, new Batch().put("before", 5, price(5)).put("since", 5, price(5)));
+
+    assertThat(prices()).isEqualTo(Map.of("own", 2L, "since", 5L));
+  }
+
   @Test
   void aLineThatDoesNotFitTheDraftIsNamed() {
     var fields = List.of(PRICE, Field.of("code", FieldType.LONG));

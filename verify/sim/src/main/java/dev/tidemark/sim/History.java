@@ -147,7 +147,7 @@ final class History {
       case CatalogRecord.Drafted r -> draft(state(r.spec().name()), r.fromCurrent());
       case CatalogRecord.Followed r -> follow(state(r.collection()));
       case CatalogRecord.Staged r -> create(state(r.name()));
-      case CatalogRecord.Carried r -> carry(state(r.collection()), r.tombstones());
+      case CatalogRecord.Carried r -> carry(state(r.collection()), r);
       case CatalogRecord.Skipped r -> skip(state(r.collection()));
       case CatalogRecord.Lifted r -> lift(state(r.collection()));
       case CatalogRecord.Published r ->
@@ -265,12 +265,13 @@ final class History {
   }
 
   /** A draft that has missed a write is owed more than its trail has. */
-  private void carry(CollectionState draft, boolean tombstones) {
+  private void carry(CollectionState draft, CatalogRecord.Carried record) {
+    boolean tombstones = record.tombstones();
     Truth truth = truth(draft.spec());
     truth.beneath = Objects.requireNonNullElse(truth.beneath, new HashMap<>(truth.latest));
     long last = draft.counters().change();
     var rows = new ArrayList<Row>();
-    while (truth.onTop.size() < truth.followed) {
+    while (!record.withoutEntries() && truth.onTop.size() < truth.followed) {
       truth.onTop.add(truth.owed.remove());
       rows.addAll(truth.onTop.getLast());
     }
@@ -299,6 +300,9 @@ final class History {
     if (!discards && (!its.owed.isEmpty() || its.beganIn != truth(state.spec()).edition)) {
       throw new Violation(
           Kind.LOST_DATA, draft.spec().name() + " was published over a change that it never saw");
+    }
+    if (discards && !its.onTop.isEmpty()) {
+      throw new Violation(Kind.WRONG_ANSWER, draft.spec().name() + " kept what it was to discard");
     }
     replace(state, truth(draft.spec()).latest);
     sim.tally.publishes++;

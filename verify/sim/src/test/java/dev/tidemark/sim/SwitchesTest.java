@@ -130,6 +130,20 @@ class SwitchesTest {
   }
 
   @Test
+  void aPublishThatDiscardsReplacesRowsThatTheStoreHasLost() {
+    sim.call(steering.creation(SHOP, "x", 4, false, false));
+    put(DRAFT, 0, 10);
+    sim.store.lose(sim.state(SHOP).current().rowPieces().getFirst().content().rows());
+    sim.nodes.forEach(SimNode::crash);
+    sim.addNode(1_000 * MB);
+    sim.addNode(1_000 * MB);
+    sim.clock.run(15_000);
+
+    sim.call(steering.publishing(DRAFT, 0, true));
+    assertThat(sim.tally.publishes).isEqualTo(1);
+  }
+
+  @Test
   void settingsAreCarriedOverUnlessTheDraftHasItsOwn() {
     Call<?> late = steering.creation(SHOP, "x", 8, false, false);
     sim.call(new Call.AddField(SHOP, COLOUR, null));

@@ -123,8 +123,14 @@ public sealed interface CatalogRecord {
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter)
       implements OfTrail {}
 
-  /** Lays a draft's trail on its rows, and maybe the revisions of its collection's deleted rows. */
-  record Carried(String collection, boolean tombstones) implements OfTrail {}
+  /**
+   * Lays on a draft's rows its trail's entries, its collection's deleted rows' revisions, or both.
+   */
+  record Carried(
+      String collection,
+      boolean tombstones,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutEntries)
+      implements OfTrail {}
 
   /** Takes off a draft's rows all that was laid on them. */
   record Lifted(String collection) implements OfTrail {}

@@ -64,6 +64,11 @@ public record Trail(
     return !entries.isEmpty() && entries.getLast().through() > carried;
   }
 
+  /** Whether any entry lies on top of the draft's own rows. */
+  public boolean hasEntriesOnTop() {
+    return overlay != null && carried > overlay.carried();
+  }
+
   List<Entry> notCarried() {
     return entries.reversed().stream()
         .takeWhile(entry -> entry.through() > carried)

@@ -24,7 +24,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   void apply(CatalogRecord.OfTrail record, CollectionState collection) {
     switch (record) {
       case CatalogRecord.Followed followed -> follow(collection, followed);
-      case CatalogRecord.Carried carried -> carry(carried.tombstones());
+      case CatalogRecord.Carried carried -> carry(carried);
       case CatalogRecord.Lifted _ -> lift();
       case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec()));
       case CatalogRecord.Missed missed -> set(trail().missing(missed.what()));
@@ -52,14 +52,16 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
             new Trail.Entry(seal.number(), edit.rename(seal.segments()), record.byFilter())));
     if (edit.draft().mirrors()) {
       edit.advance(record.sources());
-      carryEntries(null);
+      carryEntries(trail().notCarried(), null);
     }
   }
 
-  /** Lays all entries on the draft's rows, and with {@code tombstones} the start's revisions. */
-  private void carry(boolean tombstones) {
+  /** Lays the entries, the start's revisions or both on the draft's rows. */
+  private void carry(CatalogRecord.Carried record) {
+    boolean tombstones = record.tombstones();
     Trail.Overlay old = trail().overlay();
     carryEntries(
+        record.withoutEntries() ? List.of() : trail().notCarried(),
         old == null
             ? new Trail.Overlay(SavedRows.of(before), trail().carried(), tombstones)
             : new Trail.Overlay(old.beneath(), old.carried(), old.tombstones() || tombstones));
@@ -69,8 +71,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     }
   }
 
-  private void carryEntries(Trail.@Nullable Overlay overlay) {
-    List<Trail.Entry> entries = trail().notCarried();
+  private void carryEntries(List<Trail.Entry> entries, Trail.@Nullable Overlay overlay) {
     CollectionSpec source = trail().source();
     long after = trail().carried();
     var run = new ArrayList<Piece>();

@@ -4,6 +4,9 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Trail;
+import dev.tidemark.core.catalog.Transfer;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.compaction.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -38,6 +41,9 @@ public final class Trails {
   private static final class Publishing {
     final boolean discards;
     long askedAt;
+
+    /** Whether it does without the revisions of deleted rows, since those cannot be read. */
+    boolean forgets;
 
     /** The draft's newest seal once it had taken in all that was there when the publish began. */
     long bulk = UNKNOWN;
@@ -141,7 +147,12 @@ public final class Trails {
       publishing.put(draft, its);
     }
     its.askedAt = planner.now();
-    if (discards) {
+    if (discards && cannotReadTombstones(draft)) {
+      // A publish that discards is how a collection whose files are lost gets replaced.
+      its.forgets = true;
+      its.bulk = UNKNOWN;
+      lift(draft);
+    } else if (discards && draft.state().trail().filter(Trail::hasEntriesOnTop).isPresent()) {
       lift(draft);
     }
     if (draft.state().opening() != null) {
@@ -151,6 +162,16 @@ public final class Trails {
       inherit(draft);
     }
     return carry(draft) && draft.state().current().through() >= its.bulk;
+  }
+
+  private static boolean cannotReadTombstones(CollectionRuntime draft) {
+    Conversions conversions = draft.compaction().conversions();
+    return conversions.failsForGood()
+        && conversions
+            .oldest()
+            .map(Waiting.Seal::transfer)
+            .filter(transfer -> transfer.kind() == Transfer.Kind.TOMBSTONES)
+            .isPresent();
   }
 
   /** A publish has been saved, or refused for good. */
@@ -164,22 +185,25 @@ public final class Trails {
     Draft draft = Objects.requireNonNull(state.draft());
     Trail trail = draft.trail();
     Publishing its = publishing.get(runtime);
-    if (trail == null || draft.mirrors() || (its == null ? !draft.follows() : its.discards)) {
+    if (trail == null || draft.mirrors() || (its == null && !draft.follows())) {
       return true;
     }
+    // Rows that were deleted before the draft began are not among the changes that it discards.
+    boolean discards = its != null && its.discards;
     Trail.Overlay overlay = trail.overlay();
     boolean tombstones =
         its != null
+            && !its.forgets
             && !draft.fromCurrent()
             && !state.spec().opaque()
             && trail.start().pieces().stream().anyMatch(piece -> !piece.isSummary())
             && (overlay == null || !overlay.tombstones());
-    if (trail.isBehind() || tombstones) {
+    if ((trail.isBehind() && !discards) || tombstones) {
       boolean early = its == null && draft.changed() && runtime.replicas().untouchedMs() < QUIET_MS;
       if (overlay == null && (early || runtime.compaction().conversions().oldest().isPresent())) {
         return false;
       }
-      runtime.replicas().record(new CatalogRecord.Carried(runtime.name(), tombstones));
+      runtime.replicas().record(new CatalogRecord.Carried(runtime.name(), tombstones, discards));
       runtime.replicas().wake();
     }
     if (its != null && its.bulk == UNKNOWN) {
