@@ -175,7 +175,11 @@ final class ImportCommand implements Callable<Integer> {
       output.note("The file has fractions, so the fields are now --field " + flags);
     } else {
       List<Field> has = replacement == null ? existing.get() : known;
-      fields.stream().filter(field -> !has.contains(field)).forEach(addField::apply);
+      for (Field field : fields) {
+        if (!has.contains(field)) {
+          var _ = addField.apply(field);
+        }
+      }
     }
     Saved saved;
     try (var _ = new BlockageWatch(admin, target, note)) {

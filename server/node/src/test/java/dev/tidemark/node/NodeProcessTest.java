@@ -88,7 +88,7 @@ class NodeProcessTest {
     rig.deliver("n1", damaged, new byte[(int) damaged.length()]);
 
     rig.serve(List.of(WHOLE));
-    assertThat(total("n1")).isEqualTo(2 * rows);
+    assertThat(total("n1")).isEqualTo(2L * rows);
     assertThat(dir.resolve("n1.events")).content().doesNotContain("load_failed");
   }
 

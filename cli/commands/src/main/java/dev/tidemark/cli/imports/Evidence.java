@@ -147,7 +147,8 @@ final class Evidence {
     }
     Cell amount = cell;
     BigDecimal number = cell.number();
-    if (number == null && Money.read(text) instanceof Money money) {
+    Money money = number == null ? Money.read(text) : null;
+    if (money != null) {
       amount = cell.with(money.amount());
       number = amount.number();
       fractions += number == null ? 0 : 1;
@@ -200,9 +201,11 @@ final class Evidence {
   }
 
   private void addText(String text) {
-    if (Dates.read(text, options.dates) instanceof Dates.Reading reading) {
+    Dates.Reading reading = Dates.read(text, options.dates);
+    if (reading != null) {
       dates++;
-      if (reading.proof() instanceof Dates.Order proved) {
+      Dates.Order proved = reading.proof();
+      if (proved != null) {
         orders.add(proved);
       }
     } else if (stray == null && !NO_VALUE.matcher(text).matches()) {

@@ -106,7 +106,7 @@ final class RowConverter {
       }
       return row;
     } catch (TidemarkException | Misfit e) {
-      throw new ImportException(raw.line(), e.getMessage(), e);
+      throw new ImportException(raw.line(), String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -117,7 +117,7 @@ final class Body {
 
   /** Counts a write against its collection's share, until {@link #release}, if there is any. */
   boolean takeRelayed(Shares room, String collection) {
-    long bytes = OVERHEAD + length;
+    long bytes = (long) OVERHEAD + length;
     boolean taken = room.tryTakeOrFirst(collection, bytes);
     if (taken) {
       releaseShare = () -> room.release(collection, bytes);

@@ -40,6 +40,8 @@ public final class Race<T> {
   }
 
   private static final int MAX_ATTEMPTS = 4;
+
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A marker, known by identity and never thrown.
   private static final TidemarkException CALLED_OFF =
       new TidemarkException(ErrorCode.UNAVAILABLE, "called off");
 

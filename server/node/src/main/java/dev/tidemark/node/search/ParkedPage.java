@@ -14,6 +14,7 @@ import dev.tidemark.wire.Failures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,15 +67,17 @@ final class ParkedPage implements PageReader {
                                   attempt.deadlineNanos(),
                                   attempt.heap());
                           found = found == null ? more : queries.add(found, more);
-                          return last ? ShardResult.of(found, ask.forPeer()) : null;
+                          return last
+                              ? Optional.of(ShardResult.of(found, ask.forPeer()))
+                              : Optional.<ShardResult>empty();
                         }))
             .whenComplete(
                 (all, failure) -> {
                   ended.accept(failure == null);
                   if (failure != null) {
                     result.completeExceptionally(explained(Failures.unwrap(failure)));
-                  } else if (all != null) {
-                    result.complete(slice.part(ask.node(), shards, all));
+                  } else if (all.isPresent()) {
+                    result.complete(slice.part(ask.node(), shards, all.get()));
                   }
                 });
   }
