@@ -46,7 +46,7 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
               seal.lines().digest(),
               seal.token(),
               seal.lines().source(),
-              seal.lines().request() != null),
+              seal.lines().matchedThrough()),
           caller,
           laps,
           early);

@@ -91,6 +91,21 @@ class SwitchesTest {
   }
 
   @Test
+  void aDeleteByFilterIsSavedOnlyInTheEditionThatItSearched() {
+    sim.call(steering.creation(SHOP, "x", 4, true, false));
+    long published = sim.call(steering.publishing(DRAFT, 1)).change();
+    sim.convergence.require();
+
+    assertThat(steering.refusalOf(new Call.Admit(SHOP, matchedThrough(published - 1), 0)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+    assertThat(sim.call(new Call.Admit(SHOP, matchedThrough(published), 0)).saved()).isNull();
+  }
+
+  private static Call.Write matchedThrough(long change) {
+    return new Call.Write("delete", 0, null, null, change);
+  }
+
+  @Test
   void whatARefusedPublishCarriedOverStaysOnTopOfLaterRows() {
     sim.call(steering.creation(SHOP, "x", 4, false, false));
     put(DRAFT, 0, 10);

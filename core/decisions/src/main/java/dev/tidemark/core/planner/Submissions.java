@@ -28,6 +28,7 @@ record Submissions(PlannerState planner, Trails trails) {
     if (earlier.isPresent()) {
       return earlier.get();
     }
+    call.writes().forEach(write -> requireMatchedInEdition(state, write));
     List<Waiting> superseded =
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
     ChangeRules.check(planner.catalog(), state, call.change(), superseded);
@@ -63,6 +64,7 @@ record Submissions(PlannerState planner, Trails trails) {
     Optional<Call.Saved> earlier =
         CallRules.earlier(planner.catalog(), runtime.state().spec(), call.write());
     if (earlier.isEmpty()) {
+      requireMatchedInEdition(runtime.state(), call.write());
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
       runtime.gate().admitAgain(call.write().key());
@@ -71,6 +73,15 @@ record Submissions(PlannerState planner, Trails trails) {
         earlier.orElse(null),
         runtime.compaction().rules(),
         CallRules.createdAt(planner.catalog(), runtime.name()));
+  }
+
+  /** The ids that a filter matched in one edition say nothing of what it matches in the next. */
+  private static void requireMatchedInEdition(CollectionState state, Call.Write write) {
+    if (write.byFilter() && write.matchedThrough() < state.newestSpec().edition()) {
+      throw new TidemarkException(
+          ErrorCode.BACKLOG,
+          "the collection was published or rolled back while the matches were sought; nothing was deleted, so send the call again");
+    }
   }
 
   private static void refuse(CollectionRuntime runtime, String reason) {

@@ -287,21 +287,27 @@ public sealed interface Call<R> {
    * @param key makes a repeat the same change
    * @param digest of what the caller sent. The same key with another digest is a conflict.
    * @param token null for a job, which is planned for one collection id and runs in one process
-   * @param byFilter whether it is a delete by filter
+   * @param matchedThrough for a delete by filter, the change up to which its matches were sought
    */
   record Write(
       String key,
       long digest,
       @Nullable WriteToken token,
       @Nullable SourcePosition source,
-      boolean byFilter) {
+      long matchedThrough) {
+    public static final long NO_FILTER = -1;
+
     public Write(
         String key, long digest, @Nullable WriteToken token, @Nullable SourcePosition source) {
-      this(key, digest, token, source, false);
+      this(key, digest, token, source, NO_FILTER);
     }
 
     public Write(String key, long digest, @Nullable WriteToken token) {
       this(key, digest, token, null);
+    }
+
+    public boolean byFilter() {
+      return matchedThrough != NO_FILTER;
     }
   }
 

@@ -187,6 +187,7 @@ final class Endpoints {
                 request.body(),
                 null,
                 request.source(),
+                Call.Write.NO_FILTER,
                 request.ageMicros(),
                 request.origin().ahead()),
             request.writeArrival()));

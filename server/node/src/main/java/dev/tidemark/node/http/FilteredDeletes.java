@@ -50,15 +50,22 @@ final class FilteredDeletes {
         () -> {
           var lines = new ByteArrayOutputStream();
           try {
+            long saved;
             try {
-              findLines(request.collection(), delete, lines);
+              saved = service.call(new Call.Status(request.collection())).join().saved();
+              findLines(request.collection(), saved, delete, lines);
             } catch (CompletionException | TidemarkException e) {
               var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source);
               return refuse(request.collection(), any, arrival, Failures.refusal(e));
             }
             var write =
                 new Lines(
-                    lines.toByteArray(), Json.write(delete), source, request.ageMicros(), null);
+                    lines.toByteArray(),
+                    Json.write(delete),
+                    source,
+                    saved,
+                    request.ageMicros(),
+                    null);
             return service.write(request.collection(), write, arrival).join();
           } finally {
             room.release(lines.size());
@@ -86,13 +93,14 @@ final class FilteredDeletes {
         .line();
   }
 
-  private void findLines(String collection, DeleteRequest delete, ByteArrayOutputStream lines) {
+  private void findLines(
+      String collection, long saved, DeleteRequest delete, ByteArrayOutputStream lines) {
     SearchRequest.Builder search =
         SearchRequest.builder()
             .filter(delete.filter())
             .select(List.of())
             .limit(Limits.MAX_HITS)
-            .minChange(service.call(new Call.Status(collection)).join().saved())
+            .minChange(saved)
             .timeoutMs(WAIT_FOR_SAVED_MS);
     SearchResponse page;
     do {
