@@ -22,7 +22,7 @@ export function freshnessView(recent, samples) {
       points: samples
         .map(
           (each) =>
-            `${100 - (100 * (end - each.at)) / span},${95 - (90 * each.recent[stat]) / top}`,
+            `${100 - (100 * (end - each.at)) / span},${95 - 90 * (each.recent[stat] / top)}`,
         )
         .join(" "),
     });
