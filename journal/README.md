@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook, wholly or in part, is marked †. Its line here or a note at its top names the later entry. [The manual](../README.md#the-manual) describes the present.
+Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook, wholly or in part, is marked †. Its line here or a note at its top names the later entry. The reviewers that some entries mention were models. [The manual](../README.md#the-manual) describes the present.
 
 ## Versions and the barrier
 
