@@ -50,6 +50,19 @@ class InboxTest {
   }
 
   @Test
+  void manyCollectionsTogetherStayWithinEachLine() {
+    int seals = 0;
+    int calls = 0;
+    for (int i = 0; i < 2 * Inbox.MAX_CALLS; i++) {
+      var seal = new Call.Submit("shop" + i, i, List.of(), SEAL.change(), false);
+      seals += inbox.call(seal).isDone() ? 0 : 1;
+      calls += inbox.call(new Call.Status("shop" + i)).isDone() ? 0 : 1;
+    }
+    assertThat(seals).isEqualTo(Inbox.MAX_SEALS - 1);
+    assertThat(calls).isEqualTo(Inbox.MAX_CALLS - 1);
+  }
+
+  @Test
   void aCollectionPastItsShareOfTheLineIsRefusedSealsAndNothingElse() throws InterruptedException {
     for (int i = 0; i < Inbox.MAX_SEALS / 2; i++) {
       assertThat(inbox.call(SEAL)).isNotDone();

@@ -257,7 +257,7 @@ class MemoryTest extends Script {
 
     sim.addNode(GB);
     assertThat(new PatientWriter(sim).save(SHOP, () -> IntStream.range(100, 200), 8 * MB))
-        .isLessThan(10 * SECOND);
+        .isLessThan(2 * SECOND);
     settle();
     assertNoSearchWasRefused();
   }
@@ -302,6 +302,21 @@ class MemoryTest extends Script {
     assertNoSearchWasRefused();
 
     sim.node("n1").restartWith(2 * GB);
+    settle();
+  }
+
+  @Test
+  void aSavedSealThatCannotFitClearsIfASavedDeleteRemovesItsRows() {
+    cluster(1, 2 * GB);
+    collection(SHOP, 50, 1, 12 * MB);
+    SimNode node = sim.node("n1");
+    node.hangsOn = _ -> true;
+    saved(write(SHOP, IntStream.range(50, 100), 10 * MB));
+    saved(sim.client.write(SHOP, sim.client.rows(IntStream.range(50, 100), 10 * MB, true)));
+    node.hangsOn = _ -> false;
+
+    node.restartWith(GB);
+
     settle();
   }
 
@@ -352,7 +367,10 @@ class MemoryTest extends Script {
     for (int from = 0; from < rows; from += batch) {
       List<Integer> ids = order.subList(from, Math.min(rows, from + batch));
       // Each delete takes a third of the room of its row.
-      new PatientWriter(sim).save(SHOP, () -> ids.stream().mapToInt(id -> id), 40_000, true);
+      assertThat(
+              new PatientWriter(sim)
+                  .save(SHOP, () -> ids.stream().mapToInt(id -> id), 40_000, true))
+          .isLessThan(2 * SECOND);
     }
 
     settle();
