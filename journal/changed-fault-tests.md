@@ -171,3 +171,11 @@ which was mended as they proposed. A swap during the operator's own call can sti
 Another model found that order of events in the run's logs (f80db470). The change is **slightly
 looser**: a member that was once emptied, and wrongly asked for `--force` with a sound old disk,
 would now be given it. Lost writes would still be caught.
+
+## A write across a forced replacement
+
+`CoordinatorGroupTest` wrote once straight after `replace-member --force`, and failed on a busy
+machine. Forcing expires every write token. The election outlasted the write's first attempt, so the
+second got `expired_token`, and the client said that the outcome was unknown, as the manual promises.
+The test now allows that one error once, after which the same row must be saved and every row found.
+It is **looser** by that error alone.

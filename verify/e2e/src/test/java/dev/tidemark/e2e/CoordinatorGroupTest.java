@@ -13,6 +13,7 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Role;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -143,7 +144,14 @@ class CoordinatorGroupTest {
     assertThat(new Http(emptied.url()).get("/readyz").status()).isEqualTo(503);
 
     cluster.giveUpDisk(emptied);
-    writer.writeAndFindAll();
+    try {
+      writer.writeAndFindAll();
+    } catch (TidemarkException e) {
+      // Forcing expires the writer's token. If the election outlasts its first attempt, the second
+      // is told so, and the outcome is unknown. The same row must then go through at once.
+      assertThat(e).hasMessageContaining("can no longer tell whether an earlier attempt");
+      writer.writeAndFindAll();
+    }
     emptied.awaitReady();
     // The lost disk may have held any number of later terms.
     assertThat(writer.client.admin().cluster().term()).isGreaterThan(termBefore + 1_000_000);
