@@ -27,7 +27,7 @@ import java.util.function.Consumer;
  */
 public final class Sealer<W extends Write, R extends Write.Rows> {
   /** Rows of up to this much JSON go into the log. See journal/small-seals-in-the-log.md. */
-  public static final int SMALL_BYTES = 64 << 10;
+  public static final int SMALL_BYTES = 128 << 10;
 
   private static final int MAX_TRIES = 3;
 

@@ -17,8 +17,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Turns one trial's calls into HTTP, and keeps all that was sent and got back. */
 final class HttpDriver {
-  /** A body of over 64 KB goes through the store, and not the log. */
-  private static final String PADDING = " ".repeat(70_000);
+  /** A body of over 128 KB goes through the store, and not the log. */
+  private static final String PADDING = " ".repeat(140_000);
 
   private static final Duration TURN = Duration.ofMillis(5);
 
