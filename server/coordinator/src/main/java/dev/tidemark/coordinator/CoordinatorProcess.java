@@ -300,17 +300,14 @@ public final class CoordinatorProcess implements AutoCloseable {
                   LOG.info("A batch may not have committed: {}", failure.getMessage());
                 } else {
                   metrics.committed(System.nanoTime() - started);
-                }
-                inbox.wake();
+ }
               });
       return accepted;
     }
 
     @Override
     public CompletableFuture<Boolean> confirm(long raftTerm) {
-      CompletableFuture<Boolean> leads = log.confirm(raftTerm).thenApply(_ -> true);
-      var _ = leads.whenComplete((_, _) -> inbox.wake());
-      return leads;
+      return log.confirm(raftTerm).thenApply(_ -> true);
     }
 
     @Override

@@ -27,7 +27,7 @@ final class PlannerLoop implements AutoCloseable {
   /** A follower has nothing to do until an election wakes it. */
   private static final long IDLE_MS = 1_000;
 
-  /** The rest of the process, as the planner's thread sees it. Nothing here blocks. */
+  /** The rest of the process, as the planner's thread and its {@link Courier} see it. */
   interface Surroundings {
     /** The Raft term in which this member leads, or 0. */
     long leadingTerm();
@@ -39,10 +39,10 @@ final class PlannerLoop implements AutoCloseable {
       return Optional.empty();
     }
 
-    /** Says whether the catalog accepted the batch, and then wakes the inbox. */
+    /** Says whether the catalog accepted the batch. */
     CompletableFuture<Boolean> append(Batch batch);
 
-    /** Says whether a majority still follows this member in the term, and then wakes the inbox. */
+    /** Says whether a majority still follows this member in the term. */
     CompletableFuture<Boolean> confirm(long raftTerm);
 
     /** How many backups the committed catalog has been filled from since this process started. */
@@ -59,6 +59,7 @@ final class PlannerLoop implements AutoCloseable {
   private final PlannerSettings settings;
   private final Surroundings around;
   private final Advisers advisers;
+  private final Courier courier = new Courier();
   private final Thread thread;
   private @Nullable PlannerTerm running;
   private long restUntilMs;
@@ -98,12 +99,14 @@ final class PlannerLoop implements AutoCloseable {
         turn(
             inbox.takeBurst(
                 around.leadingTerm() > 0 || running != null ? Timing.TICK_MS : IDLE_MS));
+        courier.dispatch();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     } finally {
       endTerm();
       advisers.close();
+      courier.close();
     }
   }
 
@@ -112,6 +115,7 @@ final class PlannerLoop implements AutoCloseable {
     try {
       PlannerTerm planner = currentTerm();
       if (planner != null) {
+        courier.dispatch(); // What the log has just released does not wait for this turn.
         while (taken < burst.size()) {
           planner.handle(burst.get(taken++));
         }
@@ -140,7 +144,7 @@ final class PlannerLoop implements AutoCloseable {
       restUntilMs = around.nowMs() + Timing.TICK_MS;
       starts.incrementAndGet();
       LOG.info("The planner starts in Raft term {}", term);
-      running = new PlannerTerm(term, settings, around, advisers);
+      running = new PlannerTerm(term, settings, around, advisers, courier, inbox::wake);
     }
     return running;
   }

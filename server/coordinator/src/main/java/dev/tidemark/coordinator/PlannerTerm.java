@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator;
 
+import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.concurrent.Executor;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.Planner;
@@ -29,7 +32,9 @@ final class PlannerTerm {
 
   private final long raftTerm;
   private final PlannerLoop.Surroundings around;
-  private final long restores;
+  private final Executor courier;
+ private final Runnable wake;
+ private final long restores;
   private final Planner leader;
   private final Set<Inbox.Called<?>> unanswered =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -37,8 +42,8 @@ final class PlannerTerm {
   private final Deque<CompletableFuture<Boolean>> rounds = new ArrayDeque<>();
   private final Queue<Adviser.Question> answered = new ConcurrentLinkedQueue<>();
 
-  PlannerTerm(
-      long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around, Advisers advisers) {
+  PlannerTerm(long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around, Advisers advisers, Executor courier, Runnable wake) {
+ this.courier = courier; this.wake = wake;
     this.raftTerm = raftTerm;
     this.around = around;
     restores = around.restores();
@@ -46,17 +51,17 @@ final class PlannerTerm {
         new Planner.Io() {
           @Override
           public void append(Batch batch) {
-            batches.add(around.append(batch));
+            batches.add(begin(() -> around.append(batch)));
           }
 
           @Override
           public void confirm() {
-            rounds.add(around.confirm(raftTerm));
+            rounds.add(begin(() -> around.confirm(raftTerm)));
           }
 
           @Override
           public void send(String peer, ToPeer message) {
-            around.send(peer, message);
+            courier.execute(() -> around.send(peer, message));
           }
 
           @Override
@@ -67,6 +72,14 @@ final class PlannerTerm {
     leader = new Planner(new Catalog(around.committed()), settings, io, around.nowMs());
     around.peers().forEach(leader::connected);
     around.opening().ifPresent(call -> call(new Inbox.Called<>(call, new CompletableFuture<>())));
+  }
+
+  /** Has the courier ask the log, and the planner woken once the outcome can be read. */
+  private CompletableFuture<Boolean> begin(Supplier<CompletableFuture<Boolean>> request) {
+    CompletableFuture<Boolean> outcome =
+        CompletableFuture.supplyAsync(request, courier).thenCompose(Function.identity());
+    var _ = outcome.whenComplete((_, _) -> wake.run());
+    return outcome;
   }
 
   long raftTerm() {
@@ -122,13 +135,13 @@ final class PlannerTerm {
           @Override
           public void reply(R value) {
             unanswered.remove(called);
-            answer.complete(value);
+            courier.execute(() -> answer.complete(value));
           }
 
           @Override
           public void refuse(TidemarkException refusal) {
             unanswered.remove(called);
-            answer.completeExceptionally(refusal);
+            courier.execute(() -> answer.completeExceptionally(refusal));
           }
         };
     try {
