@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 /** A set of shard numbers below {@link #MAX_SHARDS}. Its text form is {@code 0-15,20}. */
 public record ShardSet(long w0, long w1, long w2, long w3) {
   public static final int MAX_SHARDS = 256;
+  static final int WORDS = 4;
   public static final ShardSet EMPTY = new ShardSet(0, 0, 0, 0);
 
   public static ShardSet of(int shard) {
@@ -47,7 +48,7 @@ public record ShardSet(long w0, long w1, long w2, long w3) {
   }
 
   public ShardSet union(ShardSet o) {
-    return new ShardSet(w0 | o.w0, w1 | o.w1, w2 | o.w2, w3 | o.w3);
+    return isEmpty() ? o : new ShardSet(w0 | o.w0, w1 | o.w1, w2 | o.w2, w3 | o.w3);
   }
 
   public ShardSet intersection(ShardSet o) {
@@ -63,7 +64,7 @@ public record ShardSet(long w0, long w1, long w2, long w3) {
   }
 
   public boolean containsAll(ShardSet o) {
-    return o.minus(this).isEmpty();
+    return ((o.w0 & ~w0) | (o.w1 & ~w1) | (o.w2 & ~w2) | (o.w3 & ~w3)) == 0;
   }
 
   public boolean contains(int shard) {
@@ -85,7 +86,7 @@ public record ShardSet(long w0, long w1, long w2, long w3) {
 
   /** The lowest shard that is at least {@code from}, or -1 if there is none. */
   public int next(int from) {
-    for (int index = from >> 6; index < 4; index++) {
+    for (int index = from >> 6; index < WORDS; index++) {
       long bits = word(index) & ~lowBits(from - 64 * index);
       if (bits != 0) {
         return 64 * index + Long.numberOfTrailingZeros(bits);
@@ -113,7 +114,7 @@ public record ShardSet(long w0, long w1, long w2, long w3) {
     return IntStream.iterate(first(), shard -> shard >= 0, shard -> next(shard + 1));
   }
 
-  private long word(int index) {
+  long word(int index) {
     return switch (index) {
       case 0 -> w0;
       case 1 -> w1;

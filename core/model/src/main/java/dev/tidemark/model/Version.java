@@ -22,7 +22,7 @@ public record Version(
     List<Piece> pieces,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Definition definition) {
   public Version {
-    views = List.copyOf(views);
+    views = Views.of(views);
     pieces = Pieces.of(pieces);
   }
 
@@ -49,11 +49,7 @@ public record Version(
    * with the same view version have the same views of those shards.
    */
   public long viewVersion(ShardSet shards) {
-    long viewVersion = 0;
-    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
-      viewVersion = Math.max(viewVersion, views.get(shard));
-    }
-    return viewVersion;
+    return ((Views) views).newest(shards);
   }
 
   /** Its pieces but for the {@link #summary}. */

@@ -300,7 +300,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                   LOG.info("A batch may not have committed: {}", failure.getMessage());
                 } else {
                   metrics.committed(System.nanoTime() - started);
- }
+                }
               });
       return accepted;
     }

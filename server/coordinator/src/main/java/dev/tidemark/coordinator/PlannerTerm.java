@@ -1,8 +1,5 @@
 package dev.tidemark.coordinator;
 
-import java.util.function.Supplier;
-import java.util.function.Function;
-import java.util.concurrent.Executor;
 import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.Planner;
@@ -21,6 +18,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * One {@link Planner}, from its start until its copy of the catalog can no longer be trusted. Only
@@ -33,8 +33,8 @@ final class PlannerTerm {
   private final long raftTerm;
   private final PlannerLoop.Surroundings around;
   private final Executor courier;
- private final Runnable wake;
- private final long restores;
+  private final Runnable wake;
+  private final long restores;
   private final Planner leader;
   private final Set<Inbox.Called<?>> unanswered =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -42,8 +42,15 @@ final class PlannerTerm {
   private final Deque<CompletableFuture<Boolean>> rounds = new ArrayDeque<>();
   private final Queue<Adviser.Question> answered = new ConcurrentLinkedQueue<>();
 
-  PlannerTerm(long raftTerm, PlannerSettings settings, PlannerLoop.Surroundings around, Advisers advisers, Executor courier, Runnable wake) {
- this.courier = courier; this.wake = wake;
+  PlannerTerm(
+      long raftTerm,
+      PlannerSettings settings,
+      PlannerLoop.Surroundings around,
+      Advisers advisers,
+      Executor courier,
+      Runnable wake) {
+    this.courier = courier;
+    this.wake = wake;
     this.raftTerm = raftTerm;
     this.around = around;
     restores = around.restores();

@@ -62,7 +62,7 @@ class MutantsTest {
   void notRetainingAnOfferThatIsNotYetAcknowledged() throws Exception {
     var mutant =
         retaining(
-            "retained.clear(); for (ReplicaState entry : readers.entries()) { var its = pinsOf(entry); if (hasOpenOffer(entry)) its.removeLast(); retained.addAll(its); }");
+            "retained.clear(); for (ReplicaState entry : collection.replicas()) { var its = pinsOf(entry); if (hasOpenOffer(entry)) its.removeLast(); retained.addAll(its); }");
     assertFails(mutant.run(Trials.RandomSeeds.class), "BARRIER");
   }
 

@@ -102,7 +102,13 @@ public record CollectionState(
 
   /** Current, next or a superseded version, by number. */
   public Optional<Version> retained(long number) {
-    for (Version version : versions()) {
+    if (current.number() == number) {
+      return Optional.of(current);
+    }
+    if (next != null && next.version().number() == number) {
+      return Optional.of(next.version());
+    }
+    for (Version version : superseded) {
       if (version.number() == number) {
         return Optional.of(version);
       }

@@ -6,7 +6,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Pieces;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
-import java.util.ArrayList;
+import dev.tidemark.model.Views;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -21,13 +21,13 @@ public record Step(Version version, List<Long> changes) {
     Pieces pieces = base.all();
     long through = base.through();
     ShardSet changed = ShardSet.EMPTY;
-    var views = new ArrayList<>(base.views());
+    List<Long> views = base.views();
     for (Waiting change : changes) {
       switch (change) {
         case Waiting.Seal(long seal, var _, Transfer edition) when edition != null -> {
           through = seal;
           pieces = Pieces.NONE;
-          views = new ArrayList<>(Collections.nCopies(edition.spec().shards(), number));
+          views = Collections.nCopies(edition.spec().shards(), number);
         }
         case Waiting.Seal seal -> through = seal.number();
         case Waiting.Compaction compaction -> {
@@ -55,12 +55,9 @@ public record Step(Version version, List<Long> changes) {
       }
     }
 
-    Long name = number;
-    for (int shard = changed.first(); shard >= 0; shard = changed.next(shard + 1)) {
-      views.set(shard, name);
-    }
     return new Step(
-        new Version(number, through, views, pieces, base.definition()),
+        new Version(
+            number, through, Views.of(views).with(changed, number), pieces, base.definition()),
         changes.stream().map(Waiting::number).toList());
   }
 

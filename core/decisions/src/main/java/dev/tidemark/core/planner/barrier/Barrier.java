@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.HeldObjects;
 import dev.tidemark.core.planner.state.Invariant;
+import dev.tidemark.core.planner.state.Readers;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
@@ -36,7 +37,11 @@ public final class Barrier {
   private static final long UNKNOWN_ROUTE = 0;
 
   /** A route of this planner's. Most share their {@code copies} with the one before. */
-  private record Offered(Route route, Set<Copy> copies) {}
+  private record Offered(Route route, Set<Copy> copies, Pin pin) {
+    Offered(Route route, Set<Copy> copies) {
+      this(route, copies, new Pin(route.id(), route.version()));
+    }
+  }
 
   /** A version that a pin keeps, on these copies or, if they are null, on all that have it. */
   private record Kept(Version version, @Nullable Set<Copy> copies) {}
@@ -67,7 +72,7 @@ public final class Barrier {
             .filter(version -> version.number() <= state.current().number())
             .map(version -> new Pin(UNKNOWN_ROUTE, version.number()))
             .toList();
-    collection.replicas().forEach(entry -> readers.set(readers.of(entry), null, null, all));
+    collection.replicas().forEach(entry -> readers.set(entry.reader(), null, null, all));
   }
 
   /**
@@ -75,9 +80,9 @@ public final class Barrier {
    * entry to leave a route calls for a pass, and at once only if memory comes free.
    */
   public void reported(ReplicaState entry, @Nullable ReplicaReport holding) {
-    Readers.Reader reader = readers.of(entry);
+    Readers.Reader reader = entry.reader();
     // An entry that was stopped right after an offer never reports admitting at it.
-    Pin offered = entry.node().applied() >= reader.offeredIn ? null : reader.offered();
+    Pin offered = entry.node().applied() >= reader.offeredIn() ? null : reader.offered();
     boolean changed =
         holding == null
             ? readers.set(reader, null, offered, List.of())
@@ -91,12 +96,12 @@ public final class Barrier {
 
   /** Forgets an entry's pins: it has expired, or is about to report them all in a new session. */
   public void forget(ReplicaState entry) {
-    readers.forget(entry);
+    readers.set(entry.reader(), null, null, List.of());
   }
 
   /** Whether {@link #offer} may have a route for the entry. */
   public boolean mayOffer(ReplicaState entry) {
-    Readers.Reader reader = readers.of(entry);
+    Readers.Reader reader = entry.reader();
     Pin has = reader.admitting();
     return reader.offered() == null
         && entry.isEntry()
@@ -114,7 +119,7 @@ public final class Barrier {
     if (!mayOffer(entry)) {
       return null;
     }
-    Readers.Reader reader = readers.of(entry);
+    Readers.Reader reader = entry.reader();
     Offered offer = latest();
     Route route = offer.route();
     Pin has = reader.admitting();
@@ -125,7 +130,7 @@ public final class Barrier {
         && !collection.isCoveredBy(ReplicaState::isInSync)) {
       return null;
     }
-    readers.offer(reader, new Pin(route.id(), route.version()));
+    readers.offer(reader, offer.pin());
     routes.put(route.id(), offer);
     return route;
   }
@@ -148,7 +153,7 @@ public final class Barrier {
 
   /** The open offer has gone out with this command. */
   public void offeredIn(ReplicaState entry, long command) {
-    readers.of(entry).offeredIn = command;
+    entry.reader().offeredIn(command);
   }
 
   /**
@@ -157,9 +162,7 @@ public final class Barrier {
   public void retain(List<Waiting> staged) {
     latestIsOfThisPass = false;
     Set<Pin> pins = readers.pinned();
-    routes
-        .values()
-        .removeIf(each -> !pins.contains(new Pin(each.route().id(), each.route().version())));
+    routes.values().removeIf(each -> !pins.contains(each.pin()));
     CollectionState state = collection.state();
     var kept = new ArrayList<Kept>(pins.size());
     pinsHoldMemory = !state.placement().leaving().isEmpty();
@@ -171,8 +174,10 @@ public final class Barrier {
         pinsHoldMemory = pinsHoldMemory || !version.piecesNotIn(state.current()).isEmpty();
       }
     }
+    Set<Long> numbers = staged.isEmpty() ? Set.of() : new HashSet<>();
+    staged.forEach(change -> numbers.add(change.number()));
     for (ReplicaState replica : collection.replicas()) {
-      hold(replica, kept, staged);
+      hold(replica, kept, staged, numbers);
     }
     if (!state.superseded().isEmpty()) {
       retire(kept);
@@ -180,7 +185,8 @@ public final class Barrier {
   }
 
   /** Takes the new references before it drops the old. */
-  private void hold(ReplicaState replica, List<Kept> pinned, List<Waiting> staged) {
+  private void hold(
+      ReplicaState replica, List<Kept> pinned, List<Waiting> staged, Set<Long> numbers) {
     HeldObjects held = replica.held();
     var kept = new ArrayList<HeldObjects.Slice>(4);
     for (Copy copy : replica.active()) {
@@ -196,7 +202,7 @@ public final class Barrier {
         pinsHoldMemory |= !replica.activeShards().containsAll(slice.id().shards());
       }
     }
-    held.keepOnly(kept, staged);
+    held.keepOnly(kept, numbers);
   }
 
   private static boolean isPinned(ReplicaState replica, HeldObjects.Slice slice, List<Kept> all) {
@@ -229,20 +235,18 @@ public final class Barrier {
 
   /** Every route that an entry may be using. */
   public List<Pin> pinsOf(ReplicaState entry) {
-    Readers.Reader reader = readers.find(entry);
-    return reader == null ? List.of() : reader.all();
+    return entry.reader().all();
   }
 
   /** The route that an entry has acknowledged, if it is one of this planner's. */
   public Optional<Route> admittedBy(ReplicaState entry) {
-    return Optional.ofNullable(readers.find(entry))
-        .map(Readers.Reader::admitting)
+    return Optional.ofNullable(entry.reader().admitting())
         .map(pin -> routes.get(pin.route()))
         .map(Offered::route);
   }
 
   public boolean hasOpenOffer(ReplicaState entry) {
-    return Optional.ofNullable(readers.find(entry)).map(Readers.Reader::offered).isPresent();
+    return entry.reader().offered() != null;
   }
 
   /** For how long a retained version has been superseded. */
@@ -260,10 +264,9 @@ public final class Barrier {
               && (next.isEmpty() || held.find(state.newest(), next) != null),
           "an active copy holds current and next");
     }
-    Invariant.check(
-        collection.replicas().containsAll(readers.entries()), "only replicas pin versions");
+
     var pins = new HashSet<Pin>();
-    readers.entries().forEach(entry -> pins.addAll(pinsOf(entry)));
+    collection.replicas().forEach(entry -> pins.addAll(pinsOf(entry)));
     Invariant.check(pins.equals(readers.pinned()), "exactly the entries' routes are counted");
   }
 }

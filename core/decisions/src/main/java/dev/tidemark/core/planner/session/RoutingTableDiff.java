@@ -7,13 +7,13 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.DirectoryUpdate;
 import dev.tidemark.model.NodeInfo;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +79,7 @@ final class RoutingTableDiff {
   }
 
   /** Moves on to the catalog's revision, once the log has it. Every change must have been noted. */
-  void announce(Collection<NodeSession> sessions) {
+  void announce(Supplier<Stream<NodeSession>> sessions) {
     List<String> live = liveWorkers.addresses();
     if (!live.equals(workers)) {
       workers = live;
@@ -98,7 +98,8 @@ final class RoutingTableDiff {
                 updates.clear();
               });
       forgetDrops(
-          sessions.stream()
+          sessions
+              .get()
               .filter(session -> session.node.isLive())
               .mapToLong(session -> session.directoryRevision)
               .min()

@@ -5,25 +5,25 @@ import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.compaction.Workers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.ByNode;
 import dev.tidemark.core.planner.state.HeldObjects;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.Told;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -39,11 +39,12 @@ public final class Sessions {
   private final RoutingTableDiff routing;
   private final RuleNews rules;
   private final BiConsumer<String, ToPeer> sendNow;
-  private final Map<NodeState, Caller> callers = new HashMap<>();
-  private final Map<NodeState, NodeSession> sessions = new HashMap<>();
+  private final ByNode<Caller> callers = new ByNode<>();
+  private final ByNode<NodeSession> sessions = new ByNode<>();
+  private final Assignments assignments = new Assignments();
 
   /** The sessions that have something to be told. */
-  private final Set<NodeSession> touched = new LinkedHashSet<>();
+  private final List<NodeSession> touched = new ArrayList<>();
 
   /** The replicas that may need a message, although their collection needs no pass. */
   private final List<ReplicaState> singles = new ArrayList<>();
@@ -71,7 +72,8 @@ public final class Sessions {
               new Registration(hello.node(), known.filter(NodeState::isDraining).isPresent(), 0)));
     }
     NodeState node = planner.node(hello.node().id());
-    Caller last = callers.getOrDefault(node, new Caller(0, -Timing.HEARTBEAT_MS));
+    Caller last =
+        Objects.requireNonNullElse(callers.get(node), new Caller(0, -Timing.HEARTBEAT_MS));
     NodeSession session = sessions.get(node);
     callers.put(node, new Caller(hello.incarnation(), last.openedAt()));
     // A node that has only missed its heartbeats may have a busy planner. Its reports tell.
@@ -86,8 +88,8 @@ public final class Sessions {
   }
 
   public void report(String peer, FromPeer.Report report) {
-    NodeState node = planner.findNode(peer).filter(callers::containsKey).orElse(null);
-    if (node == null) {
+    NodeState node = planner.findNode(peer).orElse(null);
+    if (node == null || callers.get(node) == null) {
       return;
     }
     NodeSession session = sessions.get(node);
@@ -178,7 +180,7 @@ public final class Sessions {
           close(node);
         } else if (now - session.sentAt >= Timing.HEARTBEAT_MS - Timing.TICK_MS
             || routing.hasOtherWorkers(session)) {
-          touched.add(session);
+          touch(session);
         }
       } else if (node.presence() != NodeState.Presence.EXPIRED
           && node.downMs(now) > Timing.PIN_EXPIRY_MS) {
@@ -195,7 +197,7 @@ public final class Sessions {
   public void publish(CollectionRuntime runtime) {
     rules.note(runtime);
     routing.note(runtime.replicas());
-    for (ReplicaState replica : List.copyOf(runtime.replicas().replicas())) {
+    for (ReplicaState replica : runtime.replicas().replicas()) {
       publish(runtime, replica);
     }
   }
@@ -214,27 +216,30 @@ public final class Sessions {
 
   private void publish(CollectionRuntime runtime, ReplicaState replica) {
     NodeSession session = replica.node().isLive() ? sessions.get(replica.node()) : null;
+    Told told = replica.told();
     if (!replica.isPlaced()
         && replica.report() == null
         && runtime.barrier().pinsOf(replica).isEmpty()
-        && (session == null || !session.told.containsKey(replica))) {
+        && (session == null || told.last() == null)) {
       runtime.forget(replica); // Only now has the node said that all is freed.
-    } else if (session != null && session.waiting.containsKey(replica)) {
-      session.waiting.put(replica, true);
+    } else if (session != null && told.queue() != Told.Queue.EMPTY) {
+      told.queue(Told.Queue.MORE);
     } else if (session != null && replica.isPlaced()) {
       assign(session, runtime, replica);
-    } else if (session != null && session.told.containsKey(replica)) {
+    } else if (session != null && told.last() != null) {
       release(session, runtime, replica);
     }
   }
 
   private void assign(NodeSession session, CollectionRuntime runtime, ReplicaState replica) {
-    if (session.restore.addAll(runtime.losses().takeRestores(replica))) {
-      touched.add(session);
+    List<StoredObject> restores = runtime.losses().takeRestores(replica);
+    if (!restores.isEmpty() && session.restore.addAll(restores)) {
+      touch(session);
     }
-    Assignment assignment = Assignments.next(session, runtime, replica);
+    Assignment assignment = assignments.next(runtime, replica);
     if (assignment != null) {
-      List<HeldObjects.Slice> slices = Objects.requireNonNull(session.told.get(replica)).slices();
+      Told told = replica.told();
+      List<HeldObjects.Slice> slices = Objects.requireNonNull(told.last()).slices();
       whenCommitted(
           session,
           replica,
@@ -243,20 +248,23 @@ public final class Sessions {
             if (assignment.offer() != null) {
               runtime.barrier().offeredIn(replica, session.nextCommand);
             }
-            session.toldIn.put(replica, session.nextCommand);
-            session.released.remove(assignment.collection());
+            told.command(session.nextCommand);
+            if (!session.released.isEmpty()) {
+              session.released.remove(assignment.collection());
+            }
             session.assignments.add(assignment);
           });
     }
   }
 
   private void release(NodeSession session, CollectionRuntime runtime, ReplicaState replica) {
-    session.told.remove(replica);
+    Told told = replica.told();
+    told.last(null);
     whenCommitted(
         session,
         replica,
         () -> {
-          session.toldIn.remove(replica);
+          told.command(Long.MAX_VALUE);
           session.assignments.removeIf(
               assignment -> assignment.collection().equals(runtime.name()));
           session.released.add(runtime.name());
@@ -265,12 +273,15 @@ public final class Sessions {
 
   /** A replica has one message waiting at most. What changes meanwhile goes in the one after. */
   private void whenCommitted(NodeSession session, ReplicaState replica, Runnable queue) {
-    session.waiting.put(replica, false);
+    Told told = replica.told();
+    told.queue(Told.Queue.WAITING);
     replica
         .collection()
         .whenCommitted(
             () -> {
-              if (Objects.equals(session.waiting.remove(replica), true)) {
+              boolean more = told.queue() == Told.Queue.MORE;
+              told.queue(Told.Queue.EMPTY);
+              if (more) {
                 if (replica.isPlaced()) {
                   singles.add(replica);
                 } else {
@@ -279,7 +290,7 @@ public final class Sessions {
               }
               if (session.equals(sessions.get(session.node))) {
                 queue.run();
-                touched.add(session);
+                touch(session);
               }
             });
   }
@@ -288,7 +299,7 @@ public final class Sessions {
   public void dropped(CollectionRuntime runtime) {
     rules.forget(runtime);
     routing.note(runtime.replicas());
-    for (ReplicaState replica : List.copyOf(runtime.replicas().replicas())) {
+    for (ReplicaState replica : runtime.replicas().replicas()) {
       if (replica.node().isLive()) {
         release(Objects.requireNonNull(sessions.get(replica.node())), runtime, replica);
       }
@@ -301,8 +312,8 @@ public final class Sessions {
     NodeSession session = sessions.get(replica.node());
     return session != null
         && replica.node().isLive()
-        && (session.waiting.containsKey(replica)
-            || session.toldIn.getOrDefault(replica, Long.MAX_VALUE) > replica.node().applied());
+        && (replica.told().queue() != Told.Queue.EMPTY
+            || replica.told().command() > replica.node().applied());
   }
 
   /**
@@ -312,7 +323,7 @@ public final class Sessions {
    */
   public void send(boolean ticked) {
     if (ticked) {
-      routing.announce(sessions.values());
+      routing.announce(sessions::values);
     }
     for (NodeSession session : begun) {
       planner
@@ -320,27 +331,41 @@ public final class Sessions {
           .afterCommit(
               () -> {
                 session.mayCommand = true;
-                touched.add(session);
+                touch(session);
               });
     }
     begun.clear();
     for (NodeSession session : touched) {
+      session.touched = false;
       if (session.mayCommand && session.equals(sessions.get(session.node))) {
         sendNow.accept(
             session.node.id(),
             new ToPeer.Command(
                 session.id,
                 session.nextCommand++,
-                List.copyOf(session.assignments),
-                List.copyOf(session.released),
-                List.copyOf(session.restore),
+                drain(session.assignments),
+                drain(session.released),
+                drain(session.restore),
                 routing.updateFor(session)));
         session.sentAt = planner.now();
-        session.assignments.clear();
-        session.released.clear();
-        session.restore.clear();
       }
     }
     touched.clear();
+  }
+
+  private void touch(NodeSession session) {
+    if (!session.touched) {
+      session.touched = true;
+      touched.add(session);
+    }
+  }
+
+  private static <T> List<T> drain(Collection<T> queued) {
+    if (queued.isEmpty()) {
+      return List.of();
+    }
+    List<T> all = List.copyOf(queued);
+    queued.clear();
+    return all;
   }
 }

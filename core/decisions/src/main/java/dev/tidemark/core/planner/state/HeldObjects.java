@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class HeldObjects {
     private final SliceId id;
     private final Version version;
     private long askedIn = Long.MAX_VALUE;
+    private boolean ready;
 
     /** The last two versions that it was found to be of, which are mostly current and next. */
     private long seenIn;
@@ -55,6 +57,11 @@ public final class HeldObjects {
       return true;
     }
 
+    /** Whether the node's last report has it open. */
+    boolean isReady() {
+      return ready;
+    }
+
     public SliceId id() {
       return id;
     }
@@ -79,11 +86,11 @@ public final class HeldObjects {
           .toList();
     }
 
-    private boolean uses(long segment, StoredObject object) {
-      Piece piece = version.piece(segment).orElse(null);
-      return piece != null
-          && piece.shards().intersects(id.shards())
-          && piece.content().objects().contains(object);
+    private List<StoredObject> objectsOf(long segment) {
+      Piece piece = version.all().find(segment);
+      return piece != null && piece.shards().intersects(id.shards())
+          ? piece.content().objects()
+          : List.of();
     }
   }
 
@@ -100,14 +107,25 @@ public final class HeldObjects {
     }
   }
 
-  private final List<Slice> slices = new ArrayList<>(2);
+  /** Replaced whenever it changes, so it can be given out and compared as it is. */
+  private List<Slice> slices = List.of();
+
   private final Map<Long, Stage> stages = new LinkedHashMap<>();
 
   /** One for each stage that has the object, and one for all the slices that do. */
   private final Map<StoredObject, Integer> references = new HashMap<>();
 
+  private List<SliceId> ready = List.of();
   private long bytes;
   private long replacementBytes;
+
+  /** Takes in which slices the node has open. */
+  void reported(List<SliceId> open) {
+    ready = open;
+    for (Slice slice : slices) {
+      slice.ready = open.contains(slice.id);
+    }
+  }
 
   /** The charge of all its objects. */
   public long bytes() {
@@ -133,11 +151,14 @@ public final class HeldObjects {
   }
 
   public List<Slice> slices() {
-    return Collections.unmodifiableList(slices);
+    return slices;
   }
 
   /** Those that the node is told to load. */
   public List<Stage> stages() {
+    if (stages.isEmpty()) {
+      return List.of();
+    }
     List<Stage> loading = List.of();
     for (Stage stage : stages.values()) {
       if (stage.needsLoading()) {
@@ -168,8 +189,11 @@ public final class HeldObjects {
     Slice slice = find(version, shards);
     if (slice == null) {
       slice = new Slice(version, shards);
+      slice.ready = ready.contains(slice.id);
       count(usedOnlyBy(slice), 1);
-      slices.add(slice);
+      Slice[] more = slices.toArray(new Slice[slices.size() + 1]);
+      more[slices.size()] = slice;
+      slices = List.of(more);
     }
     return slice;
   }
@@ -193,18 +217,20 @@ public final class HeldObjects {
   }
 
   /** Lets go of every other slice and staged change. */
-  public void keepOnly(Collection<Slice> keptSlices, List<Waiting> keptStaged) {
+  public void keepOnly(Collection<Slice> keptSlices, Set<Long> keptChanges) {
     for (int at = slices.size() - 1; at >= 0; at--) {
       if (!keptSlices.contains(slices.get(at))) {
-        count(usedOnlyBy(slices.remove(at)), -1);
+        var rest = new ArrayList<>(slices);
+        Slice gone = rest.remove(at);
+        slices = List.copyOf(rest);
+        count(usedOnlyBy(gone), -1);
       }
     }
     if (!stages.isEmpty()) {
-      var kept = new HashSet<Long>();
-      keptStaged.forEach(change -> kept.add(change.number()));
-      for (Stage stage : List.copyOf(stages.values())) {
-        if (!kept.contains(stage.change().number())) {
-          stages.remove(stage.change().number());
+      for (Iterator<Stage> each = stages.values().iterator(); each.hasNext(); ) {
+        Stage stage = each.next();
+        if (!keptChanges.contains(stage.change().number())) {
+          each.remove();
           count(stage, -1);
         }
       }
@@ -220,8 +246,10 @@ public final class HeldObjects {
     var objects = new ArrayList<StoredObject>();
     for (Piece piece : slice.version.piecesNotIn(like)) {
       if (piece.shards().intersects(slice.id.shards())) {
-        var its = new ArrayList<>(piece.content().objects());
-        slices.forEach(other -> its.removeIf(object -> other.uses(piece.id(), object)));
+        List<StoredObject> its = new ArrayList<>(piece.content().objects());
+        for (Slice other : slices) {
+          its.removeAll(other.objectsOf(piece.id()));
+        }
         objects.addAll(its);
       }
     }

@@ -12,6 +12,10 @@ import java.util.Map;
 /** One query node: what the catalog says of it, and what it last said itself. */
 public final class NodeState {
   private final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
+
+  /** Counts the nodes that this planner has known. See {@link ByNode}. */
+  final int ordinal;
+
   private Registration registration;
   private Presence presence = Presence.UNHEARD;
   private long heardAt;
@@ -31,7 +35,8 @@ public final class NodeState {
     EXPIRED
   }
 
-  NodeState(Registration registration) {
+  NodeState(Registration registration, int ordinal) {
+    this.ordinal = ordinal;
     this.registration = registration;
   }
 

@@ -23,6 +23,7 @@ public final class PlannerState {
   private final Garbage garbage;
   private long now;
   private long ticks;
+  private int nodesKnown;
 
   public PlannerState(
       Catalog catalog, PlannerSettings settings, OutputBuffer output, Adviser.Io advisers) {
@@ -30,7 +31,7 @@ public final class PlannerState {
     this.settings = settings;
     this.output = output;
     garbage = new Garbage(advisers);
-    catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node)));
+    catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node, nodesKnown++)));
   }
 
   /** Makes a decision. It holds here at once, and elsewhere when the log has committed it. */
@@ -43,7 +44,9 @@ public final class PlannerState {
       output.record(record);
     }
     if (record instanceof CatalogRecord.NodeSet(Registration node)) {
-      nodes.computeIfAbsent(node.info().id(), _ -> new NodeState(node)).register(node);
+      nodes
+          .computeIfAbsent(node.info().id(), _ -> new NodeState(node, nodesKnown++))
+          .register(node);
     } else if (record instanceof CatalogRecord.NodeForgotten(String id)) {
       nodes.remove(id);
     }

@@ -9,7 +9,6 @@ import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaSet {
   private final PlannerState planner;
   private final Map<String, ReplicaState> replicas = new LinkedHashMap<>();
+
+  /** The values of {@link #replicas}, which every pass walks several times. */
+  private List<ReplicaState> all = List.of();
+
   private final Map<Long, Long> savedAt = new HashMap<>();
   private ShardSet allShards;
   private CollectionState state;
@@ -228,8 +231,9 @@ public final class ReplicaSet {
     planner.agenda().addAtNextTick(this);
   }
 
-  public Collection<ReplicaState> replicas() {
-    return replicas.values();
+  /** The list stays as it is when replicas come or go. */
+  public List<ReplicaState> replicas() {
+    return all;
   }
 
   /** The node's replica, which is made if it has none yet. */
@@ -238,6 +242,7 @@ public final class ReplicaSet {
     if (replica == null) {
       replica = new ReplicaState(this, node);
       replicas.put(node.id(), replica);
+      all = List.copyOf(replicas.values());
       node.add(replica);
     }
     return replica;
@@ -253,6 +258,7 @@ public final class ReplicaSet {
 
   public void forget(ReplicaState replica) {
     replicas.remove(replica.node().id());
+    all = List.copyOf(replicas.values());
     replica.node().remove(replica);
   }
 
@@ -272,8 +278,8 @@ public final class ReplicaSet {
 
   /** The active copies that pass {@code test}. */
   public List<Copy> active(BiPredicate<ReplicaState, Copy> test) {
-    var copies = new ArrayList<Copy>();
-    for (ReplicaState replica : replicas.values()) {
+    var copies = new ArrayList<Copy>(all.size());
+    for (ReplicaState replica : all) {
       for (Copy copy : replica.active()) {
         if (test.test(replica, copy)) {
           copies.add(copy);
@@ -291,7 +297,7 @@ public final class ReplicaSet {
   /** Whether the active copies that pass {@code test} have every shard. It stops once they do. */
   public boolean isCoveredBy(BiPredicate<ReplicaState, Copy> test) {
     ShardSet missing = allShards;
-    for (ReplicaState replica : replicas.values()) {
+    for (ReplicaState replica : all) {
       if (replica.activeShards().intersects(missing)) {
         missing = missing.minus(replica.shardsWhere(test));
         if (missing.isEmpty()) {

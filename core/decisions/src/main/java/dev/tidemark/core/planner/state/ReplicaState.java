@@ -28,6 +28,8 @@ public final class ReplicaState {
 
   private final ReplicaSet collection;
   private final NodeState node;
+  private final Readers.Reader reader = new Readers.Reader();
+  private Told told = new Told();
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
@@ -39,6 +41,10 @@ public final class ReplicaState {
   private List<Copy> expected = List.of();
   private long expectedUntil;
   private @Nullable ReplicaReport report;
+
+  /** Of that report. It is read once, while it is still in the processor's cache. */
+  private List<ReplicaReport.Trouble> troubles = List.of();
+
   private long stalledSince;
   private long lastStalledAt = -SPELL_MS;
 
@@ -53,6 +59,14 @@ public final class ReplicaState {
 
   public NodeState node() {
     return node;
+  }
+
+  public Readers.Reader reader() {
+    return reader;
+  }
+
+  public Told told() {
+    return told;
   }
 
   public HeldObjects held() {
@@ -131,6 +145,8 @@ public final class ReplicaState {
   public void reported(@Nullable ReplicaReport holding) {
     boolean wasStalled = isStalled();
     report = holding;
+    troubles = holding == null || holding.troubles().isEmpty() ? List.of() : holding.troubles();
+    held.reported(holding == null ? List.of() : holding.ready());
     if (wasStalled || isStalled()) {
       long now = collection.now();
       stalledSince = wasStalled || now - lastStalledAt < SPELL_MS ? stalledSince : now;
@@ -157,13 +173,15 @@ public final class ReplicaState {
     }
   }
 
-  public void holdNothing() {
+  private void holdNothing() {
     expected = List.of();
     setActive(List.of());
     held = new HeldObjects();
+    held.reported(report == null ? List.of() : report.ready());
   }
 
   void forgetSession() {
+    told = new Told();
     reported(null);
     holdNothing();
     collection.wake();
@@ -188,10 +206,7 @@ public final class ReplicaState {
       return report != null;
     }
     HeldObjects.Slice slice = held.find(version, shards);
-    return slice != null
-        && slice.askedIn() <= node.applied()
-        && report != null
-        && report.ready().contains(slice.id());
+    return slice != null && slice.isReady() && slice.askedIn() <= node.applied();
   }
 
   /** Takes it on trust, for a while, that these copies are about to open a new current. */
@@ -246,7 +261,7 @@ public final class ReplicaState {
   }
 
   public List<ReplicaReport.Trouble> troubles() {
-    return report == null ? List.of() : report.troubles();
+    return troubles;
   }
 
   public boolean isTroubledBy(List<StoredObject> objects) {
