@@ -90,6 +90,28 @@ class PromotionTest {
   }
 
   @Test
+  void aCopyThatIsTakenAwayAndGivenBackIsNoLongerTrusted() {
+    holdUp(follower);
+    rig.write("shop", MB);
+    assertThat(leader.routes.get("shop").copies()).hasSize(2);
+
+    follower.pin("shop");
+    rig.report(follower);
+    rig.call(new Call.Drain(follower.id, true));
+    rig.call(new Call.SetCopies("shop", 1));
+    rig.pass(Timing.TICK_MS);
+    assertThat(leader.routes.get("shop").copies()).hasSize(1);
+    rig.call(new Call.Drain(follower.id, false));
+    rig.call(new Call.SetCopies("shop", 2));
+    rig.pass(Timing.TICK_MS);
+
+    assertThat(rig.state("shop").placement().following()).hasSize(2);
+    assertThat(leader.routes.get("shop").copies())
+        .extracting(Copy::node)
+        .containsExactly(leader.id);
+  }
+
+  @Test
   void nextIsNeitherForcedNorReplacedHoweverLongItLoads() {
     holdUp(leader);
     holdUp(follower);

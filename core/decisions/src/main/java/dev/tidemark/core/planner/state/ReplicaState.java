@@ -83,6 +83,8 @@ public final class ReplicaState {
       active = List.copyOf(copies);
       activeShards = Copy.shardsOf(active);
       activeAfter = collection.state().counters().version();
+      // One that comes back has closed its slices meanwhile (PromotionTest).
+      expected = expected.stream().filter(active::contains).toList();
     }
   }
 
