@@ -135,7 +135,7 @@ public final class CarriedRows {
       Row line = parser.storedLine(step.line());
       Edit edit = line.edit();
       var unconditional = new Edit(edit.patch(), edit.removed(), edit.revision(), List.of());
-      steps.add(new Step(number, step.mark(), line.with(unconditional)));
+      steps.add(step.as(number, line.with(unconditional).line()));
     }
     return steps.isEmpty() ? null : Step.pack(walk.shard(), walk.id(), steps);
   }

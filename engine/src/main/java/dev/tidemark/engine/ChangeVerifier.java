@@ -94,7 +94,8 @@ final class ChangeVerifier {
     require(
         lines.stream().allMatch(line -> line.id().equals(row.idText()))
             && wanted.mark().equals(row.mark())
-            && Arrays.equals(wanted.steps(), row.steps())
+            && (Arrays.equals(wanted.steps(), row.steps())
+                || Arrays.equals(Step.unbounded(wanted), row.steps()))
             && wanted.isDelete() == row.isDelete()
             && (!revised || Math.abs(rules.age() - epoch) < RowHistory.KEPT_EPOCHS / 4),
         "the edits of id %s are not those of a recent write",

@@ -39,7 +39,7 @@ public final class RepeatedSteps {
     byte[] head = headOf(id);
     byte[] line = Arrays.copyOf(head, head.length + tail.length);
     System.arraycopy(tail, 0, line, head.length, tail.length);
-    return Step.pack(0, id, List.of(new Step(step.seal(), step.mark(), true, line))).steps();
+    return Step.pack(0, id, List.of(step.as(step.seal(), line))).steps();
   }
 
   /** The line of a plain delete, without its closing brace. */

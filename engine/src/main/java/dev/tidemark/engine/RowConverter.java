@@ -93,6 +93,6 @@ final class RowConverter implements RowMerge.Sink {
                 edit.removed().stream().filter(names::contains).toList(),
                 edit.revision(),
                 edit.condition()));
-    return new Step(step.seal(), step.mark(), parser.storedLine(line.line()));
+    return step.as(step.seal(), parser.storedLine(line.line()).line());
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A write with a revision is ignored unless that is above the last one. A write without one
  *       leaves the last one as it is, and so does a delete.
- *   <li>A patch is ignored if there is no row, or if it would take the row past its limit. So is a
+ *   <li>A patch is ignored if there is no row, or if it is {@link Step#bounded} and would grow the row past its limit. So is a
  *       write whose condition the row fails.
  *   <li>The revision of a deleted row does not count against writes from over {@link #KEPT_EPOCHS}
  *       later. Both times are in the data, so no clock decides what a version holds.
@@ -157,7 +157,7 @@ final class RowHistory {
       return false;
     }
     if (write.step != null) {
-      if (!carryOut(parser.storedLine(write.step.line()))) {
+      if (!carryOut(parser.storedLine(write.step.line()), write.step.bounded())) {
         return false;
       }
     } else {
@@ -172,7 +172,7 @@ final class RowHistory {
   }
 
   /** Returns false if the line is ignored. */
-  private boolean carryOut(Row line) {
+  private boolean carryOut(Row line, boolean bounded) {
     Edit edit = line.edit();
     RowFields outcome = line.delete() ? null : line.values();
     if (edit.readsRow()) {
@@ -188,7 +188,7 @@ final class RowHistory {
         values.putAll(line.values());
         edit.removed().forEach(values::remove);
         Row patched = parser.row(line.id(), values);
-        if (patched.line().length > Limits.MAX_ROW_BYTES) {
+        if (bounded && growsPastLimit(before, patched)) {
           return false;
         }
         outcome = patched.values();
@@ -197,6 +197,13 @@ final class RowHistory {
     stored = null;
     made = outcome;
     return true;
+  }
+
+  /** A row that 0.3.0 let pass the limit can still be patched, if that makes it no longer. */
+  private boolean growsPastLimit(RowFields before, Row patched) {
+    int length = patched.line().length;
+    return length > Limits.MAX_ROW_BYTES
+        && length > parser.row(patched.id(), RowValues.byName(before)).line().length;
   }
 
   private static RowFields fieldsOf(Entry entry, RowParser parser) {

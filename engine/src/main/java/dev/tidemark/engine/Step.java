@@ -12,12 +12,31 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 /**
  * One write of an id that is kept as its line, because what it does is not known yet.
  *
+ * @param bounded whether it is a patch that may not grow its row past the limit. 0.3.0 had no such
+ *     rule, and the patches that it saved keep their meaning.
  * @param line as {@link Row#line}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Step(long seal, RowMark mark, boolean deletes, byte[] line) {
+record Step(long seal, RowMark mark, boolean deletes, boolean bounded, byte[] line) {
+  private static final int DELETES = 1;
+  private static final int BOUNDED = 2;
+
   Step(long seal, RowMark mark, Row row) {
-    this(seal, mark, row.delete(), row.line());
+    this(seal, mark, row.delete(), row.edit().patch(), row.line());
+  }
+
+  /** The same write under another number, or in other words. */
+  Step as(long newSeal, byte[] newLine) {
+    return new Step(newSeal, mark, deletes, bounded, newLine);
+  }
+
+  /** A row's steps as 0.3.0 packs them. */
+  static byte[] unbounded(SealedRow row) {
+    List<Step> steps =
+        unpack(row.steps(), row.seal()).stream()
+            .map(step -> new Step(step.seal, step.mark, step.deletes, false, step.line))
+            .toList();
+    return steps.isEmpty() ? row.steps() : pack(row.shard(), row.id(), steps).steps();
   }
 
   /** The row that holds {@code steps}, which are in order. */
@@ -28,7 +47,7 @@ record Step(long seal, RowMark mark, boolean deletes, byte[] line) {
       for (Step step : steps) {
         out.writeVLong(step.seal);
         out.writeVInt(step.mark.kind().code());
-        out.writeVInt(step.deletes ? 1 : 0);
+        out.writeVInt(step.deletes ? DELETES : step.bounded ? BOUNDED : 0);
         out.writeZLong(step.mark.revision());
         out.writeVLong(step.mark.epoch());
         out.writeVInt(step.line.length);
@@ -49,11 +68,11 @@ record Step(long seal, RowMark mark, boolean deletes, byte[] line) {
       for (var in = new ByteArrayDataInput(packed); !in.eof(); ) {
         long seal = in.readVLong();
         RowMark.Kind kind = RowMark.Kind.ofCode(in.readVInt());
-        boolean deletes = in.readVInt() == 1;
+        int flag = in.readVInt();
         var mark = new RowMark(kind, in.readZLong(), in.readVLong());
         var line = new byte[Objects.checkIndex(in.readVInt(), packed.length)];
         in.readBytes(line, 0, line.length);
-        steps.add(new Step(seal == SealedRow.UNNUMBERED ? rowSeal : seal, mark, deletes, line));
+        steps.add(new Step(seal == SealedRow.UNNUMBERED ? rowSeal : seal, mark, flag == DELETES, flag == BOUNDED, line));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,5 +1,11 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import java.util.Optional;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +105,31 @@ class DefinitionTest extends ShelfTest {
     assertThat(patched.hits().getFirst().row().bytes()).asString().isEqualTo("{\"brand\":\"ash\"}");
     shelf.compact(_ -> true, shelf.spec().allShards(), true);
     assertThat(shelf.search(shelf.slice(), request)).isEqualTo(patched);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPatchOf030KeepsItsMeaningPastTheLimit(boolean folded) throws IOException {
+    String half = "oak ".repeat(150_000);
+    shelf.seal(rows("{'id':'a','title':'%s','brand':'oak'}".formatted(half)));
+    SealedRow row =
+        SealRows.of(rows("{'id':'a','_patch':true,'notes':'elm %s'}".formatted(half)), shelf.rules)
+            .getFirst();
+    var old = new SealedRow(row.shard(), row.id(), row.seal(), null, row.mark(), Step.unbounded(row));
+    List<Content> saved = shelf.upload(List.of(shelf.builder().build(List.of(old), true)));
+    shelf.builder().verify(new Change.Seal(saved), _ -> Optional.empty(), shelf::read);
+    var seals = new ArrayList<>(shelf.add(saved, Segment.Origin.SEAL));
+    seals.addAll(shelf.seal(rows("{'id':'a','_patch':true,'brand':'ash'}")));
+    seals.addAll(shelf.seal(rows("{'id':'a','_patch':true,'brand':'walnut'}")));
+    if (folded) {
+      shelf.fold(seals);
+    }
+    SearchRequest request = SearchRequest.builder().text("elm").select(List.of("brand")).build();
+
+    List<Hit> patched = shelf.search(shelf.slice(), request).hits();
+    assertThat(patched.getFirst().row().bytes()).asString().isEqualTo("{\"brand\":\"ash\"}");
+    shelf.compact(_ -> true, shelf.spec().allShards(), true);
+    assertThat(shelf.search(shelf.slice(), request).hits()).isEqualTo(patched);
   }
 
   @Test
