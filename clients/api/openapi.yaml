@@ -2078,12 +2078,12 @@ components:
       examples: [{expect_saved: 41}]
     Published:
       type: object
-      description: The counts are left out for an opaque collection, and may be for a repeated call.
+      description: The counts are exact. They are left out for an opaque collection, and may be for a repeated call or if the nodes were far behind the writes.
       required: [change]
       properties:
         change: {$ref: '#/components/schemas/Count'}
-        rows_before: {type: integer, description: How many rows the collection served.}
-        rows: {type: integer, description: How many rows the draft served.}
+        rows_before: {type: integer, description: How many rows the collection had just before the publish.}
+        rows: {type: integer, description: How many it had just after.}
     RollbackRequest:
       type: object
       additionalProperties: false

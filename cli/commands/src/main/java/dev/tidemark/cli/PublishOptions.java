@@ -31,7 +31,7 @@ final class PublishOptions {
   /** Says what a publish did, and how to undo it. */
   static String describe(String what, String collection, PublishResponse published) {
     String counts =
-        published.rows() == null
+        published.rows() == null || published.rowsBefore() == null
             ? ""
             : String.format(
                 Locale.ROOT,

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A saved publish. The counts are null for an engine's own files, and may be when the call was a
- * repeat.
+ * A saved publish. The counts are exact. They are null for an engine's own files, and may be when
+ * the call was a repeat or the nodes were far behind the writes.
  *
- * @param rowsBefore how many rows the collection served
- * @param rows how many the draft served
+ * @param rowsBefore how many rows the collection had just before it
+ * @param rows how many it had just after
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record PublishResponse(long change, @Nullable Long rowsBefore, @Nullable Long rows) {}

@@ -1,5 +1,9 @@
 package dev.tidemark.e2e;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,6 +118,21 @@ class RebuildTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aPositionThatACopySavedWinsOverThoseThatItFollows(boolean discard) {
+    client.write(NAME, puts(1, "a"), SourcePosition.parse("both=1"));
+    admin.createDraft(NAME, "next", DraftRequest.CURRENT.following());
+    client.write(DRAFT, puts(2, "a"), SourcePosition.parse("both=2"));
+    client.write(NAME, puts(7, "b"), SourcePosition.parse("both=2"));
+    client.write(NAME, puts(7, "b"), SourcePosition.parse("both=6"));
+    client.write(NAME, puts(7, "c"), SourcePosition.parse("busy=6"));
+    admin.publish(NAME, "next", discard ? ANY_SHARE.discardingChanges() : ANY_SHARE);
+
+    assertThat(prices()).isEqualTo(Map.of("a", 2L, "b", 7L, "c", 7L));
+    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("both", 2L, "busy", 6L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void discardingKeepsTheRevisionsOfRowsDeletedBeforeTheDraft(boolean refusedFirst) {
     client.write(NAME, puts(1, "x", "y", "z").put("before", 1, price(1)));
     client.write(NAME, new Batch().delete("before", 10));
@@ -128,6 +147,35 @@ class RebuildTest {
     client.write(NAME, new Batch().put("before", 5, price(5)).put("since", 5, price(5)));
 
     assertThat(prices()).isEqualTo(Map.of("own", 2L, "since", 5L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theCountsAreThoseOfTheMomentOfThePublish(boolean copy) {
+    admin.createDraft(NAME, "next", copy ? DraftRequest.CURRENT.following() : DraftRequest.EMPTY);
+    client.write(DRAFT, puts(2, "own"));
+    var changes = new ConcurrentLinkedQueue<Long>();
+    var writing = new AtomicBoolean(true);
+    Runnable stream =
+        () -> {
+          while (writing.get()) {
+            changes.add(client.write(NAME, puts(1, UUID.randomUUID().toString())));
+          }
+        };
+    PublishResponse published;
+    try (var writers = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, 8).forEach(_ -> writers.execute(stream));
+      try {
+        Eventually.holds(() -> assertThat(changes).hasSizeGreaterThan(100));
+        published = admin.publishAndCount(NAME, "next", ANY_SHARE);
+      } finally {
+        writing.set(false);
+      }
+    }
+
+    long before = changes.stream().filter(change -> change < published.change()).count();
+    assertThat(published.rowsBefore()).isIn(before, null);
+    assertThat(published.rows()).isIn(before + 1, null);
   }
 
   @Test

@@ -267,7 +267,7 @@ public final class Catalog {
 
   private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
     var receipt = new Receipts.Receipt(saved.digest(), edit.save(saved.change(), saved.external()));
-    edit.advance(saved.sources());
+    edit.reach(saved.sources());
     saved.keys().forEach(key -> receipts.put(key, receipt));
     for (CatalogRecord.Write write : saved.writes()) {
       receipts.put(write.key(), new Receipts.Receipt(write.digest(), receipt.change()));

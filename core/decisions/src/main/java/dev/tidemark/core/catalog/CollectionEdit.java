@@ -228,6 +228,15 @@ final class CollectionEdit {
     sources = Sources.advance(sources, reached);
   }
 
+  /** Saves the positions that came with a change of its own. */
+  void reach(Map<String, Long> positions) {
+    advance(positions);
+    Trail trail = draft == null ? null : draft.trail();
+    if (trail != null && !positions.isEmpty()) {
+      draft = draft().with(trail.owning(positions.keySet()));
+    }
+  }
+
   void keep(Checkpoint checkpoint) {
     forget(checkpoint.name());
     checkpoints = Stream.concat(checkpoints.stream(), Stream.of(checkpoint)).toList();

@@ -88,13 +88,11 @@ public record Draft(
       return rows;
     }
     var positions = new TreeMap<>(discards ? trail.start().sources() : collection.sources());
-    rows.sources()
-        .forEach(
-            (source, position) -> {
-              if (!fromCurrent || !position.equals(trail.start().sources().get(source))) {
-                positions.put(source, position);
-              }
-            });
+    var kept = new TreeMap<>(rows.sources());
+    if (!discards) {
+      kept.keySet().retainAll(trail.ownSources());
+    }
+    positions.putAll(kept);
     return new SavedRows(
         rows.spec(), rows.through(), rows.pieces(), Collections.unmodifiableMap(positions));
   }

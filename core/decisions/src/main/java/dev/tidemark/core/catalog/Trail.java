@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param carried the entries through this number have become seals of the draft
  * @param overlay null unless they lie on top of the draft's own rows, and can be lifted off again
  * @param missed something else that the collection acknowledged, which cannot be carried over
+ * @param ownSources those of which the draft has saved a position. The collection's never move them.
  */
 public record Trail(
     SavedRows start,
@@ -27,7 +29,12 @@ public record Trail(
     List<Entry> entries,
     long carried,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Overlay overlay,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missed) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ownSources) {
+  public Trail {
+    ownSources = Objects.requireNonNullElse(ownSources, List.of());
+  }
+
   /**
    * A seal, or a folded run of seals under the number of its last.
    *
@@ -52,7 +59,7 @@ public record Trail(
   public record Overlay(SavedRows beneath, long carried, boolean tombstones) {}
 
   static Trail from(SavedRows start) {
-    return new Trail(start, start.spec(), List.of(), start.through(), null, null);
+    return new Trail(start, start.spec(), List.of(), start.through(), null, null, List.of());
   }
 
   /** Whether the collection has had no publish or rollback since the start. */
@@ -127,7 +134,7 @@ public record Trail(
   Trail with(Entry entry) {
     var longer = new ArrayList<>(entries);
     longer.add(entry);
-    return new Trail(start, source, List.copyOf(longer), carried, overlay, missed);
+    return new Trail(start, source, List.copyOf(longer), carried, overlay, missed, ownSources);
   }
 
   Trail folded(List<Entry> run, List<Segment> outputs) {
@@ -135,18 +142,23 @@ public record Trail(
     int at = shorter.indexOf(run.getFirst());
     shorter.subList(at, at + run.size()).clear();
     shorter.add(at, new Entry(run.getLast().through(), outputs, false));
-    return new Trail(start, source, List.copyOf(shorter), carried, overlay, missed);
+    return new Trail(start, source, List.copyOf(shorter), carried, overlay, missed, ownSources);
   }
 
   Trail carriedThrough(long seal, @Nullable Overlay over) {
-    return new Trail(start, source, entries, seal, over, missed);
+    return new Trail(start, source, entries, seal, over, missed, ownSources);
   }
 
   Trail withSource(CollectionSpec newer) {
-    return new Trail(start, newer, entries, carried, overlay, missed);
+    return new Trail(start, newer, entries, carried, overlay, missed, ownSources);
   }
 
   Trail missing(String what) {
-    return new Trail(start, source, entries, carried, overlay, what);
+    return new Trail(start, source, entries, carried, overlay, what, ownSources);
+  }
+
+  Trail owning(Set<String> sources) {
+    List<String> all = Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
+    return new Trail(start, source, entries, carried, overlay, missed, all);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import java.util.HashMap;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
@@ -51,7 +52,9 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
         trail.with(
             new Trail.Entry(seal.number(), edit.rename(seal.segments()), record.byFilter())));
     if (edit.draft().mirrors()) {
-      edit.advance(record.sources());
+      var followed = new HashMap<>(record.sources());
+      followed.keySet().removeAll(trail.ownSources());
+      edit.advance(followed);
       carryEntries(trail().notCarried(), null);
     }
   }
@@ -120,7 +123,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     Draft lifted = edit.draft().with(trail().carriedThrough(overlay.carried(), null));
     SavedRows own = overlay.beneath();
     edit.openEdition(
-        new SavedRows(before.newestSpec(), own.through(), own.pieces(), own.sources()), 0);
+        new SavedRows(before.newestSpec(), own.through(), own.pieces(), before.sources()), 0);
     edit.set(lifted);
   }
 

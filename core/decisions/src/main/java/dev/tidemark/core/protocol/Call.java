@@ -180,7 +180,7 @@ public sealed interface Call<R> {
     }
   }
 
-  /** A saved publish, with the rows that were served before it and that its draft served. */
+  /** A saved publish, with the exact rows before and after it, where those are known. */
   record Published(long change, @Nullable Long rowsBefore, @Nullable Long rows) {}
 
   record Rollback(String collection, String checkpoint) implements Switch, Call<Saved> {

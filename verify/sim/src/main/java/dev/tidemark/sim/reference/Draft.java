@@ -36,6 +36,12 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
       return action instanceof Action.Write || action instanceof Action.DeleteWhere;
     }
 
+    @Nullable String source() {
+      return action instanceof Action.Edit edit && edit.position() != null
+          ? edit.position().source()
+          : null;
+    }
+
     boolean isSwitch() {
       return action instanceof Action.Publish || action instanceof Action.Rollback;
     }
@@ -147,8 +153,8 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     var tables = new ArrayList<Table>();
     for (Table start : starts()) {
       Table own = Objects.requireNonNullElse(after(start, Entry::own), start);
-      tables.add(own.withSources(Maps.overlaid(origin.sources(), ownPositions())));
-      tables.add(tables.getLast().withTombstonesOf(origin));
+      tables.add(
+          own.withSources(Maps.overlaid(origin.sources(), ownPositions())).withTombstonesOf(origin));
     }
     return tables;
   }
@@ -175,8 +181,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     }
     Table placed = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
     if (made.copy()) {
-      // One that follows has saved the followed positions too, and may have done so last.
-      return made.follow() ? List.of(placed, table) : List.of(placed);
+      return List.of(placed);
     }
     // The rows that the collection "had deleted" may be those of either moment.
     return List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin));
@@ -213,6 +218,14 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return positions;
   }
 
+  /** Whether it had saved a position of that entry's source by then. */
+  private boolean hasOwnSourceOf(Entry entry) {
+    return entry.source() != null
+        && log.stream()
+            .takeWhile(each -> !each.equals(entry))
+            .anyMatch(each -> each.own && Objects.equals(each.source(), entry.source()));
+  }
+
   private @Nullable Table after(Table start, Predicate<Entry> taken) {
     Table table = start;
     for (Entry entry : log) {
@@ -224,7 +237,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   }
 
   private @Nullable Table after(Table table, Entry entry) {
-    boolean movesSource = entry.own || isCopyThatFollows();
+    boolean movesSource = entry.own || (isCopyThatFollows() && !hasOwnSourceOf(entry));
     return switch (entry.action) {
       case Action.Write write -> table.after(entry.lines).at(movesSource ? write.position() : null);
       case Action.DeleteWhere(Line.Condition filter, Action.Position position) ->

@@ -74,7 +74,7 @@ record PublishChecks(Call.Publish call, CollectionRuntime collection, Collection
   }
 
   /** Where no node has counted the rows, all that were written stand in for them. */
-  static long rows(CollectionRuntime runtime) {
+  private static long rows(CollectionRuntime runtime) {
     Long counted = Statuses.rows(runtime);
     return counted != null
         ? counted

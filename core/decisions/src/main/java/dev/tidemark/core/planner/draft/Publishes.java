@@ -1,5 +1,8 @@
 package dev.tidemark.core.planner.draft;
 
+import dev.tidemark.core.planner.status.Statuses;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
@@ -25,6 +28,9 @@ import java.util.function.Consumer;
  * converted as they come, and takes the first moment with none left. If the writes leave no such
  * gap, the next ones wait for one job. Writes that were built for the old edition are then refused,
  * and their worker builds them again.
+ *
+ * <p>The reply's counts are the nodes', and are exact only if they serve every saved write. A publish
+ * seeks such a moment in the same way, but goes on without the counts if the nodes are too far behind.
  */
 final class Publishes {
   /** How long a publish waits for a moment with nothing to convert, which delays no writer. */
@@ -84,15 +90,16 @@ final class Publishes {
     if (prepared && Drafts.isServed(draft)) {
       checks.checkRights();
       checks.checkShare();
-      if (oldest == null) {
+      long holdMs = Math.clamp(3 * conversions.lastJobMs(), MIN_HOLD_MS, MAX_HOLD_MS);
+      boolean heldInVain = waiting.holds && now >= waiting.deadline;
+      if (oldest == null && (heldInVain || !awaitsCounts(checks, holdMs))) {
         return true;
       }
-      long holdMs = Math.clamp(3 * conversions.lastJobMs(), MIN_HOLD_MS, MAX_HOLD_MS);
       waiting.holdAt = Math.min(waiting.holdAt, Math.min(now + GAP_MS, waiting.deadline));
       if (!waiting.holds
           && now >= waiting.holdAt
           && conversions.failure().isEmpty()
-          && draft.replicas().waitedMs(oldest) < holdMs) {
+          && (oldest == null || draft.replicas().waitedMs(oldest) < holdMs)) {
         waiting.holds = true;
         waiting.deadline = now + holdMs;
       }
@@ -116,12 +123,27 @@ final class Publishes {
         : PublishChecks.wouldLose("the collection's changes cannot be carried over: " + failure);
   }
 
+  private static boolean awaitsCounts(PublishChecks checks, long holdMs) {
+    List<CollectionRuntime> both = List.of(checks.collection(), checks.draft());
+    return !checks.draft().state().spec().opaque()
+        && !both.stream().allMatch(Publishes::servesAll)
+        && both.stream().allMatch(each -> each.replicas().lagMs() < holdMs);
+  }
+
+  private static boolean servesAll(CollectionRuntime runtime) {
+    return runtime.state().waiting().stream().noneMatch(Waiting.Seal.class::isInstance);
+  }
+
+  private static @Nullable Long count(CollectionRuntime runtime) {
+    return servesAll(runtime) ? Statuses.rows(runtime) : null;
+  }
+
   private long save(PublishChecks checks) {
     CollectionRuntime collection = checks.collection();
     CollectionRuntime draft = checks.draft();
     CollectionState state = draft.state();
-    long had = PublishChecks.rows(collection);
-    long has = PublishChecks.rows(draft);
+    Long had = count(collection);
+    Long has = count(draft);
     long change =
         checkpoints.open(
             collection,
