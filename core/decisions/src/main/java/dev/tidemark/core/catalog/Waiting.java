@@ -79,15 +79,6 @@ public sealed interface Waiting {
           .flatMap(piece -> piece.content().objects().stream())
           .toList();
     }
-
-    public boolean hasRows() {
-      return segments.stream()
-          .anyMatch(segment -> segment.content().deleteCount() < segment.content().rowCount());
-    }
-
-    public boolean hasDeletes() {
-      return segments.stream().anyMatch(segment -> segment.content().deleteCount() > 0);
-    }
   }
 
   /** {@code external} is true if a user's pipeline has made it, and otherwise absent. */

@@ -1,5 +1,9 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.output.OutputBuffer;
+import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.PlannerState;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,25 +94,18 @@ class PromotionTest {
   }
 
   @Test
-  void aCopyThatIsTakenAwayAndGivenBackIsNoLongerTrusted() {
-    holdUp(follower);
-    rig.write("shop", MB);
-    assertThat(leader.routes.get("shop").copies()).hasSize(2);
+  void aCopyThatIsEvictedAndComesBackIsNoLongerTrusted() {
+    var state =
+        new PlannerState(rig.log, PlannerSettings.DEFAULTS, new OutputBuffer(rig, rig.log), rig);
+    ReplicaState replica = new ReplicaSet(state, "shop").on(state.node(follower.id));
+    var copy = new Copy(follower.id, ShardSet.all(4));
+    replica.setActive(List.of(copy));
+    replica.expect(List.of(copy), Long.MAX_VALUE);
+    assertThat(replica.isRoutable(copy)).isTrue();
 
-    follower.pin("shop");
-    rig.report(follower);
-    rig.call(new Call.Drain(follower.id, true));
-    rig.call(new Call.SetCopies("shop", 1));
-    rig.pass(Timing.TICK_MS);
-    assertThat(leader.routes.get("shop").copies()).hasSize(1);
-    rig.call(new Call.Drain(follower.id, false));
-    rig.call(new Call.SetCopies("shop", 2));
-    rig.pass(Timing.TICK_MS);
-
-    assertThat(rig.state("shop").placement().following()).hasSize(2);
-    assertThat(leader.routes.get("shop").copies())
-        .extracting(Copy::node)
-        .containsExactly(leader.id);
+    replica.setActive(List.of());
+    replica.setActive(List.of(copy));
+    assertThat(replica.isRoutable(copy)).isFalse();
   }
 
   @Test
