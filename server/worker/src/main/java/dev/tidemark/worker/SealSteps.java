@@ -46,7 +46,7 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
               seal.lines().digest(),
               seal.token(),
               seal.lines().source(),
-              seal.lines().matchedThrough()),
+              seal.lines().matched()),
           caller,
           laps,
           early);

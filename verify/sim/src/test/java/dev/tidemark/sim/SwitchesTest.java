@@ -101,8 +101,20 @@ class SwitchesTest {
     assertThat(sim.call(new Call.Admit(SHOP, matchedThrough(published), 0)).saved()).isNull();
   }
 
-  private static Call.Write matchedThrough(long change) {
-    return new Call.Write("delete", 0, null, null, change);
+  @Test
+  void aDeleteByFilterIsSavedOnlyInTheCollectionThatItSearched() {
+    Call.Write old = matchedThrough(sim.state(SHOP).counters().seal());
+    sim.call(new Call.Drop(SHOP));
+    sim.call(new Call.Create(Client.spec(SHOP, 4, 2), 0));
+
+    assertThat(steering.refusalOf(new Call.Admit(SHOP, old, 0)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+    assertThat(sim.call(new Call.Admit(SHOP, matchedThrough(0), 0)).saved()).isNull();
+  }
+
+  private Call.Write matchedThrough(long change) {
+    var matched = new Call.Matched(sim.state(SHOP).spec().id(), change);
+    return new Call.Write("delete", 0, null, null, matched);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
@@ -75,12 +76,15 @@ record Submissions(PlannerState planner, Trails trails) {
         CallRules.createdAt(planner.catalog(), runtime.name()));
   }
 
-  /** The ids that a filter matched in one edition say nothing of what it matches in the next. */
+  /** The ids that a filter matched in one edition say nothing of what it matches in the next, or in a later collection of that name. */
   private static void requireMatchedInEdition(CollectionState state, Call.Write write) {
-    if (write.byFilter() && write.matchedThrough() < state.newestSpec().edition()) {
+    Call.Matched matched = write.matched();
+    CollectionSpec spec = state.newestSpec();
+    if (matched != null
+        && (matched.collectionId() != spec.id() || matched.through() < spec.edition())) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
-          "the collection was published or rolled back while the matches were sought; nothing was deleted, so send the call again");
+          "the collection was published, rolled back or created again while the matches were sought; nothing was deleted, so send the call again");
     }
   }
 

@@ -287,19 +287,17 @@ public sealed interface Call<R> {
    * @param key makes a repeat the same change
    * @param digest of what the caller sent. The same key with another digest is a conflict.
    * @param token null for a job, which is planned for one collection id and runs in one process
-   * @param matchedThrough for a delete by filter, the change up to which its matches were sought
+   * @param matched null unless it is a delete by filter
    */
   record Write(
       String key,
       long digest,
       @Nullable WriteToken token,
       @Nullable SourcePosition source,
-      long matchedThrough) {
-    public static final long NO_FILTER = -1;
-
+      @Nullable Matched matched) {
     public Write(
         String key, long digest, @Nullable WriteToken token, @Nullable SourcePosition source) {
-      this(key, digest, token, source, NO_FILTER);
+      this(key, digest, token, source, null);
     }
 
     public Write(String key, long digest, @Nullable WriteToken token) {
@@ -307,9 +305,12 @@ public sealed interface Call<R> {
     }
 
     public boolean byFilter() {
-      return matchedThrough != NO_FILTER;
+      return matched != null;
     }
   }
+
+  /** Where a delete by filter sought its matches: in which collection, and up to which change. */
+  record Matched(long collectionId, long through) {}
 
   /**
    * Asks what would become of a write, before its rows are built. It is refused as the write would

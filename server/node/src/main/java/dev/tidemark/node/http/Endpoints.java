@@ -187,7 +187,7 @@ final class Endpoints {
                 request.body(),
                 null,
                 request.source(),
-                Call.Write.NO_FILTER,
+                null,
                 request.ageMicros(),
                 request.origin().ahead()),
             request.writeArrival()));

@@ -1,5 +1,6 @@
 package dev.tidemark.node.http;
 
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Hit;
@@ -50,10 +51,10 @@ final class FilteredDeletes {
         () -> {
           var lines = new ByteArrayOutputStream();
           try {
-            long saved;
+            CollectionStatus status;
             try {
-              saved = service.call(new Call.Status(request.collection())).join().saved();
-              findLines(request.collection(), saved, delete, lines);
+              status = service.call(new Call.Status(request.collection())).join();
+              findLines(request.collection(), status.saved(), delete, lines);
             } catch (CompletionException | TidemarkException e) {
               var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source);
               return refuse(request.collection(), any, arrival, Failures.refusal(e));
@@ -63,7 +64,7 @@ final class FilteredDeletes {
                     lines.toByteArray(),
                     Json.write(delete),
                     source,
-                    saved,
+                    new Call.Matched(status.id(), status.saved()),
                     request.ageMicros(),
                     null);
             return service.write(request.collection(), write, arrival).join();

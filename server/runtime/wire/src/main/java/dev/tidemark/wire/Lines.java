@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param request what the client sent, if a node worked the lines out from that. Another attempt
  *     may then have other lines, and is still the same write.
- * @param matchedThrough see {@link Call.Write}
+ * @param matched null unless it is a delete by filter
  * @param receiveMicros how long the node that it came to took to have them, for the trace
  * @param ahead where the body has been sent already, if anywhere
  */
@@ -20,14 +20,14 @@ public record Lines(
     byte[] body,
     byte @Nullable [] request,
     @Nullable SourcePosition source,
-    long matchedThrough,
+    Call.@Nullable Matched matched,
     long receiveMicros,
     @Nullable Ahead ahead) {
   /** Names the {@link WorkerProtocol.Part parts} that a worker has been sent of one body. */
   public record Ahead(String worker, long body) {}
 
   public Lines(byte[] body, byte @Nullable [] request, @Nullable SourcePosition source) {
-    this(body, request, source, Call.Write.NO_FILTER, 0, null);
+    this(body, request, source, null, 0, null);
   }
 
   /** Lines as the client sent them. */
@@ -36,7 +36,7 @@ public record Lines(
   }
 
   public Lines withBody(byte[] other) {
-    return new Lines(other, request, source, matchedThrough, receiveMicros, ahead);
+    return new Lines(other, request, source, matched, receiveMicros, ahead);
   }
 
   /** What all attempts with one key must have in common. */
