@@ -1620,6 +1620,13 @@ components:
         row_count: {description: Deletes included., type: integer}
         delete_count: {type: integer}
         edit_count: {description: Patches and writes with a revision or a condition., type: integer}
+        large_rows:
+          description: Its rows of 8 KiB or more, by the power of two that their size has reached. A patch is given room by them.
+          type: array
+          items:
+            type: object
+            required: [band, rows, bytes]
+            properties: {band: {type: integer}, rows: {type: integer}, bytes: {type: integer}}
         rows: {$ref: '#/components/schemas/StoredObject'}
         indexes: {type: array, items: {$ref: '#/components/schemas/Index'}}
 

@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.nio.ByteBuffer;
@@ -15,12 +16,14 @@ public record BuiltSegment(
     int rowCount,
     int deleteCount,
     int editCount,
+    List<LargeRows> largeRows,
     byte[] rows,
     List<BuiltIndex> indexes) {
 
   /** Its content, given where its objects are. */
   public Content with(StoredObject storedRows, List<Index> storedIndexes) {
-    return new Content(shards, rowCount, deleteCount, storedRows, storedIndexes, editCount);
+    return new Content(
+        shards, rowCount, deleteCount, storedRows, storedIndexes, editCount, largeRows, null);
   }
 
   /** Its content, given that its objects lie end to end from {@code offset} of {@code file}. */

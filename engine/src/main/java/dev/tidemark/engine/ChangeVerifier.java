@@ -183,6 +183,10 @@ final class ChangeVerifier {
         "%s has %s, which is not what the change says",
         object.id(),
         counts);
+    require(
+        content.largeRows().stream().allMatch(large -> large.isPossibleIn(content)),
+        "%s cannot have the large rows that the change says",
+        object.id());
     return rows;
   }
 

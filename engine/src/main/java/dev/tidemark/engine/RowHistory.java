@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A write with a revision is ignored unless that is above the last one. A write without one
  *       leaves the last one as it is, and so does a delete.
- *   <li>A patch is ignored if there is no row, or if it is {@link Step#bounded} and would grow the row past its limit. So is a
- *       write whose condition the row fails.
+ *   <li>A patch is ignored if there is no row, or if it is {@link Step#bounded} and would grow the
+ *       row past its limit. So is a write whose condition the row fails.
  *   <li>The revision of a deleted row does not count against writes from over {@link #KEPT_EPOCHS}
  *       later. Both times are in the data, so no clock decides what a version holds.
  * </ul>

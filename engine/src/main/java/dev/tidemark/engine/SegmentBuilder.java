@@ -10,6 +10,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -257,8 +259,19 @@ public final class SegmentBuilder {
         rows.size(),
         counts.deletes(),
         counts.edits(),
+        largeRows(rows, object.length + indexes.stream().mapToLong(it -> it.bytes().length).sum()),
         object,
         List.copyOf(indexes));
+  }
+
+  /** A row's share of its segment may be less than it takes alone, where it shares no value. */
+  private static List<LargeRows> largeRows(List<SealedRow> rows, long length) {
+    long[] raw = rows.stream().mapToLong(SegmentBuilder::rawBytes).toArray();
+    double scale = (double) length / Arrays.stream(raw).sum();
+    return LargeRows.sum(
+        Arrays.stream(raw)
+            .filter(bytes -> bytes >= LargeRows.LEAST_BYTES)
+            .mapToObj(bytes -> LargeRows.one(Math.max(bytes, (long) (scale * bytes)))));
   }
 
   private Function<IndexLabel, byte[]> beginIndex(

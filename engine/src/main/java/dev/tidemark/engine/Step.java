@@ -72,7 +72,13 @@ record Step(long seal, RowMark mark, boolean deletes, boolean bounded, byte[] li
         var mark = new RowMark(kind, in.readZLong(), in.readVLong());
         var line = new byte[Objects.checkIndex(in.readVInt(), packed.length)];
         in.readBytes(line, 0, line.length);
-        steps.add(new Step(seal == SealedRow.UNNUMBERED ? rowSeal : seal, mark, flag == DELETES, flag == BOUNDED, line));
+        steps.add(
+            new Step(
+                seal == SealedRow.UNNUMBERED ? rowSeal : seal,
+                mark,
+                flag == DELETES,
+                flag == BOUNDED,
+                line));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,11 +1,5 @@
 package dev.tidemark.engine;
 
-import dev.tidemark.model.Segment;
-import dev.tidemark.model.Change;
-import dev.tidemark.model.Content;
-import java.util.Optional;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,20 +8,26 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An answer follows from the segments and their definition, and not from how a node came to them.
@@ -115,7 +115,8 @@ class DefinitionTest extends ShelfTest {
     SealedRow row =
         SealRows.of(rows("{'id':'a','_patch':true,'notes':'elm %s'}".formatted(half)), shelf.rules)
             .getFirst();
-    var old = new SealedRow(row.shard(), row.id(), row.seal(), null, row.mark(), Step.unbounded(row));
+    var old =
+        new SealedRow(row.shard(), row.id(), row.seal(), null, row.mark(), Step.unbounded(row));
     List<Content> saved = shelf.upload(List.of(shelf.builder().build(List.of(old), true)));
     shelf.builder().verify(new Change.Seal(saved), _ -> Optional.empty(), shelf::read);
     var seals = new ArrayList<>(shelf.add(saved, Segment.Origin.SEAL));

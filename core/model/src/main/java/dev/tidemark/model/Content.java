@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount all its rows, deletes and edits included
  * @param editCount the rows whose outcome depends on earlier rows, such as patches and writes with
  *     a revision. A compaction that has the context of its inputs settles them.
+ * @param largeRows a builder may leave them out, as 0.3.0 did
  * @param summarizes null unless it {@link #isSummary}
  */
 public record Content(
@@ -23,6 +24,7 @@ public record Content(
     StoredObject rows,
     List<Index> indexes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int editCount,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LargeRows> largeRows,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes) {
   /**
    * What a summary was made from, by which the planner tells when it is out of date.
@@ -33,6 +35,7 @@ public record Content(
 
   public Content {
     indexes = indexes == null ? List.of() : List.copyOf(indexes); // A pipeline may leave it out.
+    largeRows = largeRows == null ? List.of() : List.copyOf(largeRows);
   }
 
   public Content(
@@ -42,11 +45,11 @@ public record Content(
       StoredObject rows,
       List<Index> indexes,
       int editCount) {
-    this(shards, rowCount, deleteCount, rows, indexes, editCount, null);
+    this(shards, rowCount, deleteCount, rows, indexes, editCount, List.of(), null);
   }
 
   public static Content summary(CollectionSpec spec, StoredObject object, Basis basis) {
-    return new Content(spec.allShards(), 0, 0, object, List.of(), 0, basis);
+    return new Content(spec.allShards(), 0, 0, object, List.of(), 0, List.of(), basis);
   }
 
   /** One without edits. */
@@ -113,6 +116,6 @@ public record Content(
     if (!swapped.contains(index)) {
       swapped.add(index);
     }
-    return new Content(shards, rowCount, deleteCount, rows, swapped, editCount);
+    return new Content(shards, rowCount, deleteCount, rows, swapped, editCount, largeRows, null);
   }
 }

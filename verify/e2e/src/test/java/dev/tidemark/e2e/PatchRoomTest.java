@@ -12,6 +12,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,50 @@ class PatchRoomTest {
               .timeoutMs(Limits.MAX_TIMEOUT_MS)
               .build();
       assertThat(client.search("shop", patched).total()).isEqualTo(ROWS);
+      Eventually.settled(client, "shop");
+    }
+  }
+
+  @Test
+  void aFewHugeRowsAmongManyTinyOnesCountByTheirOwnSize() {
+    int huge = 40;
+    try (LocalCluster cluster = Clusters.named("patch-huge").nodes(1).memory(32 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      List<Field> fields =
+          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+      client.admin().create("shop", CreateRequest.of(4, 1, fields));
+      var random = new Random(1);
+      for (int id = 0; id < huge; id++) {
+        var details = new ArrayList<String>();
+        for (int value = 0; value < 125; value++) {
+          var bytes = new byte[1_800];
+          random.nextBytes(bytes);
+          details.add(HexFormat.of().formatHex(bytes));
+        }
+        var batch = new Batch().put("p" + id, Map.of("details", details));
+        for (int tiny = 0; tiny < 500; tiny++) {
+          batch.put("t" + id + "-" + tiny, Map.of("stock", 0));
+        }
+        client.write("shop", batch);
+      }
+      Eventually.settled(client, "shop");
+
+      String all = new String(patches(0, huge, 1).toJsonLines(), UTF_8);
+      assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
+          .contains("no_room");
+
+      long change = 0;
+      for (int from = 0; from < huge; from += 5) {
+        change = client.write("shop", patches(from, from + 5, 2));
+      }
+      SearchRequest patched =
+          SearchRequest.builder()
+              .filter(List.of(Filter.eq("stock", 2)))
+              .limit(0)
+              .minChange(change)
+              .timeoutMs(Limits.MAX_TIMEOUT_MS)
+              .build();
+      assertThat(client.search("shop", patched).total()).isEqualTo(huge);
       Eventually.settled(client, "shop");
     }
   }

@@ -1,9 +1,7 @@
 package dev.tidemark.sim;
 
-import dev.tidemark.model.status.State;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.model.ErrorCode;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
@@ -12,6 +10,8 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.status.State;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.tidemark.core.catalog;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param carried the entries through this number have become seals of the draft
  * @param overlay null unless they lie on top of the draft's own rows, and can be lifted off again
  * @param missed something else that the collection acknowledged, which cannot be carried over
- * @param ownSources those of which the draft has saved a position. The collection's never move them.
+ * @param ownSources those of which the draft has saved a position. The collection's never move
+ *     them.
  */
 public record Trail(
     SavedRows start,
@@ -158,7 +159,8 @@ public record Trail(
   }
 
   Trail owning(Set<String> sources) {
-    List<String> all = Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
+    List<String> all =
+        Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
     return new Trail(start, source, entries, carried, overlay, missed, all);
   }
 }

@@ -1,11 +1,11 @@
 package dev.tidemark.core.catalog;
 
-import java.util.HashMap;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

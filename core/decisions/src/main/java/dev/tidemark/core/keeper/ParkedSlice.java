@@ -73,6 +73,7 @@ public final class ParkedSlice {
             had.rows().withLogged(null),
             indexes,
             had.editCount(),
+            had.largeRows(),
             had.summarizes());
     return new Piece(
         new Segment(segment.id(), segment.change(), segment.origin(), content), piece.shards());

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
@@ -12,6 +11,7 @@ import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -76,7 +76,10 @@ record Submissions(PlannerState planner, Trails trails) {
         CallRules.createdAt(planner.catalog(), runtime.name()));
   }
 
-  /** The ids that a filter matched in one edition say nothing of what it matches in the next, or in a later collection of that name. */
+  /**
+   * The ids that a filter matched in one edition say nothing of what it matches in the next, or in
+   * a later collection of that name.
+   */
   private static void requireMatchedInEdition(CollectionState state, Call.Write write) {
     Call.Matched matched = write.matched();
     CollectionSpec spec = state.newestSpec();

@@ -1,13 +1,14 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.core.output.OutputBuffer;
-import dev.tidemark.core.planner.state.ReplicaState;
-import dev.tidemark.core.planner.state.ReplicaSet;
-import dev.tidemark.core.planner.state.PlannerState;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Step;
+import dev.tidemark.core.output.OutputBuffer;
+import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;

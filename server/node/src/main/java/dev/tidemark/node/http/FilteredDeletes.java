@@ -1,6 +1,5 @@
 package dev.tidemark.node.http;
 
-import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Hit;
@@ -14,6 +13,7 @@ import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.search.ClientSearch;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;

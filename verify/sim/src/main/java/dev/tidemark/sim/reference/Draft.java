@@ -154,7 +154,8 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     for (Table start : starts()) {
       Table own = Objects.requireNonNullElse(after(start, Entry::own), start);
       tables.add(
-          own.withSources(Maps.overlaid(origin.sources(), ownPositions())).withTombstonesOf(origin));
+          own.withSources(Maps.overlaid(origin.sources(), ownPositions()))
+              .withTombstonesOf(origin));
     }
     return tables;
   }

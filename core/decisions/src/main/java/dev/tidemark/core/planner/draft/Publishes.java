@@ -1,8 +1,5 @@
 package dev.tidemark.core.planner.draft;
 
-import dev.tidemark.core.planner.status.Statuses;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
@@ -11,14 +8,17 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Conversions;
 import dev.tidemark.core.planner.compaction.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes drafts. A publish is saved once every shard serves the draft, and that has taken in all
@@ -29,8 +29,9 @@ import java.util.function.Consumer;
  * gap, the next ones wait for one job. Writes that were built for the old edition are then refused,
  * and their worker builds them again.
  *
- * <p>The reply's counts are the nodes', and are exact only if they serve every saved write. A publish
- * seeks such a moment in the same way, but goes on without the counts if the nodes are too far behind.
+ * <p>The reply's counts are the nodes', and are exact only if they serve every saved write. A
+ * publish seeks such a moment in the same way, but goes on without the counts if the nodes are too
+ * far behind.
  */
 final class Publishes {
   /** How long a publish waits for a moment with nothing to convert, which delays no writer. */

@@ -8,10 +8,12 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.Version;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +26,15 @@ public final class Footprint {
    *
    * @param wholeRows the rows of the segments that have no edits
    * @param wholeBytes the length of those segments
+   * @param largeRows those of all the segments
    */
-  record Weight(long charge, long largestSegment, long wholeRows, long wholeBytes) {
-    static final Weight NONE = new Weight(0, 0, 0, 0);
+  record Weight(
+      long charge,
+      long largestSegment,
+      long wholeRows,
+      long wholeBytes,
+      List<LargeRows> largeRows) {
+    static final Weight NONE = new Weight(0, 0, 0, 0, List.of());
   }
 
   /**
@@ -147,7 +155,11 @@ public final class Footprint {
                   old.charge() + more.charge() - less.charge(),
                   largest,
                   old.wholeRows() + more.wholeRows() - less.wholeRows(),
-                  old.wholeBytes() + more.wholeBytes() - less.wholeBytes());
+                  old.wholeBytes() + more.wholeBytes() - less.wholeBytes(),
+                  LargeRows.sum(
+                      Stream.concat(
+                          Stream.concat(old.largeRows().stream(), more.largeRows().stream()),
+                          less.largeRows().stream().map(LargeRows::negated))));
         });
   }
 
@@ -156,18 +168,20 @@ public final class Footprint {
     long largest = 0;
     long rows = 0;
     long bytes = 0;
+    var large = new ArrayList<LargeRows>(0);
     for (Piece piece : pieces) {
       if (piece.shards().intersects(shards)) {
         Content content = piece.content();
         int whole = content.editCount() == 0 ? content.rowCount() - content.deleteCount() : 0;
         rows += whole;
         bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
+        large.addAll(content.largeRows());
         long its = content.charge();
         charge += its;
         largest = Math.max(largest, its);
       }
     }
-    return new Weight(charge, largest, rows, bytes);
+    return new Weight(charge, largest, rows, bytes, LargeRows.sum(large.stream()));
   }
 
   public static long charge(Version version, ShardSet shards) {
@@ -221,15 +235,18 @@ public final class Footprint {
   }
 
   /**
-   * About what a copy's node will build from a seal's patches: a row of the usual size for each.
-   * Its reports correct that.
+   * About what a copy's node will build from a seal's patches: a row for each, with what the patch
+   * adds. Its reports correct that.
    */
   long patchEstimate(List<Content> contents, ShardSet placed) {
     double patches = 0;
+    long added = 0;
     for (Content content : contents) {
-      patches += patchesIn(content, placed);
+      double its = patchesIn(content, placed);
+      patches += its;
+      added += its == 0 ? 0 : content.largeRows().stream().mapToLong(LargeRows::bytes).sum();
     }
-    return patchedRows(patches, placed);
+    return patchedRows(patches, placed) + added;
   }
 
   /**
@@ -237,15 +254,17 @@ public final class Footprint {
    * given the same room ({@code PatchRoomTest}).
    */
   long patchEstimate(ShardSet placed) {
-    double patches = 0;
+    var contents = new ArrayList<Content>(0);
     for (Waiting change : collection.state().waiting()) {
       if (change instanceof Waiting.Seal seal && seal.transfer() == null) {
         for (Segment segment : seal.segments()) {
-          patches += patchesIn(segment.content(), placed);
+          if (segment.content().editCount() > 0) {
+            contents.add(segment.content());
+          }
         }
       }
     }
-    return patchedRows(patches, placed);
+    return patchEstimate(contents, placed);
   }
 
   private double patchesIn(Content content, ShardSet placed) {
@@ -260,9 +279,21 @@ public final class Footprint {
         / content.shards().size();
   }
 
+  /**
+   * The catalog knows no ids, so patches are taken to meet the largest rows. By the average, a
+   * patch of a few huge rows among tiny ones was saved and could never load ({@code
+   * PatchRoomTest}).
+   */
   private long patchedRows(double count, ShardSet placed) {
     Weight weight = count == 0 ? Weight.NONE : ofNewest(placed);
-    return (long) (count * weight.wholeBytes() / Math.max(1, weight.wholeRows()));
+    double left = count;
+    double bytes = 0;
+    for (LargeRows band : weight.largeRows()) {
+      double met = Math.min(left, (double) band.rows());
+      bytes += met * band.bytes() / band.rows();
+      left -= met;
+    }
+    return (long) (bytes + left * weight.wholeBytes() / Math.max(1, weight.wholeRows()));
   }
 
   long largestInput(Waiting change) {
