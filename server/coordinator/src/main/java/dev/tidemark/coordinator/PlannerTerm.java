@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -84,7 +83,7 @@ final class PlannerTerm {
   /** Has the courier ask the log, and the planner woken once the outcome can be read. */
   private CompletableFuture<Boolean> begin(Supplier<CompletableFuture<Boolean>> request) {
     CompletableFuture<Boolean> outcome =
-        CompletableFuture.supplyAsync(request, courier).thenCompose(Function.identity());
+        CompletableFuture.completedFuture(request).thenComposeAsync(Supplier::get, courier);
     var _ = outcome.whenComplete((_, _) -> wake.run());
     return outcome;
   }
