@@ -179,3 +179,48 @@ machine. Forcing expires every write token. The election outlasted the write's f
 second got `expired_token`, and the client said that the outcome was unknown, as the manual promises.
 The test now allows that one error once, after which the same row must be saved and every row found.
 It is **looser** by that error alone.
+
+Another model read this (e0a892fc), and accepts it: only that message is let through, and a lost or
+doubled row still fails the count.
+
+## Before 0.4.0
+
+A model that wrote none of them read every change from aac657e6 on to an existing fault test, check,
+guard, drill, workload, mutant, seed or Spin model. Verdicts come from reading unless a run is named.
+
+### Looser than the design needs, and mended
+
+| change | verdict |
+| --- | --- |
+| A burst of deletes on a full node, and a write after a node is added, are offered again (bdffd1b4). | The retry is [by design](one-memory-rule.md). But they had a minute and 10 s to get in, and need 0.5 s and 1.0 s. Both now have 2 s (6e1945dd). |
+| `MemoryTest` no longer clears a blocked seal by deleting its rows (bdffd1b4). | The earlier form fails, by design: such a delete has no room. A delete that was saved in time still clears the seal, and has a test again (6e1945dd). |
+| `InboxTest` and `PlannerLoopTest` fill one collection's half of a line. | The limit for all collections together had lost its test, and has one again (6e1945dd). |
+
+### Looser by design
+
+| change | verdict |
+| --- | --- |
+| `MemoryTest` blocks a seal by shrinking its node, and no longer writes to a neighbour (bdffd1b4). | The earlier form fails: **a node that owes room to a saved seal refuses every collection's writes.** Their searches are still checked. |
+| `AllocatorTest`: a seal that fits nowhere is refused, where it was saved and blocked. | It still must cost no copy. A saved seal can now lack room only after budgets shrink. In a trial of that, parts of second copies gave way, as the manual says. |
+| Set-ups offer their first rows again after `no_room`, and so does `aFullNodeShedsShardsToTakeASeal`. | The 30 s of that test now include the retries. Random runs used to go on without rows that were refused, so they are fuller. |
+| The mutant that keeps hot copies has a scripted trial (bdffd1b4). | It must still fail. But it **passes the earlier trial**, so the random runs with heat do not test eviction. |
+| `barrier.pml` wants one copy of each shard to hold a route's view, not all. | Followers are [routed to on trust](leaders-that-matter.md). It now also asserts that no copy drops a view that a route names. |
+| The barrier check excuses a slice that is loading again, for later routes (5f41b24b), and a simulated search asks the leader for entries. | Both are as on a real node. Seeds 0 to 2,999 pass without either. |
+| An id may stand twice in one segment of a seal, as different writes. | A carried row keeps its steps: 44 of 100 seeds with patches failed the earlier form, all for that. A write that is stored twice is still caught. |
+| A draft's current need not have been opened, and a rollback's stage has no rows to check. | The collection's own promotion is checked as before. |
+| Cursors: `BarrierTest` lost the ending of pins, and `ReclamationTest` and `StalledReaderTest` want the version on the disk. | Stricter about memory, and no reader may lose a pin, where a tenth could. The dead reader's test passes without its new second of waiting. `NodeProcessTest` wants 410 after a restart, no longer after the last page. |
+| `SealerTest` builds a write again after a conflict. `SummaryTest` wants no summary for new synonyms. `BackupTest` publishes with `discard_changes`. | Each follows a changed rule. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| `History` carries no writes for a publish that discards them (14c2fe04). | Stricter. It believes the record, but a publish that keeps changes must still owe none, and one that discards must now have kept none. Whether deleted rows' revisions are carried is left to `RebuildTest` and the model of every call. |
+| `History` and chaos's `EditionCheck` owe every draft the collection's writes. | Stricter: only following drafts were owed them. |
+| The history and barrier checks stop at a restore. | Only the new model runs restore. |
+| `swap` caps segments at 64 KB, in place of the removed `--span-bytes=0` (7714e8cd). | The guard of 5,000 segments is unchanged, so a run with fewer fails. Segments may be smaller than before, so its times are not comparable. |
+| `tidewell` warms up for 150 s, not 60. Resident memory counts ZGC's heap. | Its figures are warm ones now. The drills keep their 60 s. |
+| Random runs no longer draw two removed settings. | **Every seed names another run**, so seeds that were kept for a rule no longer guard it. |
+| `ZonesTest` slows the store while zones are learnt. | Stricter: searches now meet the moves. The earlier form passes too. |
+| `PromotionTest` allows no wait for a lagging copy. Late calls are fenced. `OtherCellsTest` sends nothing for a caller who has hung up. | Stricter. |
+| The other mutants, `LedgerTest`, `WriteLaneTest` and `SealTest` follow the code. `PlannerBenchmark` became `bench planner`. | Each mutant must fail for the same reason. The test of shared listings moved to `ListingsTest`. |
