@@ -1,5 +1,9 @@
 package dev.tidemark.bench.run;
 
+import java.util.stream.IntStream;
+import dev.tidemark.bench.workload.Workload;
+import dev.tidemark.bench.workload.Sizing;
+import dev.tidemark.bench.report.ClusterSample;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.bench.check.WriteRecord.Snapshot;
 import dev.tidemark.bench.report.Resources;
@@ -31,6 +35,8 @@ public final class Preparation {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration PROGRESS = Duration.ofSeconds(10);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
+  private static final int IDLE_A_NODE = 4;
+  private static final int IDLE_SAMPLE_ROWS = 10_000;
 
   private final Testbed testbed;
   private final Plan plan;
@@ -64,10 +70,7 @@ public final class Preparation {
       rows.put(missing.get(i), Snapshot.loaded(seals.get(i)));
     }
     long start = System.nanoTime();
-    Optional<String> unsettled = settle(testbed.admin(), datasets, SETTLE_LIMIT);
-    if (unsettled.isPresent()) {
-      throw new TidemarkException(ErrorCode.TIMEOUT, "after loading, " + unsettled.get());
-    }
+    requireSettled(datasets);
     Parallel.forEach(datasets, CALLS_AT_ONCE, this::awaitAnswer);
     double cpu =
         watch.sample(testbed.pids()).entrySet().stream()
@@ -79,6 +82,7 @@ public final class Preparation {
           "rows loaded and compacted per CPU-second",
           missing.stream().mapToLong(Dataset::rows).sum() / cpu);
     }
+    topUp();
     progress.accept("settled after %.0f s".formatted(Clock.secondsSince(start)));
     return Parallel.map(
         datasets,
@@ -88,6 +92,38 @@ public final class Preparation {
                 dataset,
                 Objects.requireNonNull(rows.get(dataset)),
                 testbed.admin().status(dataset.name())));
+  }
+
+  private void requireSettled(List<Dataset> datasets) {
+    Optional<String> unsettled = settle(testbed.admin(), datasets, SETTLE_LIMIT);
+    if (unsettled.isPresent()) {
+      throw new TidemarkException(ErrorCode.TIMEOUT, "after loading, " + unsettled.get());
+    }
+  }
+
+  /** Fills the nodes with idle collections, for a drill whose own must be small beside them. */
+  private void topUp() {
+    Workload workload = plan.workload();
+    if (workload.cluster().topUp() == 0 || !plan.part().owns(0)) {
+      return;
+    }
+    ClusterSample cluster = ClusterSample.of(testbed.admin().nodes(), List.of());
+    double missing = workload.cluster().topUp() * cluster.budgetBytes() - cluster.currentBytes();
+    int count = IDLE_A_NODE * cluster.nodes();
+    var sizing = new Sizing();
+    double rowBytes = (double) sizing.bytes(idle(0, IDLE_SAMPLE_ROWS)) / IDLE_SAMPLE_ROWS;
+    int rows = (int) (missing / workload.data().copies() / count / rowBytes);
+    if (rows > 0) {
+      List<Dataset> idle = IntStream.range(0, count).mapToObj(at -> idle(at, rows)).toList();
+      new Loader(testbed, sizing, count).load(idle);
+      requireSettled(idle);
+    }
+  }
+
+  private Dataset idle(int number, int rows) {
+    String name = "bench-" + plan.workload().name() + "-idle-" + number;
+    int copies = plan.workload().data().copies();
+    return new Dataset(name, number, plan.seed(), 16, copies, rows, 0, 1_000, 0);
   }
 
   /** What loading cost. */

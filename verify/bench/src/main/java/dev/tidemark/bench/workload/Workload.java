@@ -36,6 +36,7 @@ public record Workload(
    *
    * @param cells how many cells share the nodes and workers evenly
    * @param fill the share of the nodes' budgets that the loaded rows take
+   * @param topUp rows that nobody reads are then added until the nodes count this share as used
    * @param budgetBytes each node's budget, or 0 to derive it from {@code fill}
    * @param store the faults and delays to put in front of the store, or empty for none
    * @param arguments further arguments for each role's processes
@@ -45,6 +46,7 @@ public record Workload(
       int nodes,
       int workers,
       double fill,
+      double topUp,
       long budgetBytes,
       String store,
       Map<Role, List<String>> arguments,
@@ -53,6 +55,7 @@ public record Workload(
       require(nodes > 0 && workers > 0, "a cluster needs a node and a worker");
       require(cells > 0 && nodes % cells == 0, "cluster.nodes must be a multiple of cluster.cells");
       require(fill > 0 && fill <= 1, "cluster.fill must be above 0 and at most 1");
+      require(topUp >= 0 && topUp <= 0.9, "cluster.top_up must be 0 to 0.9");
     }
   }
 
