@@ -286,4 +286,18 @@ class CompactionPolicyTest {
     assertThat(worker.work(800, Job.Fold.class)).isEmpty();
     assertThat(worker.work(1_500, Job.Fold.class)).hasSize(1);
   }
+
+  @Test
+  void aSegmentThatWasBeingBuiltWhenTheBudgetShrankIsSplitButOnlyOnceInVain() {
+    start(10_000 * MB);
+    seal(10, ONE, 10 * MB);
+    assertThat(worker.compactions(5_000)).hasSize(1);
+    rig.restart("n1", 1_000 * MB);
+    worker.compactions(1_000);
+    worker.finish();
+
+    assertThat(worker.compactions(2_000)).hasSize(1);
+    worker.finish(); // This worker cuts only by shards.
+    assertThat(worker.compactions(5_000)).isEmpty();
+  }
 }

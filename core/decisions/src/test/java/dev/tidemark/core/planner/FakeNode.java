@@ -33,6 +33,9 @@ final class FakeNode {
   /** The objects that it finds missing from the store. Only staged ones count. */
   final Set<StoredObject> lost = new HashSet<>();
 
+  /** Whether it says that its loads hang. */
+  boolean stalls;
+
   boolean silent;
   List<ReplicaReport.Waste> waste = List.of();
   List<String> workers = List.of();
@@ -108,7 +111,10 @@ final class FakeNode {
                 0,
                 0,
                 0,
-                held.staged().stream()
+                stalls
+                    ? List.of(
+                        new ReplicaReport.Trouble(new StoredObject("1/0-f", 0, 1, 0), false, "hangs"))
+                    : held.staged().stream()
                     .flatMap(it -> it.objects().stream())
                     .filter(lost::contains)
                     .map(it -> new ReplicaReport.Trouble(it, true, "missing"))

@@ -100,4 +100,20 @@ class HeatCopiesTest {
     assertThat(copies()).isEqualTo(2);
     assertThat(rig.state("hot").placement().serving().size()).isLessThanOrEqualTo(6);
   }
+
+  @Test
+  void oneNodeThatCannotLoadHoldsUpNoWaveAndIsThenAvoided() {
+    start(30);
+    FakeNode sick = rig.nodes.get("n2");
+    sick.stalls = true;
+    sick.loadsBefore = 0;
+    search(4, 10_000);
+    assertThat(rig.state("hot").placement().entries()).hasSize(20).contains("n2");
+
+    search(4, 25_000);
+    for (int seconds = 0; seconds < 30; seconds++) {
+      search(4, 1_000);
+      assertThat(rig.state("hot").placement().entries()).hasSize(20).doesNotContain("n2");
+    }
+  }
 }

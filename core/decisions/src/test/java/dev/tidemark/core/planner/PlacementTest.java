@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.protocol.Timing;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -204,5 +205,24 @@ class PlacementTest {
     assertThat(rig.state("b").waiting()).isEmpty();
 
     assertThat(rig.status("a").placement()).allMatch(copy -> copy.readable() > 0);
+  }
+
+  @Test
+  void aMovingCopyThatIsAMomentBehindIsKeptForItsReplacement() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("shop", 1, 2, 1);
+    String follower = serving("shop").getLast().node();
+    rig.addNodes(1, 1_000 * MB);
+    rig.nodes.get("n3").loadsBefore = 0;
+    rig.call(new Call.Drain(follower, true));
+    rig.pass(500);
+
+    long version = rig.state("shop").current().number();
+    rig.nodes.get(follower).loadsBefore = version + 1;
+    rig.write("shop", 1_000);
+    rig.pass(Timing.TICK_MS);
+
+    assertThat(rig.state("shop").current().number()).isGreaterThan(version);
+    assertThat(rig.state("shop").placement().moving()).hasSize(1);
   }
 }

@@ -166,18 +166,12 @@ public final class Compaction {
             .anyMatch(
                 piece ->
                     !piece.isSummary() && piece.segment().change() <= state.counters().rewrite());
-    if (!ordered || (change.added().size() > 1 && !isCutByShardAlone(change))) {
+    if (!ordered || Footprint.cutsByShards(change)) {
       unfit.add(new Situation.Unfit(change, room() + lack));
       hasNews = true;
       proposed.clear();
       losses.discard(change);
     }
-  }
-
-  /** Whether its outputs are all of one shard, so that no cut could be coarser. */
-  private static boolean isCutByShardAlone(Waiting change) {
-    return change.added().stream().map(segment -> segment.content().shards()).distinct().count()
-        == 1;
   }
 
   /** Whether the last survey is out of date. */
@@ -240,7 +234,8 @@ public final class Compaction {
     survey = Objects.requireNonNullElse(result, Survey.NOTHING);
     proposed.clear();
     proposed.addAll(unfit.isEmpty() ? survey.jobs() : List.of());
-    if (survey.more() || hadWork == proposed.isEmpty()) {
+    boolean hasWork = !proposed.isEmpty();
+    if (survey.more() || hasWork != hadWork) {
       collection.wakeAtNextTick();
     }
   }
@@ -275,7 +270,7 @@ public final class Compaction {
   private long room() {
     return keptLedgers()
         .mapToLong(
-            ledger -> collection.isDraft() ? ledger.spare() : ledger.room(Ledger.Line.ROWS, 0))
+            ledger -> collection.isDraft() ? ledger.spare() : ledger.room(Ledger.Line.CAN_WAIT, 0))
         .min()
         .orElse(Long.MAX_VALUE);
   }

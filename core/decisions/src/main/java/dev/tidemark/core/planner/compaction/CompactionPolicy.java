@@ -70,8 +70,7 @@ final class CompactionPolicy {
   private final Set<Long> taken;
   private final Map<Long, ReplicaReport.Waste> waste;
   private final Map<Long, Cut> finest;
-  private final long builtLargerThrough;
-  private final Predicate<Piece> keptItsDeletes;
+  private final Predicate<Piece> rewrittenInVain;
   private final List<Piece> pieces;
   private final List<ShardSet> nodeRuns;
   private final List<ShardSet> groups;
@@ -85,22 +84,19 @@ final class CompactionPolicy {
    *
    * @param taken the segments that a job or a waiting change has already
    * @param finest for the segments whose last rewrite found no room, the finest cut left to try
-   * @param builtLargerThrough the last change that may have been built for larger budgets
-   * @param keptItsDeletes whether a job has looked at a segment's deletes, and could drop none
+   * @param rewrittenInVain whether a job made a segment from one that was just the same
    */
   CompactionPolicy(
       Situation now,
       Set<Long> taken,
       Map<Long, ReplicaReport.Waste> waste,
       Map<Long, Cut> finest,
-      long builtLargerThrough,
-      Predicate<Piece> keptItsDeletes) {
-    this.keptItsDeletes = keptItsDeletes;
+      Predicate<Piece> rewrittenInVain) {
+    this.rewrittenInVain = rewrittenInVain;
     this.now = now;
     this.taken = taken;
     this.waste = waste;
     this.finest = finest;
-    this.builtLargerThrough = builtLargerThrough;
     pressure = now.conditions().pressure();
     pieces = now.state().current().rowPieces();
     nodeRuns = Groups.byNodes(now.state());
@@ -369,10 +365,11 @@ final class CompactionPolicy {
   }
 
   /** A segment from the days of a larger budget enlarges its nodes' slots, and moves only whole. */
-  private boolean isOversize(Piece piece) {
+  boolean isOversize(Piece piece) {
     return Ledger.isOversize(
             piece.content().charge(), Math.max(now.step(), now.rules().maxSegmentBytes()))
-        && piece.segment().change() <= builtLargerThrough;
+        && piece.content().rowCount() > 1
+        && !rewrittenInVain.test(piece);
   }
 
   private boolean isWasteful(Piece piece, boolean fresh) {
@@ -392,7 +389,7 @@ final class CompactionPolicy {
    */
   private long idleDeleteBytes(Piece piece) {
     long idle =
-        now.conditions().reported() && !keptItsDeletes.test(piece)
+        now.conditions().reported() && !rewrittenInVain.test(piece)
             ? piece.content().deleteCount()
             : 0;
     for (Iterator<Piece> others = pieces.iterator(); idle > 0 && others.hasNext(); ) {

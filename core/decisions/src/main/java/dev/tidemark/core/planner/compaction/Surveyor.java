@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.model.Content;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.protocol.Job;
@@ -26,11 +27,12 @@ final class Surveyor {
   /** A segment whose rewrite found no room is cut less finely, until its nodes have that room. */
   private record Coarser(Cut finest, long room) {}
 
-  /** What a rewrite that drops nothing leaves as it was. */
-  private record Deletes(ShardSet shards, int count, int checksum) {
-    static Deletes of(Piece piece) {
-      return new Deletes(
-          piece.shards(), piece.content().deleteCount(), piece.content().rows().crc32c());
+  /** What a rewrite that achieves nothing leaves as it was. */
+  private record Likeness(ShardSet shards, int rows, int deletes, int checksum) {
+    static Likeness of(Piece piece) {
+      Content content = piece.content();
+      return new Likeness(
+          piece.shards(), content.rowCount(), content.deleteCount(), content.rows().crc32c());
     }
   }
 
@@ -41,15 +43,13 @@ final class Surveyor {
   private long summaryRoom = Long.MIN_VALUE;
 
   /**
-   * The segment that had these deletes when it was proposed for cleaning. Whether deletes can go is
-   * only estimated, and a job that dropped none would otherwise be repeated for ever.
+   * The segments that were proposed for a rewrite by themselves, under the present limit. Whether
+   * deletes can go or a segment can be split is only estimated, and a job that achieved nothing
+   * would otherwise be repeated for ever.
    */
-  private final Map<Deletes, Long> cleaned = new HashMap<>();
+  private final Map<Likeness, Long> rewritten = new HashMap<>();
 
-  private long maxSegmentBytes = Long.MAX_VALUE;
-
-  /** Segments of up to this change may have been built for larger budgets. */
-  private long builtLargerThrough;
+  private long maxSegmentBytes;
 
   Survey survey(Situation now) {
     remember(now);
@@ -58,7 +58,7 @@ final class Surveyor {
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
     var policy =
-        new CompactionPolicy(now, taken, waste, finest, builtLargerThrough, this::keptItsDeletes);
+        new CompactionPolicy(now, taken, waste, finest, this::wasRewrittenInVain);
 
     var jobs = new ArrayList<Job>();
     Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);
@@ -78,8 +78,9 @@ final class Surveyor {
         more = true;
       } else {
         jobs.add(job(now, run, policy.debt() >= Jobs.FAR_BEHIND));
-        if (run.cleans() && run.inputs().size() == 1) {
-          cleaned.put(Deletes.of(run.inputs().getFirst()), run.inputs().getFirst().id());
+        Piece first = run.inputs().getFirst();
+        if (run.inputs().size() == 1 && (run.cleans() || policy.isOversize(first))) {
+          rewritten.put(Likeness.of(first), first.id());
         }
         wantedBytes += tight ? run.freedBytes() : 0;
       }
@@ -105,14 +106,14 @@ final class Surveyor {
     return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes);
   }
 
-  private boolean keptItsDeletes(Piece piece) {
-    return cleaned.getOrDefault(Deletes.of(piece), piece.id()) < piece.id();
+  private boolean wasRewrittenInVain(Piece piece) {
+    return rewritten.getOrDefault(Likeness.of(piece), piece.id()) < piece.id();
   }
 
   private void remember(Situation now) {
     CollectionState state = now.state();
     if (now.rules().maxSegmentBytes() < maxSegmentBytes) {
-      builtLargerThrough = state.counters().change();
+      rewritten.clear();
     }
     maxSegmentBytes = now.rules().maxSegmentBytes();
     now.unfit().forEach(this::remember);
@@ -128,11 +129,11 @@ final class Surveyor {
     Predicate<Long> isGone =
         id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
     waste.keySet().removeIf(isGone);
-    if (!cleaned.isEmpty()) {
-      cleaned
+    if (!rewritten.isEmpty()) {
+      rewritten
           .keySet()
           .retainAll(
-              state.current().pieces().stream().map(Deletes::of).collect(Collectors.toSet()));
+              state.current().pieces().stream().map(Likeness::of).collect(Collectors.toSet()));
     }
     coarser.keySet().removeIf(isGone);
     coarser.values().removeIf(its -> its.room() <= now.room());

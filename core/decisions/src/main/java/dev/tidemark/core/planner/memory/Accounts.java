@@ -14,12 +14,16 @@ import java.util.function.BiConsumer;
 public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
 
   public void book() {
-    Footprint footprint = reservations.footprint();
     forEachShare(
         (replica, share) ->
             ledgers
                 .of(replica.node())
-                .book(replica, share, footprint.ofNewest(replica.activeShards()).largestSegment()));
+                .book(replica, share, share.kept() == 0 ? 0 : largestSegment(replica)));
+  }
+
+  /** An optional replica's does not count, or it would lower the lines for claims above it. */
+  private long largestSegment(ReplicaState replica) {
+    return reservations.footprint().ofNewest(replica.activeShards()).largestSegment();
   }
 
   /** Leaves every queue. Whatever still finds no room joins it again, in its old place. */

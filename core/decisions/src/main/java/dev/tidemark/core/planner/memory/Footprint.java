@@ -313,6 +313,11 @@ public final class Footprint {
     };
   }
 
+  /** Whether a change's outputs differ in their shards, so that a coarser cut is possible. */
+  public static boolean cutsByShards(Waiting change) {
+    return change.added().stream().map(each -> each.content().shards()).distinct().count() > 1;
+  }
+
   /** The charge of the largest of {@code segments} that has any of {@code shards}. */
   static long largest(List<Segment> segments, ShardSet shards) {
     long largest = 0;

@@ -15,12 +15,13 @@ import java.util.SequencedSet;
  * ledger makes sure that whatever the node is told to load will come to fit.
  *
  * <pre>
- * 0 .... kept .... optional .... 96% ........ 98% .... slot .... budget
- *                                ROWS       DELETES
+ * 0 .... kept .... 94% .. headroom .. 96% ........ 98% .... slot .... budget
+ *                CAN_WAIT            ROWS       DELETES
  * </pre>
  *
  * Rows stop at the first line. Deletes, which cost a little before they free more, stop at the
  * second. Nothing stays in the slot, so any segment can be loaded beside the one that it replaces.
+ * The step below the first line is the writers' headroom, which work that can wait leaves alone.
  *
  * <p>A claim is asked two questions. Does it fit once all that is in passing has gone ({@link
  * #lack})? If not, shards must move away. And may it load now ({@link #delay})? If not, superseded
@@ -35,9 +36,11 @@ public final class Ledger {
 
   /** How far a claim may fill the node. */
   public enum Line {
+    /** A step short of {@link #ROWS}, unless writes are refused and the work may be their cure. */
+    CAN_WAIT,
     ROWS,
     DELETES,
-    /** No line at all: for a shard's only copy, and for what gives the node its slot back. */
+    /** All of it: for a shard's only copy, and for what gives the node its slot back. */
     BUDGET
   }
 
@@ -54,6 +57,10 @@ public final class Ledger {
   private final SequencedSet<ReplicaState> optional = new LinkedHashSet<>();
 
   private long demandUntil;
+
+  /** The most that it could have kept and still have taken the last switch that it refused. */
+  private long keptForSwitch = Long.MAX_VALUE;
+
   private long unstuckAt;
 
   Ledger(PlannerState planner, NodeState node) {
@@ -67,6 +74,7 @@ public final class Ledger {
     long largest = oversize.isEmpty() ? 0 : Collections.max(oversize.values());
     long slot = Math.max(step(), Math.max(largest, newSegment));
     return switch (line) {
+      case CAN_WAIT -> capacity() - slot - (isInDemand() ? 1 : 2) * step();
       case ROWS -> capacity() - slot - step();
       case DELETES -> capacity() - slot;
       case BUDGET -> capacity();
@@ -85,7 +93,10 @@ public final class Ledger {
         - total.optional();
   }
 
-  /** How many bytes a claim is missing for good, or 0. */
+  /**
+   * How many bytes a claim is missing for good, or 0: for its growth to stay under its line, or for
+   * its whole load to pass through the budget.
+   */
   long lack(Claim claim) {
     long line = line(claim.line(), claim.largestSegment());
     long room =
@@ -135,9 +146,24 @@ public final class Ledger {
   /** A write found no room here, so the node's collections are to compact whatever they can. */
   void refused() {
     if (!isInDemand()) {
+      keptForSwitch = Long.MAX_VALUE;
       node.wakeCollections();
     }
     demandUntil = planner.now() + DEMAND_MS;
+  }
+
+  /** A publish or rollback lacked so many bytes here, so shards are to move away too. */
+  void refusedSwitch(long missing) {
+    refused();
+    keptForSwitch = total.kept() - missing;
+  }
+
+  /**
+   * What it should keep at most, if other nodes have headroom to spare. It ignores a larger slot,
+   * which would follow its segment to the next node.
+   */
+  public long comfortable() {
+    return Math.min(budget() - 3 * step(), isInDemand() ? keptForSwitch : Long.MAX_VALUE);
   }
 
   public boolean isInDemand() {
@@ -151,10 +177,15 @@ public final class Ledger {
 
   /** Whether it lacks room for the only copy of a shard, or has lost a slot that it needs. */
   public boolean isCornered() {
-    return capacity() - staying() < step()
-        || waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) > 0
-        || (staying() > line(Line.DELETES, 0)
-            && waitlist.lacking(Shortage.Subject.REPLACEMENT::equals) > 0);
+    boolean lostUsualSlot = capacity() - staying() < step();
+    boolean lostLargerSlot =
+        staying() > line(Line.DELETES, 0)
+            && waitlist.lacking(Shortage.Subject.REPLACEMENT::equals) > 0;
+    return lostUsualSlot || lostLargerSlot || lacksAnOnlyCopy();
+  }
+
+  private boolean lacksAnOnlyCopy() {
+    return waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) > 0;
   }
 
   /** For how long a version has been unable to turn here, with nothing under way that may help. */
@@ -164,9 +195,8 @@ public final class Ledger {
 
   void tick() {
     boolean lacking = isCornered() || waitlist.lacking(it -> it != Shortage.Subject.COPY) > 0;
-    boolean mayFree =
-        capacity() < budget()
-            || (total.staged() > 0 && waitlist.lacking(Shortage.Subject.ONLY_COPY::equals) == 0);
+    // A failed free is retried, and a staged replacement frees its inputs once it can be promoted.
+    boolean mayFree = capacity() < budget() || (total.staged() > 0 && !lacksAnOnlyCopy());
     if (!lacking || mayFree || !node.isLive()) {
       unstuckAt = planner.now();
     }

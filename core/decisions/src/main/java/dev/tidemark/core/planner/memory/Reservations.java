@@ -84,7 +84,8 @@ public final class Reservations {
       Map<ReplicaState, Claim> claims = claims(change, line);
       long lack = awaitRoom(change, claims);
       if (lack > 0) {
-        if (line == Ledger.Line.ROWS && collection.state().isOwn(change)) {
+        boolean grows = line == Ledger.Line.ROWS || line == Ledger.Line.CAN_WAIT;
+        if (grows && collection.state().isOwn(change)) {
           unfit.put(change, lack);
         }
       } else if (mended == null && awaitsTurn(change, claims)) {
@@ -124,7 +125,7 @@ public final class Reservations {
 
   /**
    * A replacement that takes more than it frees, on its nodes taken together, stops where rows do.
-   * One that splits an oversize segment stops at no line, since that segment is what has lowered
+   * A cut by shards can wait, and would otherwise fill a small node until no write fits. One that splits an oversize segment stops at no line, since that segment is what has lowered
    * them (SmallerBudgetsTest).
    */
   private Ledger.Line lineOf(Waiting change) {
@@ -139,7 +140,12 @@ public final class Reservations {
         return Ledger.Line.BUDGET;
       }
     }
-    return growth > 0 ? Ledger.Line.ROWS : Ledger.Line.DELETES;
+    if (growth <= 0) {
+      return Ledger.Line.DELETES;
+    }
+    return collection.state().isOwn(change) && Footprint.cutsByShards(change)
+        ? Ledger.Line.CAN_WAIT
+        : Ledger.Line.ROWS;
   }
 
   /** A minor compaction is in the seals' lane, since it is what keeps their number down. */

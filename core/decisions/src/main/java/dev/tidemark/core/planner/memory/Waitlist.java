@@ -34,20 +34,24 @@ public final class Waitlist {
 
   /**
    * What a replacement that has waited since then must leave free: the load of the first claim
-   * ahead of it. The order is the same on all nodes, so two claims never wait for each other.
+   * that does not queue, and of the oldest replacement ahead of it. The order is the same on all
+   * nodes, so two claims never wait for each other.
    */
   long loadAhead(long since) {
     Shortage first = null;
+    Shortage oldest = null;
     for (Shortage each : waiters) {
-      if (!each.lasting() && placeOf(each) < (first == null ? since : placeOf(first))) {
-        first = each;
+      if (each.lasting()) {
+        continue;
+      }
+      if (!each.claim().queues()) {
+        first = first == null ? each : first;
+      } else if (each.since() < (oldest == null ? since : oldest.since())) {
+        oldest = each;
       }
     }
-    return first == null ? 0 : first.claim().load();
-  }
-
-  private static long placeOf(Shortage waiter) {
-    return waiter.claim().queues() ? waiter.since() : Long.MIN_VALUE;
+    return (first == null ? 0 : first.claim().load())
+        + (oldest == null ? 0 : oldest.claim().load());
   }
 
   /** The most that a claim which waits its turn needs beside all that is kept. */

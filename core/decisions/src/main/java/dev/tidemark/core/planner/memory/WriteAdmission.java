@@ -150,6 +150,7 @@ public final class WriteAdmission {
    * @throws TidemarkException with NO_ROOM otherwise
    */
   public void admitEdition(Waiting.Seal edition) {
+    String lack = null;
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       Ledger ledger = ledgers.of(replica.node());
@@ -168,12 +169,17 @@ public final class WriteAdmission {
           Math.max(
               growth <= 0 ? 0 : growth - ledger.room(Ledger.Line.ROWS, largest),
               beside - ledger.room(Ledger.Line.BUDGET, 0));
-      if (missing > 0 && !shards.isEmpty()) {
-        throw new TidemarkException(
-            ErrorCode.NO_ROOM,
-            "node %s lacks %d bytes to load these rows beside the ones that they replace; add a node, or give it a larger budget"
-                .formatted(replica.node().id(), missing));
+      if (missing > 0 && !shards.isEmpty() && counts(replica.node())) {
+        ledger.refusedSwitch(missing);
+        lack = "node %s lacks %d bytes".formatted(replica.node().id(), missing);
       }
+    }
+    if (lack != null) {
+      throw new TidemarkException(
+          ErrorCode.NO_ROOM,
+          lack
+              + " to load these rows beside the ones that they replace; compactions and moves are"
+              + " making what room they can. If this lasts, add a node, or give it a larger budget");
     }
   }
 }

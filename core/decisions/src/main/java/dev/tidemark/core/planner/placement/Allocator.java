@@ -127,6 +127,7 @@ public final class Allocator {
         node.downMs(planner.now()),
         handover.isLost(node),
         ledger.line(Ledger.Line.ROWS, 0),
+        ledger.comfortable(),
         ledger.step(),
         ledger.total().kept(),
         ledger.lacking(),

@@ -23,6 +23,7 @@ record Briefing(
    *
    * @param lost whether it has been down for so long that its copies are made again elsewhere
    * @param line how much it may keep
+   * @param comfortable how much it should keep at most, so that no write is refused
    * @param lacking the most that a waiting change or copy lacks there for good
    * @param cornered whether it has long lacked room for a shard's only copy, or for any compaction
    * @param heat by collection, the CPU microseconds a second that its searches take
@@ -34,6 +35,7 @@ record Briefing(
       long downMs,
       boolean lost,
       long line,
+      long comfortable,
       long step,
       long kept,
       long lacking,

@@ -23,19 +23,34 @@ import java.util.stream.Stream;
  * proposed changes it at once, so that the next search counts on that move.
  */
 final class Cluster {
+  /** A search weighs only the emptiest few nodes, so its effort does not grow with the cell. */
   private static final int TARGETS_PER_ZONE = 8;
 
   private final Map<String, NodePlan> nodes = new LinkedHashMap<>();
   private final Map<String, CollectionPlan> collections = new HashMap<>();
   private final Map<Domain, Integer> domains = new EnumMap<>(Domain.class);
   private final List<Advice.Proposal> proposals = new ArrayList<>();
+  private final long replaceAfterMs;
+
+  /** Until when a node gets no optional copy, since it failed to load one. */
+  private final Map<NodePlan, Long> failedUntil = new HashMap<>();
+
+  /** Until when the room that comes free on a node is meant for a shard that fits nowhere else. */
+  private final Map<NodePlan, Long> clearedUntil = new HashMap<>();
+
   private boolean outage;
   private long now;
+
+  Cluster(long replaceAfterMs) {
+    this.replaceAfterMs = replaceAfterMs;
+  }
 
   /** Returns the collections that the briefing names. */
   List<CollectionPlan> update(Briefing briefing, Consumer<CollectionPlan> dropped) {
     now = briefing.now();
     proposals.clear();
+    failedUntil.values().removeIf(until -> until < now);
+    clearedUntil.values().removeIf(until -> until < now);
     var known = new HashSet<String>();
     for (Briefing.NodeView view : briefing.nodes()) {
       nodes.computeIfAbsent(view.info().id(), _ -> new NodePlan(view)).update(view);
@@ -150,6 +165,26 @@ final class Cluster {
   /** Many nodes falling silent at once is overload or the network, which moves would make worse. */
   boolean isOutage() {
     return outage;
+  }
+
+  /** To be called before shards leave a node, which is avoided if it could not load them. */
+  void noteIfFailing(CollectionPlan collection, NodePlan node) {
+    var copy = new Copy(node.id(), collection.servedOn(node));
+    if (collection.troubleOf(copy) == Briefing.Trouble.FAILING) {
+      failedUntil.put(node, now + 2 * replaceAfterMs);
+    }
+  }
+
+  void noteCleared(NodePlan node) {
+    clearedUntil.put(node, now + Allocator.STUCK_MS);
+  }
+
+  boolean hasFailed(NodePlan node) {
+    return failedUntil.containsKey(node);
+  }
+
+  boolean takesOptionalCopies(NodePlan node) {
+    return !hasFailed(node) && !clearedUntil.containsKey(node);
   }
 
   /** A drain that does not fit gives way, so its node still takes the copies that are needed. */

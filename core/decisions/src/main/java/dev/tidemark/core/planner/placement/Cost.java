@@ -34,6 +34,8 @@ final class Cost {
     ZONE(Urgency.OPTIONAL),
     /** Copies of shards beyond those that are wanted. */
     SURPLUS(Urgency.OPTIONAL),
+    /** Bytes in the writers' headroom. They go before a write is refused ({@code HeadroomTest}). */
+    HEADROOM(Urgency.OPTIONAL),
     /** How unevenly the nodes are filled, with a price for each split copy and each byte moved. */
     IMBALANCE(Urgency.OPTIONAL);
 
@@ -41,6 +43,11 @@ final class Cost {
 
     Term(Urgency urgency) {
       this.urgency = urgency;
+    }
+
+    /** Whether it only says how the bytes are spread, which is no reason to drop a copy. */
+    boolean isBalance() {
+      return this == HEADROOM || this == IMBALANCE;
     }
   }
 
@@ -91,8 +98,8 @@ final class Cost {
 
   /** Adds what a node's terms change by when it gains these bytes, which may be negative. */
   void addNode(NodePlan node, long bytes) {
-    long excess = node.excess();
-    add(Term.OVERFLOW, (double) (Math.max(0, excess + bytes) - Math.max(0, excess)));
+    addPast(Term.OVERFLOW, node.excess(), bytes);
+    addPast(Term.HEADROOM, node.inHeadroom(), bytes);
     long planned = node.planned();
     add(
         Term.IMBALANCE,
@@ -100,9 +107,13 @@ final class Cost {
             + PRICE_OF_MOVING * Math.max(0, bytes));
   }
 
-  /** Whether moving even the first byte from one node to another would lower the imbalance. */
+  private void addPast(Term term, long past, long bytes) {
+    add(term, (double) (Math.max(0, past + bytes) - Math.max(0, past)));
+  }
+
+  /** Whether moving even the first byte from one node to another would even them out. */
   static boolean isUneven(NodePlan from, NodePlan to) {
-    return slope(fill(from, from.planned())) - slope(fill(to, to.planned())) > PRICE_OF_MOVING;
+    return (from.inHeadroom() > 0 && to.inHeadroom() < 0) || slope(fill(from, from.planned())) - slope(fill(to, to.planned())) > PRICE_OF_MOVING;
   }
 
   private static double fill(NodePlan node, long bytes) {

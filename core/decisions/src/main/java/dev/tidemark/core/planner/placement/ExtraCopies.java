@@ -47,6 +47,7 @@ final class ExtraCopies {
             && isCoveredWithout(collection, staying, copy, least)) {
           staying.remove(copy);
           dropped.add(new Copy(copy.node(), ShardSet.EMPTY));
+          cluster.noteIfFailing(collection, node);
         }
       }
     }
@@ -75,11 +76,16 @@ final class ExtraCopies {
   }
 
   /** Places the next wave of copies, each in one proposal. Says whether there was room for it. */
-  boolean add(CollectionPlan collection, Predicate<NodePlan> usable) {
+  boolean add(CollectionPlan collection) {
     ShardSet all = collection.spec().allShards();
-    int inSync = Coverage.of(collection.view().inSync()).fewest(all);
+    // One node whose loads hang would otherwise hold up every later wave.
+    List<Copy> awaitedNoLonger =
+        collection.serving().stream()
+            .filter(it -> collection.view().inSync().contains(it) || collection.troubleOf(it) != null)
+            .toList();
+    int done = Coverage.of(awaitedNoLonger).fewest(all);
     int first = collection.copies() + FIRST_WAVE;
-    int wave = Math.min(heat.wantedCopies(collection), inSync < first ? first : 2 * inSync);
+    int wave = Math.min(heat.wantedCopies(collection), done < first ? first : 2 * done);
     for (int placed = collection.placedCopies(); placed < wave; placed++) {
       if (placed < collection.copies()) {
         return true; // A copy that was asked for is missing, and comes first.
@@ -88,7 +94,7 @@ final class ExtraCopies {
       // Later waves leave room for the first wave of the next collection to turn hot (HeatTest).
       boolean later = placed >= first;
       ToLongFunction<NodePlan> room = node -> node.unusedRoom() - (later ? node.view().step() : 0);
-      List<Copy> parts = parts(collection, lacking, targets(collection, usable), room);
+      List<Copy> parts = parts(collection, lacking, targets(collection), room);
       if (parts.isEmpty()) {
         return false;
       }
@@ -98,13 +104,13 @@ final class ExtraCopies {
   }
 
   /** The nodes without the collection, those on calm machines that have none of it first. */
-  private List<NodePlan> targets(CollectionPlan collection, Predicate<NodePlan> usable) {
+  private List<NodePlan> targets(CollectionPlan collection) {
     List<NodePlan> own = collection.placement().following().stream().map(cluster::node).toList();
     Set<String> machines = own.stream().map(Domain.MACHINE::of).collect(Collectors.toSet());
     Set<NodePlan> taken = new HashSet<>(own);
     return cluster.byFill().stream()
         .filter(node -> node.isOpen() && !taken.contains(node) && !node.isSaturated())
-        .filter(usable)
+        .filter(cluster::takesOptionalCopies)
         .sorted(
             Comparator.comparing(heat::isBusy)
                 .thenComparing(node -> machines.contains(Domain.MACHINE.of(node))))

@@ -37,13 +37,15 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
       after = isReleased(runtime, copy) ? after.remove(copy) : after;
     }
     var inSync = new HashSet<>(collection.inSync());
+    List<Copy> routable = collection.routable();
     Coverage ready = Coverage.of(before.serving().stream().filter(inSync::contains).toList());
     Coverage awaited =
         Coverage.of(
             before.serving().stream().filter(copy -> !isLost(collection.of(copy).node())).toList());
     for (Copy copy : before.moving()) {
       NodeState node = collection.of(copy).node();
-      boolean useless = !inSync.contains(copy) && (node.isLive() || isLost(node));
+      // A follower that is a moment behind still stands in for its replacement.
+      boolean useless = !routable.contains(copy) && (node.isLive() || isLost(node));
       if (isReplaced(collection, copy, ready, useless ? new Coverage() : awaited)) {
         after = after.leave(copy);
       } else if (ledgers.of(node).stuckMs() >= Allocator.STUCK_MS) {

@@ -12,17 +12,23 @@ import org.jspecify.annotations.Nullable;
 record Move(
     CollectionPlan collection, @Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
 
-  /**
-   * A move, and what it does to the cost.
-   *
-   * @param reluctance orders moves that lower the cost alike
-   */
-  record Weighed(Move move, Cost change, int reluctance) {
+  /** Orders moves that lower the same term, by how much they disturb what works. */
+  enum Reluctance {
+    /** It adds a copy, or takes away one that serves nothing. */
+    NONE,
+    DROPS_AN_EXTRA_COPY,
+    DROPS_AN_ASKED_COPY,
+    MOVES_A_LIVE_COPY,
+    USES_A_FAILED_NODE
+  }
+
+  /** A move, and what it does to the cost. */
+  record Weighed(Move move, Cost change, Reluctance reluctance) {
     /** The most serious gain first, then the least harm, then the most of that gain. */
     static final Comparator<Weighed> BEST_FIRST =
         Comparator.comparing(Weighed::gain)
             .thenComparing(Weighed::change, Cost::compareHarm)
-            .thenComparingInt(Weighed::reluctance)
+            .thenComparing(Weighed::reluctance)
             .thenComparingDouble(move -> move.change.of(move.gain()))
             .thenComparingDouble(move -> move.change.of(Cost.Term.IMBALANCE));
 

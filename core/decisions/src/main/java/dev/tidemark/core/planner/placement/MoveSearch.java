@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import java.util.stream.LongStream;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
@@ -17,6 +18,9 @@ final class MoveSearch {
   /** A new collection's copy is split so that no node gives it over this part of its budget. */
   private static final int FIRST_SHARE = 3;
 
+  /** Of the gap between two nodes, a move takes a little under the half that would close it. */
+  private static final double SHARE_OF_GAP = 0.4;
+
   /** Which constraints apply beyond those that always do. */
   enum Mode {
     RUNNING,
@@ -31,7 +35,6 @@ final class MoveSearch {
   private final CollectionPlan collection;
   private final Layout layout;
   private final Cluster cluster;
-  private final Mover mover;
   private final Mode mode;
   private final Coverage coverage;
   private final Cost before;
@@ -48,11 +51,10 @@ final class MoveSearch {
 
   private long effort;
 
-  MoveSearch(CollectionPlan collection, Layout layout, Cluster cluster, Mover mover, Mode mode) {
+  MoveSearch(CollectionPlan collection, Layout layout, Cluster cluster, Mode mode) {
     this.collection = collection;
     this.layout = layout;
     this.cluster = cluster;
-    this.mover = mover;
     this.mode = mode;
     coverage = Coverage.of(collection.serving());
     before = layout.cost(collection.serving());
@@ -170,13 +172,15 @@ final class MoveSearch {
       Stream.of(Cost.Urgency.values()).forEach(urgency -> sizes.add(room(to, urgency)));
       sizes.add(before.of(Cost.Term.UNSERVED) > 0 ? roomForOnlyCopy(to) : 0);
     }
-    if (from != null && from.excess() > 0) {
+    if (from != null) {
       ShardSet served = collection.servedOn(from);
-      sizes.add(from.excess() + weigh(served) / served.size());
+      LongStream.of(from.excess(), from.inHeadroom())
+          .filter(past -> past > 0)
+          .forEach(past -> sizes.add(past + weigh(served) / served.size()));
     }
     if (from != null && to != null) {
       double apart = (double) from.planned() / from.budget() - (double) to.planned() / to.budget();
-      sizes.add((long) (0.4 * apart * Math.min(from.budget(), to.budget())));
+      sizes.add((long) (SHARE_OF_GAP * apart * Math.min(from.budget(), to.budget())));
     }
     return sizes;
   }
@@ -197,7 +201,7 @@ final class MoveSearch {
       return;
     }
     var move = new Move.Weighed(plain, change, reluctance(from, to, shards));
-    if (to == null ? gain == Cost.Term.IMBALANCE : !mayGo(move, to, toLoad)) {
+    if (to == null ? gain.isBalance() : !mayGo(move, to, toLoad)) {
       return;
     }
     boolean overBudget =
@@ -239,7 +243,7 @@ final class MoveSearch {
     Cost.Term gain = move.gain();
     NodePlan from = move.move().from();
     boolean optional = gain.urgency == Cost.Urgency.OPTIONAL;
-    if (move.change().of(Cost.Term.MACHINE) > 0 || (optional && !mover.takesOptionalCopies(to))) {
+    if (move.change().of(Cost.Term.MACHINE) > 0 || (optional && !cluster.takesOptionalCopies(to))) {
       return false;
     }
     if (from != null) {
@@ -250,7 +254,7 @@ final class MoveSearch {
               && 2 * from.planned() < from.budget();
       if ((optional && unsettled)
           || (gain == Cost.Term.DRAINING && cluster.lackToDrain(from) > 0)
-          || (gain == Cost.Term.IMBALANCE && (!from.isLive() || splitsInVain))) {
+          || (gain.isBalance() && (!from.isLive() || splitsInVain))) {
         return false;
       }
     }
@@ -290,14 +294,22 @@ final class MoveSearch {
     return room;
   }
 
-  private int reluctance(@Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
+  private Move.Reluctance reluctance(@Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
     if (to != null) {
-      return (mover.hasFailed(to) ? 5 : 0) + (from != null && from.isLive() ? 3 : 0);
+      boolean fromLive = from != null && from.isLive();
+      return cluster.hasFailed(to)
+          ? Move.Reluctance.USES_A_FAILED_NODE
+          : fromLive ? Move.Reluctance.MOVES_A_LIVE_COPY : Move.Reluctance.NONE;
     }
     // One that was cut down a moment ago is as much in sync as the copy that it was cut from.
     NodePlan node = Objects.requireNonNull(from);
     boolean inSync = CollectionPlan.shardsOn(node, collection.view().inSync()).containsAll(shards);
-    return !inSync ? 0 : collection.askedOn(node).intersects(shards) ? 2 : 1;
+    if (!inSync) {
+      return Move.Reluctance.NONE;
+    }
+    return collection.askedOn(node).intersects(shards)
+        ? Move.Reluctance.DROPS_AN_ASKED_COPY
+        : Move.Reluctance.DROPS_AN_EXTRA_COPY;
   }
 
   private static Move.Weighed better(Move.@Nullable Weighed old, Move.Weighed move) {

@@ -30,38 +30,19 @@ final class Mover {
 
   private final Cluster cluster;
   private final Heat heat;
-  private final long replaceAfterMs;
-
-  /** Until when a node gets no copy that can wait, since it failed to load one. */
-  private final Map<NodePlan, Long> failedUntil = new HashMap<>();
-
-  /** Until when the room that comes free on a node is meant for a shard that fits nowhere else. */
-  private final Map<NodePlan, Long> clearedUntil = new HashMap<>();
-
   private long effortLeft;
 
-  Mover(Cluster cluster, Heat heat, long replaceAfterMs) {
+  Mover(Cluster cluster, Heat heat) {
     this.cluster = cluster;
     this.heat = heat;
-    this.replaceAfterMs = replaceAfterMs;
   }
 
   void begin() {
     effortLeft = EFFORT;
-    failedUntil.values().removeIf(until -> until < cluster.now());
-    clearedUntil.values().removeIf(until -> until < cluster.now());
   }
 
   boolean hasEffortLeft() {
     return effortLeft > 0;
-  }
-
-  boolean hasFailed(NodePlan node) {
-    return failedUntil.containsKey(node);
-  }
-
-  boolean takesOptionalCopies(NodePlan node) {
-    return !hasFailed(node) && !clearedUntil.containsKey(node);
   }
 
   boolean isMisplaced(CollectionPlan collection) {
@@ -91,7 +72,7 @@ final class Mover {
   }
 
   private MoveSearch search(CollectionPlan collection, MoveSearch.Mode mode) {
-    var search = new MoveSearch(collection, layout(collection), cluster, this, mode);
+    var search = new MoveSearch(collection, layout(collection), cluster, mode);
     Cost.Term worst = search.worst();
     if (worst != null) {
       List<NodePlan> targets = targets(collection, worst, mode);
@@ -154,7 +135,7 @@ final class Mover {
       // A hot collection is in many parts, and balance is not worth weighing them all.
       if (overflows || collection.asked().size() == collection.serving().size()) {
         var search =
-            new MoveSearch(collection, layout(collection), cluster, this, MoveSearch.Mode.RUNNING);
+            new MoveSearch(collection, layout(collection), cluster, MoveSearch.Mode.RUNNING);
         search.tryRelieving(node, targets);
         effortLeft -= search.effort();
         search.best().ifPresent(moves::add);
@@ -199,7 +180,7 @@ final class Mover {
         cluster.isOutage() ? Optional.empty() : new Clearing(cluster, room).plan(wants);
     found.ifPresent(
         plan -> {
-          clearedUntil.put(plan.home(), cluster.now() + Allocator.STUCK_MS);
+          cluster.noteCleared(plan.home());
           plan.moves()
               .forEach(move -> cluster.propose(move.collection(), move.assignments(), false));
         });
@@ -210,10 +191,8 @@ final class Mover {
     Move move = weighed.move();
     CollectionPlan collection = move.collection();
     NodePlan from = move.from();
-    if (from != null
-        && collection.troubleOf(new Copy(from.id(), collection.servedOn(from)))
-            == Briefing.Trouble.FAILING) {
-      failedUntil.put(from, cluster.now() + 2 * replaceAfterMs);
+    if (from != null) {
+      cluster.noteIfFailing(collection, from);
     }
     cluster.propose(collection, move.assignments(), weighed.gain() == Cost.Term.UNSERVED);
     return move;

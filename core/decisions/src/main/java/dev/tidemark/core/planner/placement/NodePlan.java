@@ -129,6 +129,11 @@ final class NodePlan {
     return over - total.leaving();
   }
 
+  /** How far it is past what is comfortable. It is negative if there is that much to spare. */
+  long inHeadroom() {
+    return planned() - view.comfortable();
+  }
+
   /** Whether it is loading as many new copies as it may. */
   boolean isSaturated() {
     return total.incoming() >= MAX_INCOMING;

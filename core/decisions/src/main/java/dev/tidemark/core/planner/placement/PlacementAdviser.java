@@ -22,9 +22,9 @@ final class PlacementAdviser {
   /** An answer has so many proposals at most, so that recording them is a short step. */
   private static final int MAX_PROPOSALS = 16;
 
-  private final Cluster cluster = new Cluster();
-  private final Heat heat = new Heat(cluster);
-  private final ExtraCopies extras = new ExtraCopies(cluster, heat);
+  private final Cluster cluster;
+  private final Heat heat;
+  private final ExtraCopies extras;
   private final Mover mover;
 
   /** The collections that have shards on no node at all, as new ones do. */
@@ -37,7 +37,7 @@ final class PlacementAdviser {
   private final Set<CollectionPlan> unhelped = new HashSet<>();
 
   /** The hot ones whose next copy fits nowhere. */
-  private final Set<CollectionPlan> cramped = new HashSet<>();
+  private final Set<CollectionPlan> unwidened = new HashSet<>();
 
   private final Map<CollectionPlan, Advice.Verdict> told = new HashMap<>();
 
@@ -50,7 +50,10 @@ final class PlacementAdviser {
   private long roundAt;
 
   PlacementAdviser(long replaceAfterMs) {
-    mover = new Mover(cluster, heat, replaceAfterMs);
+    cluster = new Cluster(replaceAfterMs);
+    heat = new Heat(cluster);
+    extras = new ExtraCopies(cluster, heat);
+    mover = new Mover(cluster, heat);
   }
 
   /** {@code whole} is false while the planner has more to tell, and nothing is proposed then. */
@@ -81,7 +84,7 @@ final class PlacementAdviser {
   private void forget(CollectionPlan collection) {
     heat.forget(collection);
     told.remove(collection);
-    Stream.of(unplaced, misplaced, unhelped, cramped, toImprove, toReview)
+    Stream.of(unplaced, misplaced, unhelped, unwidened, toImprove, toReview)
         .forEach(set -> set.remove(collection));
   }
 
@@ -127,15 +130,19 @@ final class PlacementAdviser {
       boolean moved = mover.relieve(node);
       if (moved && node.excess() > 0) {
         toRelieve.addFirst(node);
-      } else if (!moved && node.excess() <= 0) {
+      } else if (!moved && !isPressed(node)) {
         break; // On full nodes most searches for balance find nothing, and took half a core.
       }
     }
   }
 
-  /** A node that overflows goes before those that are only uneven. */
+  private static boolean isPressed(NodePlan node) {
+    return node.excess() > 0 || node.inHeadroom() > 0;
+  }
+
+  /** A node that is short of room goes before those that are only uneven. */
   private void queue(NodePlan node) {
-    if (node.excess() > 0 && !toRelieve.contains(node)) {
+    if (isPressed(node) && !toRelieve.contains(node)) {
       toRelieve.addFirst(node);
     } else {
       toRelieve.add(node);
@@ -143,17 +150,17 @@ final class PlacementAdviser {
   }
 
   private void followHeat(boolean round) {
-    for (CollectionPlan collection : heat.review(!cramped.isEmpty())) {
+    for (CollectionPlan collection : heat.review(!unwidened.isEmpty())) {
       int proposals = cluster.proposals().size();
       if (hasTime()) {
         extras.trim(collection);
-        if (proposals > 0 || round || !cramped.contains(collection)) {
-          setMember(cramped, collection, !extras.add(collection, mover::takesOptionalCopies));
+        if (proposals > 0 || round || !unwidened.contains(collection)) {
+          setMember(unwidened, collection, !extras.add(collection));
         }
       }
       toReview.add(collection);
     }
-    cramped.removeIf(collection -> heat.wantedCopies(collection) <= collection.placedCopies());
+    unwidened.removeIf(collection -> heat.wantedCopies(collection) <= collection.placedCopies());
   }
 
   private void improve(CollectionPlan collection) {
@@ -187,7 +194,7 @@ final class PlacementAdviser {
         new Advice.Verdict(
             collection.copies(),
             heat.wantedCopies(collection),
-            unhelped.contains(collection) || cramped.contains(collection),
+            unhelped.contains(collection) || unwidened.contains(collection),
             misplaced.contains(collection)
                 ? new Layout(cluster, heat, collection).crowded()
                 : List.of());

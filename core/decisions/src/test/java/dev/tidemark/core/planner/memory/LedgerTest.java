@@ -61,7 +61,7 @@ class LedgerTest {
   void rowsAndDeletesStopAtTheirLines() {
     hold(900, 0, 0);
     assertThat(Stream.of(Ledger.Line.values()).map(line -> ledger.room(line, 0)))
-        .containsExactly(60L, 80L, 100L);
+        .containsExactly(40L, 60L, 80L, 100L);
     assertThat(ledger.lack(rows(Claim.Kind.KEPT, 80))).isZero();
     assertThat(ledger.lack(rows(Claim.Kind.KEPT, 90))).isEqualTo(10);
   }
@@ -128,5 +128,15 @@ class LedgerTest {
         .isZero();
     assertThat(ledger.lack(new Claim(Claim.Kind.PASSING, Ledger.Line.ROWS, 40, 25, 0, true)))
         .isEqualTo(10);
+  }
+
+  @Test
+  void aSealThatWaitsForAnotherNodeDoesNotHideTheOldestReplacement() {
+    hold(900, 40, 0);
+    await(replacement(70), 1);
+    assertThat(ledger.delay(replacement(10), 2)).isPositive();
+    ledger.await(
+        new Shortage(replica, 0, Shortage.Subject.SEAL, rows(Claim.Kind.KEPT, 1), 0, false, 2));
+    assertThat(ledger.delay(replacement(10), 2)).isPositive();
   }
 }

@@ -1,0 +1,106 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.*;
+import dev.tidemark.core.protocol.*;
+import dev.tidemark.model.*;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** While the cell has room, it is made before a write needs it, or else soon after a refusal. */
+class HeadroomTest {
+  private final Rig rig = new Rig();
+  private final FakeWorker worker = new FakeWorker(rig);
+  private int calls;
+
+  /** The two nodes are never so uneven that a split copy would be worth it for balance. */
+  @Test
+  void aNodeThatKeepsGrowingShedsShardsBeforeItRefusesAWrite() {
+    rig.addNodes(2, 1_000 * MB);
+    List.of("a", "b", "c", "d").forEach(name -> rig.create(name, 40, 1));
+    List.of("a", "b", "c", "d").forEach(name -> rig.write(name, 11 * MB));
+    for (int writes = 0; writes < 12; writes++) {
+      rig.call(rig.submit("a", sealOf("a", ShardSet.of(20), 8 * MB)));
+      rig.pass(1_000);
+    }
+    assertThat(rig.state("a").waiting()).isEmpty();
+  }
+
+  @Test
+  void aSplitThatGrowsLeavesTheWritersTheirStep() {
+    rig.addNodes(1, 40 * MB);
+    rig.create("idle", 64, 1);
+    rig.write("idle", 540_000);
+    rig.create("shop", 64, 1);
+    for (int shard = 0; shard < 64; shard += 16) {
+      rig.call(rig.submit("shop", sealOf("shop", ShardSet.range(shard, shard + 16), 10_000)));
+    }
+    for (int seals = 0; seals < 4; seals++) {
+      rig.call(rig.submit("shop", sealOf("shop", ShardSet.all(64), 700_000)));
+    }
+    for (int rounds = 0; rounds < 10; rounds++) {
+      worker.compactions(1_000);
+      worker.finish();
+    }
+    rig.call(rig.submit("shop", sealOf("shop", ShardSet.all(64), 700_000)));
+    assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  @Test
+  void aRefusedRollbackStartsTheMovesThatCureIt() {
+    fillAndRewrite();
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("third", 60, 1);
+    rig.write("third", 11 * MB);
+    rig.pass(3_000);
+
+    assertThatThrownBy(this::rollBack).hasMessageContaining("lacks");
+    rig.pass(2_000);
+    rollBack();
+  }
+
+  @Test
+  void aFullNodeThatIsDownStopsNoRollback() {
+    fillAndRewrite();
+    rig.addNodes(1, 700 * MB);
+    rig.call(new Call.SetCopies("shop", 2));
+    rig.pass(200);
+    rig.nodes.get("n1").silent = true;
+    rig.planner.disconnected("n1");
+    rig.pass(1_000);
+    rollBack();
+  }
+
+  /** Leaves 750 MB on the node, and a checkpoint of 300 MB that shares nothing with them. */
+  private void fillAndRewrite() {
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("shop", 30, 1);
+    rig.write("shop", 10 * MB);
+    rig.create("other", 50, 1);
+    rig.write("other", 9 * MB);
+    rig.call(guarded(new Call.SetCheckpoint("shop", "good", true)));
+    rig.rewrite("shop");
+  }
+
+  private void rollBack() {
+    var refusals = new ArrayList<TidemarkException>();
+    rig.offer(guarded(new Call.Rollback("shop", "good")), _ -> {}, refusals::add);
+    rig.pass(500);
+    if (!refusals.isEmpty()) {
+      throw refusals.getFirst();
+    }
+    assertThat(rig.state("shop").spec().edition()).isPositive();
+  }
+
+  private <R> Call<R> guarded(Call<R> call) {
+    return new Call.Guarded<>(call, "key" + ++calls, rig.log.token());
+  }
+
+  private Change.Seal sealOf(String name, ShardSet shards, long bytes) {
+    return new Change.Seal(List.of(rig.content(name, shards, 1_000, bytes)));
+  }
+}
