@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
  * once, and checks its checksum.
  */
 public final class SegmentBuilder {
+  /**
+   * A seal builds no more of its rows at a time. Text whose words are all different takes some
+   * fifty times its length while it is indexed.
+   */
+  private static final long MOST_BYTES_AT_ONCE = Runtime.getRuntime().maxMemory() / 256;
+
   private final Engine engine;
   private final BuildRules rules;
   private final CollectionSpec spec;
@@ -62,10 +68,13 @@ public final class SegmentBuilder {
    * The rows of a small segment share fewer words and values, and take up to twice the bytes.
    */
   private List<BuiltSegment> sealInRuns(List<SealedRow> rows) {
-    long[] sizes = rows.stream().mapToLong(SegmentBuilder::rawBytes).toArray();
+    // A row takes some bytes in every column, whichever of them it fills.
+    long[] sizes =
+        rows.stream().mapToLong(row -> Math.max(rawBytes(row), spec.fields().size())).toArray();
     if (rows.isEmpty() || rows.getFirst().shard() == rows.getLast().shard()) {
       var built = new ArrayList<BuiltSegment>();
       var cutter = new SegmentCutter(some -> build(some, true), rules, 0, built::add);
+      cutter.allowAtMost(MOST_BYTES_AT_ONCE);
       try {
         for (int row = 0; row < sizes.length; row++) {
           cutter.accept(rows.get(row), sizes[row]);
@@ -76,7 +85,8 @@ public final class SegmentBuilder {
       }
       return built;
     }
-    if (LongStream.of(sizes).sum() <= spanningLimit()) {
+    long bytes = LongStream.of(sizes).sum();
+    if (bytes <= spanningLimit()) {
       BuiltSegment whole = build(rows, true);
       if (whole.charge() <= spanningLimit()) {
         return List.of(whole);
@@ -84,7 +94,7 @@ public final class SegmentBuilder {
     }
     int middle = SealRows.shardNearMiddle(rows);
     return Parts.map(
-            rows.size(),
+            bytes <= MOST_BYTES_AT_ONCE ? rows.size() : 0,
             List.of(rows.subList(0, middle), rows.subList(middle, rows.size())),
             this::sealInRuns)
         .stream()

@@ -40,6 +40,11 @@ final class SegmentCutter implements RowMerge.Sink {
     allowance = limit;
   }
 
+  /** Has no segment built from more than so many estimated bytes. */
+  void allowAtMost(long bytes) {
+    allowance = Math.min(allowance, bytes);
+  }
+
   @Override
   public void accept(SealedRow row, long bytes) throws IOException {
     sizes = ArrayUtil.grow(sizes, rows.size() + 1);

@@ -1,5 +1,6 @@
 package dev.tidemark.worker;
 
+import java.util.function.LongSupplier;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -38,13 +39,22 @@ final class WriteLane {
     this.memory = new BuildMemory(heapBytes - heapBytes / 3);
   }
 
-  /** Runs a write on a thread of its own, once there is room in the heap to build it. */
   <T> CompletableFuture<T> run(String collection, long size, BuildMemory.Work<T> write) {
+    return run(collection, size, () -> size, write);
+  }
+
+  /**
+   * Runs a write on a thread of its own, once there is room in the heap to build it.
+   *
+   * @param weight as {@link BuildMemory#weigh}, which is worked out on that thread
+   */
+  <T> CompletableFuture<T> run(
+      String collection, long size, LongSupplier weight, BuildMemory.Work<T> write) {
     return hold(
         collection,
         size,
         () ->
-            CompletableFuture.supplyAsync(() -> perform(() -> memory.with(size, write)), threads));
+            CompletableFuture.supplyAsync(() -> perform(() -> memory.with(weight.getAsLong(), write)), threads));
   }
 
   /** Counts a write that needs no thread against the bounds, until it ends. */

@@ -1,5 +1,7 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.model.CollectionSpec;
+import java.util.function.LongSupplier;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.BuildRules;
@@ -89,6 +91,8 @@ final class WriteService implements AutoCloseable {
   private CompletableFuture<WorkerProtocol.Sealed> seal(
       Requester caller, WorkerProtocol.Seal seal, @Nullable BuildRules likely) {
     int bytes = seal.lines().body().length;
+    int fields = likely == null ? CollectionSpec.MAX_FIELDS : likely.spec().fields().size();
+    LongSupplier weight = () -> BuildMemory.weigh(seal.lines().body(), fields);
     var laps = new Laps();
     Supplier<CompletableFuture<Call.Saved>> save =
         () -> {
@@ -104,7 +108,7 @@ final class WriteService implements AutoCloseable {
         () ->
             bytes <= SMALL_BYTES
                 ? small.hold(seal.collection(), bytes, save)
-                : large.run(seal.collection(), bytes, () -> Failures.await(save.get())));
+                : large.run(seal.collection(), bytes, weight, () -> Failures.await(save.get())));
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> submit(WorkerProtocol.External request) {

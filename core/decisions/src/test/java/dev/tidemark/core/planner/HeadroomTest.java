@@ -1,5 +1,8 @@
 package dev.tidemark.core.planner;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.Map;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,15 +67,28 @@ class HeadroomTest {
   }
 
   @Test
-  void aFullNodeThatIsDownStopsNoRollback() {
-    fillAndRewrite();
-    rig.addNodes(1, 700 * MB);
-    rig.call(new Call.SetCopies("shop", 2));
-    rig.pass(200);
-    rig.nodes.get("n1").silent = true;
-    rig.planner.disconnected("n1");
+  void aCopyForHeatThatIsDroppedTakesNoRoomFromWritesWhileItGoes() {
+    rig.addNodes(3, 1_000 * MB);
+    rig.create("hot", 30, 2);
+    rig.write("hot", 10 * MB);
+    rig.create("shop", 1, 1);
+    IntStream.range(0, 30).forEach(_ -> rig.write("shop", 10 * MB));
+    rig.nodes.get("n1").heat = Map.of("hot", 8_000_000L);
     rig.pass(1_000);
-    rollBack();
+    assertThat(rig.state("hot").placement().serving()).hasSize(3);
+
+    rig.nodes.get("n1").heat = Map.of();
+    rig.nodes.get("n2").loadsBefore = rig.state("hot").current().number() + 1;
+    rig.write("hot", 1_000);
+    for (int ticks = 0; rig.state("hot").placement().serving().size() == 3; ticks++) {
+      assertThat(ticks).isLessThan(1_000);
+      rig.pass(Timing.TICK_MS);
+    }
+
+    List<Content> rows =
+        Stream.generate(() -> rig.content("shop", ShardSet.of(0), 100, 10 * MB)).limit(50).toList();
+    rig.call(rig.submit("shop", new Change.Seal(rows)));
+    assertThat(rig.state("shop").waiting()).isEmpty();
   }
 
   /** Leaves 750 MB on the node, and a checkpoint of 300 MB that shares nothing with them. */

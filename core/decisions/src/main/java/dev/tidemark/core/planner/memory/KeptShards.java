@@ -42,7 +42,9 @@ record KeptShards(ReplicaSet collection, ShardSet covered) {
       return false;
     }
     ShardSet served = replica.servedShards();
-    return !served.isEmpty() && covered.containsAll(served.union(replica.activeShards()));
+    return served.isEmpty()
+        ? !replica.isEntry() // It is leaving, and goes with its last search.
+        : covered.containsAll(served.union(replica.activeShards()));
   }
 
   /** The shards that a replica is charged for in full. A moving copy stays until it has moved. */

@@ -146,6 +146,7 @@ public final class WriteAdmission {
 
   /**
    * Checks that a publish or rollback can be loaded beside current, and fits once that has gone.
+   * A node that is down counts too, since a switch that it cannot load would block on its return.
    *
    * @throws TidemarkException with NO_ROOM otherwise
    */
@@ -169,7 +170,7 @@ public final class WriteAdmission {
           Math.max(
               growth <= 0 ? 0 : growth - ledger.room(Ledger.Line.ROWS, largest),
               beside - ledger.room(Ledger.Line.BUDGET, 0));
-      if (missing > 0 && !shards.isEmpty() && counts(replica.node())) {
+      if (missing > 0 && !shards.isEmpty()) {
         ledger.refusedSwitch(missing);
         lack = "node %s lacks %d bytes".formatted(replica.node().id(), missing);
       }

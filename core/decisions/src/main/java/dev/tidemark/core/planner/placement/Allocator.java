@@ -177,7 +177,7 @@ public final class Allocator {
               runtime -> {
                 changed.addFirst(runtime);
                 if (stillHolds(runtime, proposal)) {
-                  apply(runtime, proposal);
+                  handover.begin(runtime, proposal.assignments());
                 }
               });
     }
@@ -207,11 +207,6 @@ public final class Allocator {
     long bytes =
         runtime.footprint().saved(has.union(copy.shards())) - runtime.footprint().saved(has);
     return overdraws || bytes == 0 || bytes <= ledgers.of(node).room(Ledger.Line.ROWS, 0);
-  }
-
-  private void apply(CollectionRuntime runtime, Advice.Proposal proposal) {
-    proposal.assignments().forEach(copy -> runtime.replicas().on(planner.node(copy.node())));
-    Handover.place(runtime, runtime.replicas().placement().assign(proposal.assignments()));
   }
 
   private void take(String name, Advice.Verdict verdict) {

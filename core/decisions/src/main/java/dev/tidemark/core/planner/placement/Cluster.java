@@ -175,8 +175,9 @@ final class Cluster {
     }
   }
 
+  /** Each round renews this for as long as the shard waits. */
   void noteCleared(NodePlan node) {
-    clearedUntil.put(node, now + Allocator.STUCK_MS);
+    clearedUntil.put(node, now + 2 * PlacementAdviser.ROUND_MS);
   }
 
   boolean hasFailed(NodePlan node) {

@@ -21,6 +21,26 @@ import java.util.stream.IntStream;
 
 /** Sees moves through: load the new copy, switch the route, and only then release the old one. */
 record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
+  /**
+   * Has nodes serve other shards. A copy for heat that is dropped waits for no replacement. As a
+   * moving copy it would be kept, and its node would refuse writes ({@code HeadroomTest}).
+   */
+  void begin(CollectionRuntime runtime, List<Copy> assignments) {
+    ReplicaSet collection = runtime.replicas();
+    assignments.forEach(copy -> collection.on(planner.node(copy.node())));
+    Placement after = collection.placement().assign(assignments);
+    ShardSet stillServed =
+        Copy.shardsOf(collection.routable().stream().filter(after.serving()::contains).toList());
+    for (Copy copy : collection.placement().serving()) {
+      if (after.servedBy(copy.node()).isEmpty()
+          && collection.of(copy).askedShards().isEmpty()
+          && stillServed.containsAll(copy.shards())) {
+        after = after.leave(copy);
+      }
+    }
+    place(runtime, after);
+  }
+
   /** Takes the collection's moves a step further. */
   void advance(CollectionRuntime runtime) {
     ReplicaSet collection = runtime.replicas();
@@ -122,7 +142,7 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     return !node.isLive() && node.downMs(planner.now()) >= planner.settings().replaceAfterMs();
   }
 
-  static void place(CollectionRuntime runtime, Placement placement) {
+  private static void place(CollectionRuntime runtime, Placement placement) {
     runtime.replicas().record(new CatalogRecord.Placed(runtime.name(), placement));
     runtime.accounts().book();
     runtime.replicas().wake();

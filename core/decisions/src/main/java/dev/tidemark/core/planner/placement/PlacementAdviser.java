@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 final class PlacementAdviser {
   /** What is still wrong is looked at again this often. */
-  private static final long ROUND_MS = 500;
+  static final long ROUND_MS = 500;
 
   /** An answer has so many proposals at most, so that recording them is a short step. */
   private static final int MAX_PROPOSALS = 16;
