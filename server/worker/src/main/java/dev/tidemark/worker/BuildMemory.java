@@ -39,7 +39,9 @@ final class BuildMemory {
       rows += each == '\n' ? 1 : 0;
       words += each == ' ' ? 1 : 0;
     }
-    return Math.max(lines.length, Math.max((long) rows * fields * BYTES_PER_CELL, (long) words * BYTES_PER_WORD));
+    return Math.max(
+        lines.length,
+        Math.max((long) rows * fields * BYTES_PER_CELL, (long) words * BYTES_PER_WORD));
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.tidemark.worker;
 
-import java.util.function.LongSupplier;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +54,8 @@ final class WriteLane {
         collection,
         size,
         () ->
-            CompletableFuture.supplyAsync(() -> perform(() -> memory.with(weight.getAsLong(), write)), threads));
+            CompletableFuture.supplyAsync(
+                () -> perform(() -> memory.with(weight.getAsLong(), write)), threads));
   }
 
   /** Counts a write that needs no thread against the bounds, until it ends. */

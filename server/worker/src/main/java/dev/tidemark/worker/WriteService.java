@@ -1,10 +1,9 @@
 package dev.tidemark.worker;
 
-import dev.tidemark.model.CollectionSpec;
-import java.util.function.LongSupplier;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.status.Stage;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

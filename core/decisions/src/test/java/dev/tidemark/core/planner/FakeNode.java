@@ -113,12 +113,13 @@ final class FakeNode {
                 0,
                 stalls
                     ? List.of(
-                        new ReplicaReport.Trouble(new StoredObject("1/0-f", 0, 1, 0), false, "hangs"))
+                        new ReplicaReport.Trouble(
+                            new StoredObject("1/0-f", 0, 1, 0), false, "hangs"))
                     : held.staged().stream()
-                    .flatMap(it -> it.objects().stream())
-                    .filter(lost::contains)
-                    .map(it -> new ReplicaReport.Trouble(it, true, "missing"))
-                    .toList(),
+                        .flatMap(it -> it.objects().stream())
+                        .filter(lost::contains)
+                        .map(it -> new ReplicaReport.Trouble(it, true, "missing"))
+                        .toList(),
                 admitting.get(name),
                 pins.getOrDefault(name, List.of()),
                 name.equals("shop") ? waste : List.of(),

@@ -1,8 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.Map;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,9 @@ import dev.tidemark.core.protocol.*;
 import dev.tidemark.model.*;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** While the cell has room, it is made before a write needs it, or else soon after a refusal. */

@@ -1,13 +1,12 @@
 package dev.tidemark.bench.run;
 
-import java.util.stream.IntStream;
-import dev.tidemark.bench.workload.Workload;
-import dev.tidemark.bench.workload.Sizing;
-import dev.tidemark.bench.report.ClusterSample;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.bench.check.WriteRecord.Snapshot;
+import dev.tidemark.bench.report.ClusterSample;
 import dev.tidemark.bench.report.Resources;
 import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.bench.workload.Sizing;
+import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.client.Admin;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -28,6 +27,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Brings a cluster to where a run can start: every collection loaded, served and compacted. */
 public final class Preparation {
@@ -35,7 +35,7 @@ public final class Preparation {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration PROGRESS = Duration.ofSeconds(10);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(10);
-  private static final int IDLE_A_NODE = 4;
+  private static final int IDLE_A_NODE = 3;
   private static final int IDLE_SAMPLE_ROWS = 10_000;
 
   private final Testbed testbed;
@@ -103,27 +103,33 @@ public final class Preparation {
 
   /** Fills the nodes with idle collections, for a drill whose own must be small beside them. */
   private void topUp() {
-    Workload workload = plan.workload();
-    if (workload.cluster().topUp() == 0 || !plan.part().owns(0)) {
+    if (plan.workload().cluster().topUp() == 0 || !plan.part().owns(0)) {
       return;
     }
+    // Their size is foretold only to a tenth or so, which a second round makes up for.
+    addIdle("idle-", 0.8);
+    addIdle("rest-", 1);
+  }
+
+  private void addIdle(String kind, double shareOfMissing) {
+    Workload workload = plan.workload();
     ClusterSample cluster = ClusterSample.of(testbed.admin().nodes(), List.of());
     double missing = workload.cluster().topUp() * cluster.budgetBytes() - cluster.currentBytes();
     int count = IDLE_A_NODE * cluster.nodes();
     var sizing = new Sizing();
-    double rowBytes = (double) sizing.bytes(idle(0, IDLE_SAMPLE_ROWS)) / IDLE_SAMPLE_ROWS;
-    int rows = (int) (missing / workload.data().copies() / count / rowBytes);
+    double rowBytes = (double) sizing.bytes(idle(kind, IDLE_SAMPLE_ROWS)) / IDLE_SAMPLE_ROWS;
+    int rows = (int) (shareOfMissing * missing / workload.data().copies() / count / rowBytes);
     if (rows > 0) {
-      List<Dataset> idle = IntStream.range(0, count).mapToObj(at -> idle(at, rows)).toList();
+      List<Dataset> idle = IntStream.range(0, count).mapToObj(at -> idle(kind + at, rows)).toList();
       new Loader(testbed, sizing, count).load(idle);
       requireSettled(idle);
     }
   }
 
-  private Dataset idle(int number, int rows) {
-    String name = "bench-" + plan.workload().name() + "-idle-" + number;
+  private Dataset idle(String suffix, int rows) {
+    String name = "bench-" + plan.workload().name() + "-" + suffix;
     int copies = plan.workload().data().copies();
-    return new Dataset(name, number, plan.seed(), 16, copies, rows, 0, 1_000, 0);
+    return new Dataset(name, 0, plan.seed(), 16, copies, rows, 0, 1_000, 0);
   }
 
   /** What loading cost. */

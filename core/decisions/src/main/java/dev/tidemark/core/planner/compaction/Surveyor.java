@@ -1,10 +1,10 @@
 package dev.tidemark.core.planner.compaction;
 
-import dev.tidemark.model.Content;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -57,8 +57,7 @@ final class Surveyor {
     Set<Long> taken = Compaction.taken(state, now.running());
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
-    var policy =
-        new CompactionPolicy(now, taken, waste, finest, this::wasRewrittenInVain);
+    var policy = new CompactionPolicy(now, taken, waste, finest, this::wasRewrittenInVain);
 
     var jobs = new ArrayList<Job>();
     Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);

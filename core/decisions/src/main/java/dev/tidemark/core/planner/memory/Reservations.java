@@ -125,8 +125,9 @@ public final class Reservations {
 
   /**
    * A replacement that takes more than it frees, on its nodes taken together, stops where rows do.
-   * A cut by shards can wait, and would otherwise fill a small node until no write fits. One that splits an oversize segment stops at no line, since that segment is what has lowered
-   * them (SmallerBudgetsTest).
+   * A cut by shards can wait, and would otherwise fill a small node until no write fits. One that
+   * splits an oversize segment stops at no line, since that segment is what has lowered them
+   * (SmallerBudgetsTest).
    */
   private Ledger.Line lineOf(Waiting change) {
     long input = footprint.largestInput(change);

@@ -33,9 +33,9 @@ public final class Waitlist {
   }
 
   /**
-   * What a replacement that has waited since then must leave free: the load of the first claim
-   * that does not queue, and of the oldest replacement ahead of it. The order is the same on all
-   * nodes, so two claims never wait for each other.
+   * What a replacement that has waited since then must leave free: the load of the first claim that
+   * does not queue, and of the oldest replacement ahead of it. The order is the same on all nodes,
+   * so two claims never wait for each other.
    */
   long loadAhead(long since) {
     Shortage first = null;

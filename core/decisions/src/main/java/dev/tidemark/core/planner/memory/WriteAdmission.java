@@ -48,6 +48,10 @@ public final class WriteAdmission {
    */
   public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
     requireRoom(keys, contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS);
+    if (!refused.isEmpty()) {
+      // This may be one of them under a new key, which would then weigh twice (sim HeatTest).
+      refused.removeIf(each -> charge(each.contents()) <= charge(contents));
+    }
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       long bytes =
@@ -132,6 +136,10 @@ public final class WriteAdmission {
     return placed.scaled(state.spec().shards(), state.newestSpec().shards());
   }
 
+  private static long charge(List<Content> contents) {
+    return contents.stream().mapToLong(Content::charge).sum();
+  }
+
   /** The segments of the largest write that was lately refused, which may be none. */
   public List<Content> demand() {
     if (refused.isEmpty()) {
@@ -140,13 +148,13 @@ public final class WriteAdmission {
     refused.removeIf(each -> each.until() <= collection.now());
     return refused.stream()
         .map(Refused::contents)
-        .max(Comparator.comparingLong(its -> its.stream().mapToLong(Content::charge).sum()))
+        .max(Comparator.comparingLong(WriteAdmission::charge))
         .orElse(List.of());
   }
 
   /**
-   * Checks that a publish or rollback can be loaded beside current, and fits once that has gone.
-   * A node that is down counts too, since a switch that it cannot load would block on its return.
+   * Checks that a publish or rollback can be loaded beside current, and fits once that has gone. A
+   * node that is down counts too, since a switch that it cannot load would block on its return.
    *
    * @throws TidemarkException with NO_ROOM otherwise
    */

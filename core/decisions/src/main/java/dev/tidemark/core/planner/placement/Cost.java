@@ -113,7 +113,8 @@ final class Cost {
 
   /** Whether moving even the first byte from one node to another would even them out. */
   static boolean isUneven(NodePlan from, NodePlan to) {
-    return (from.inHeadroom() > 0 && to.inHeadroom() < 0) || slope(fill(from, from.planned())) - slope(fill(to, to.planned())) > PRICE_OF_MOVING;
+    return (from.inHeadroom() > 0 && to.inHeadroom() < 0)
+        || slope(fill(from, from.planned())) - slope(fill(to, to.planned())) > PRICE_OF_MOVING;
   }
 
   private static double fill(NodePlan node, long bytes) {

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -81,7 +80,8 @@ final class ExtraCopies {
     // One node whose loads hang would otherwise hold up every later wave.
     List<Copy> awaitedNoLonger =
         collection.serving().stream()
-            .filter(it -> collection.view().inSync().contains(it) || collection.troubleOf(it) != null)
+            .filter(
+                it -> collection.view().inSync().contains(it) || collection.troubleOf(it) != null)
             .toList();
     int done = Coverage.of(awaitedNoLonger).fewest(all);
     int first = collection.copies() + FIRST_WAVE;

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.placement;
 
-import java.util.stream.LongStream;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -294,7 +294,8 @@ final class MoveSearch {
     return room;
   }
 
-  private Move.Reluctance reluctance(@Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
+  private Move.Reluctance reluctance(
+      @Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
     if (to != null) {
       boolean fromLive = from != null && from.isLive();
       return cluster.hasFailed(to)
