@@ -89,10 +89,6 @@ public final class ClusterOptions {
     Topology topology = share.topology();
     topology.arguments().forEach((role, more) -> arguments(role, more.toArray(String[]::new)));
     topology.jvmFlags().forEach((role, more) -> jvmFlags(role, more.toArray(String[]::new)));
-    if (topology.store() == null) {
-      // The stand-in checks no signature, but the client wants something to sign with.
-      environment("AWS_ACCESS_KEY_ID", "none").environment("AWS_SECRET_ACCESS_KEY", "none");
-    }
     return memory(topology.memoryBytes());
   }
 

@@ -80,6 +80,10 @@ final class Commands {
     var command = new ArrayList<String>();
     // Without a limit, glibc keeps an arena, and its garbage, for each thread.
     command.addAll(List.of("/usr/bin/env", "MALLOC_ARENA_MAX=2"));
+    if (options.share != null && options.share.topology().store() == null) {
+      // The stand-in checks no signature, but the client wants something to sign with.
+      command.addAll(List.of("AWS_ACCESS_KEY_ID=none", "AWS_SECRET_ACCESS_KEY=none"));
+    }
     command.add(JAVA);
     command.add(marker(dir));
     command.addAll(flagsIn("common"));
