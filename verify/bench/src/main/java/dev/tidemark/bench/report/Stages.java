@@ -2,6 +2,7 @@ package dev.tidemark.bench.report;
 
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.Stage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,12 +12,14 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the seals of a run spent their time, by the cluster's own traces.
  *
  * @param samples every bulk seal, and a random share of the others
- * @param slowest those that took longest by the generator's clock
+ * @param slowest those that took longest by the generator's clock, and the slowest of each second
+ *     in which one stalled, so that one fault of a run hides no other
  */
 public record Stages(List<Sample> samples, List<Slow> slowest) {
   public static final Stages NONE = new Stages(List.of(), List.of());
@@ -25,6 +28,7 @@ public record Stages(List<Sample> samples, List<Slow> slowest) {
   private static final String OUTSIDE = "client";
 
   private static final int SLOWEST = 3;
+  private static final double STALL_MS = 1_000;
   private static final int TAIL_SHARE = 20;
 
   /** One seal's freshness, and its sum for each stage. */
@@ -36,19 +40,42 @@ public record Stages(List<Sample> samples, List<Slow> slowest) {
     }
   }
 
-  public record Slow(String kind, double freshMs, ChangeTrace trace) {}
+  /**
+   * One seal, whole.
+   *
+   * @param second when it was due
+   * @param savedMs until it was acknowledged, with every attempt. The trace is of the last one.
+   * @param lastEntry the URL of the entry that was the last to answer with it
+   */
+  public record Slow(
+      String kind,
+      int second,
+      double savedMs,
+      double freshMs,
+      @Nullable String lastEntry,
+      ChangeTrace trace) {}
 
   public Stages {
-    slowest =
-        slowest.stream()
-            .sorted(Comparator.comparingDouble(Slow::freshMs).reversed())
-            .limit(SLOWEST)
-            .toList();
+    var kept = new ArrayList<Slow>();
+    for (Slow slow :
+        slowest.stream().sorted(Comparator.comparingDouble(Slow::freshMs).reversed()).toList()) {
+      if (isSlow(kept, slow.second(), slow.freshMs())) {
+        kept.add(slow);
+      }
+    }
+    slowest = List.copyOf(kept);
   }
 
-  /** Whether a seal that took this long would be among the slowest. */
-  public boolean isSlow(double freshMs) {
-    return slowest.size() < SLOWEST || freshMs > slowest.getLast().freshMs();
+  /** Whether a seal that was due in that second, and took this long, would be kept. */
+  public boolean isSlow(int second, double freshMs) {
+    return isSlow(slowest, second, freshMs);
+  }
+
+  private static boolean isSlow(List<Slow> kept, int second, double freshMs) {
+    return kept.size() < SLOWEST
+        || freshMs > kept.get(SLOWEST - 1).freshMs()
+        || (freshMs > STALL_MS
+            && kept.stream().noneMatch(it -> it.second() == second && it.freshMs() >= freshMs));
   }
 
   public Stages plus(Stages other) {
@@ -76,14 +103,16 @@ public record Stages(List<Sample> samples, List<Slow> slowest) {
                           "  worst 5%",
                           all.subList(count - Math.ceilDiv(count, TAIL_SHARE), count), names));
             });
-    for (Slow slow : slowest) {
+    for (Slow slow : slowest.stream().limit(SLOWEST).toList()) {
       text.append(
-          "slowest: %s change %d of %s, %s ms: %s%n"
+          "slowest: %s change %d of %s in second %d, %s ms, saved after %s: %s%n"
               .formatted(
                   slow.kind(),
                   slow.trace().change(),
                   slow.trace().collection(),
+                  slow.second(),
                   Summary.millis(slow.freshMs()),
+                  Summary.millis(slow.savedMs()),
                   slow.trace().stages().stream()
                       .map(
                           span ->

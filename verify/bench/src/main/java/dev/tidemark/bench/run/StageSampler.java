@@ -7,6 +7,7 @@ import dev.tidemark.model.status.ChangeTrace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /** Asks the cluster where timed seals spent their time, once their freshness has been taken. */
 final class StageSampler {
@@ -21,13 +22,15 @@ final class StageSampler {
     this.run = run;
   }
 
-  void served(String collection, long change, Write.Shape shape, long due) {
+  void served(
+      String collection, long change, Write.Shape shape, long due, long savedAt, String lastEntry) {
+    int second = (int) TimeUnit.NANOSECONDS.toSeconds(due - run.schedule().origin());
     double freshMs = 1e3 * Clock.secondsSince(due);
     boolean drawn =
         shape == Write.Shape.BULK
             || ThreadLocalRandom.current().nextDouble() * run.plan().workload().seals().rate()
                 < SAMPLES_PER_SECOND;
-    if (due - run.schedule().origin() < 0 || !(drawn || slowest.isSlow(freshMs))) {
+    if (due - run.schedule().origin() < 0 || !(drawn || slowest.isSlow(second, freshMs))) {
       return;
     }
     ChangeTrace trace;
@@ -37,10 +40,10 @@ final class StageSampler {
       run.tally().count("traces missing");
       return;
     }
+    var slow =
+        new Stages.Slow(shape.label(), second, (savedAt - due) / 1e6, freshMs, lastEntry, trace);
     synchronized (this) {
-      slowest =
-          slowest.plus(
-              new Stages(List.of(), List.of(new Stages.Slow(shape.label(), freshMs, trace))));
+      slowest = slowest.plus(new Stages(List.of(), List.of(slow)));
       if (drawn) {
         samples.add(Stages.Sample.of(shape.label(), freshMs, trace));
       }

@@ -2,6 +2,7 @@ package dev.tidemark.bench.run;
 
 import dev.tidemark.bench.report.Guard;
 import dev.tidemark.model.TidemarkException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import java.util.function.Consumer;
 
 /** A run's counts, figures and findings, as they come in from any thread. */
 public final class Tally {
+  private static final Duration SHOW_EVERY = Duration.ofSeconds(5);
+
+  private final Map<String, Long> shownIn = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
   private final Map<String, Double> figures = new LinkedHashMap<>();
   private final Map<String, Guard> findings = new LinkedHashMap<>();
@@ -25,10 +29,11 @@ public final class Tally {
     counts.computeIfAbsent(name, _ -> new LongAdder()).increment();
   }
 
-  /** Counts a failed call by its code, and shows the first of each. */
+  /** Counts a failed call by its code, and shows one of each in every few seconds. */
   public void failed(String call, TidemarkException failure) {
     String name = call + " failed: " + failure.code().code();
-    if (counts.putIfAbsent(name, new LongAdder()) == null) {
+    Long turn = System.nanoTime() / SHOW_EVERY.toNanos();
+    if (!turn.equals(shownIn.put(name, turn))) {
       progress.accept(name + ": " + failure.getMessage());
     }
     count(name);

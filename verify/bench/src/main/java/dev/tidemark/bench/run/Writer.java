@@ -14,15 +14,14 @@ import dev.tidemark.bench.workload.Write;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.TidemarkException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Saves batches and times their freshness.
@@ -99,18 +98,21 @@ public final class Writer {
     String kind = write.shape().label();
     OptionalLong change = save(subject, begun.get(), kind, due);
     long savedAt = System.nanoTime();
-    boolean served =
-        change.isPresent() && awaitEntries(subject, begun.get().firstRow(), change.getAsLong());
-    if (served) {
+    Optional<String> lastEntry =
+        change.isPresent()
+            ? awaitEntries(subject, begun.get().firstRow(), change.getAsLong())
+            : Optional.empty();
+    if (lastEntry.isPresent()) {
       freshness.finished(subject.name(), kind, due);
       savedToServed.finished(subject.name(), kind, savedAt);
       run.tally().count(Report.BATCHES_SERVED);
-      stages.served(subject.name(), change.getAsLong(), write.shape(), due);
+      stages.served(
+          subject.name(), change.getAsLong(), write.shape(), due, savedAt, lastEntry.get());
       subject.refreshEntries(run.testbed().admin(), entriesMaxAge);
     } else {
       freshness.neverFinished(subject.name(), kind, due);
     }
-    return served;
+    return lastEntry.isPresent();
   }
 
   /** Waits for a free row, since unsaved batches can hold every row of a small collection. */
@@ -152,8 +154,9 @@ public final class Writer {
     return OptionalLong.empty();
   }
 
-  private boolean awaitEntries(Subject subject, int row, long change) {
-    var answered = new HashSet<String>();
+  /** Returns the entry that answered last, once all have. */
+  private Optional<String> awaitEntries(Subject subject, int row, long change) {
+    var answered = new ConcurrentLinkedDeque<String>();
     long start = System.nanoTime();
     while (!run.schedule().isGraceOver()) {
       List<String> waiting =
@@ -161,20 +164,20 @@ public final class Writer {
               .filter(url -> !answered.contains(url) && !passedOver.contains(url))
               .toList();
       if (waiting.isEmpty() && !answered.isEmpty()) {
-        return true;
+        return Optional.of(answered.getLast());
       }
       List<Boolean> results =
-          Parallel.map(waiting, waiting.size(), url -> probe(subject, url, row, change));
-      IntStream.range(0, waiting.size())
-          .filter(results::get)
-          .forEach(i -> answered.add(waiting.get(i)));
+          Parallel.map(
+              waiting,
+              waiting.size(),
+              url -> probe(subject, url, row, change) && answered.add(url));
       if (results.isEmpty() || results.contains(false)) {
         // A twentieth of the wait so far, so that probes don't feed an overload.
         Clock.sleep(RETRY_PAUSE.plusNanos((System.nanoTime() - start) / 20));
         subject.refreshEntries(run.testbed().admin(), RECHECK_ENTRIES);
       }
     }
-    return false;
+    return Optional.empty();
   }
 
   private boolean probe(Subject subject, String entry, int row, long change) {

@@ -8,12 +8,14 @@ import dev.tidemark.bench.check.Audit;
 import dev.tidemark.bench.workload.Part;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.bench.workload.Workloads;
+import dev.tidemark.model.status.ChangeTrace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +44,23 @@ class ReportTest {
     assertThat(both.searches().between(0, 1).count()).isEqualTo(1_505);
     assertThat(both.searchesPerCpuSecond()).isEqualTo(1_500 / 4.0);
     assertThatIllegalArgumentException().isThrownBy(() -> both.plus(first));
+  }
+
+  @Test
+  void aLongStallHidesNoShorterOne() {
+    var trace = new ChangeTrace("shop", 1, true, 9, 0, 0, List.of());
+    BiFunction<Integer, Double, Stages> seal =
+        (second, ms) ->
+            new Stages(List.of(), List.of(new Stages.Slow("few", second, ms, ms, "", trace)));
+    Stages all =
+        IntStream.range(0, 9)
+            .mapToObj(i -> seal.apply(5, 9_000.0 + i))
+            .reduce(seal.apply(60, 1_500.0), Stages::plus)
+            .plus(seal.apply(60, 2_000.0))
+            .plus(seal.apply(70, 900.0));
+    assertThat(all.slowest())
+        .extracting(Stages.Slow::freshMs)
+        .containsExactly(9_008.0, 9_007.0, 9_006.0, 2_000.0);
   }
 
   @Test
