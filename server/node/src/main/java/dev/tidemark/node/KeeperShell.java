@@ -60,6 +60,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   private final EventLog events;
   private final QueryRouter entry;
   private final ControlLoop control;
+  private final Warmth warmth;
   final ViewKeeper<View> keeper;
   final CoordinatorLink link;
   final CellTokens tokens;
@@ -87,6 +88,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     this.events = events;
     this.entry = entry;
     this.budgetBytes = config.budgetBytes();
+    this.warmth = Warmth.ofThisJvm(wire.nowMs());
     this.control = new ControlLoop(wire.linkLoop(), this::act, this::speak);
     var self =
         new NodeInfo(
@@ -136,6 +138,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
     if (nowMs - entryTickMs >= QueryRouter.TICK_MS) {
       entryTickMs = nowMs;
       entry.advance(nowMs);
+      keeper.setWarming(warmth.isWarming(nowMs));
     }
     if (entry.runningSearches() > 0) {
       control.hurry();

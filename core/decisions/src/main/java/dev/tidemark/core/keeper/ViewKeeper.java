@@ -104,6 +104,7 @@ public final class ViewKeeper<S> {
   Map<String, String> failingEngines = Map.of();
   private NodeInfo self;
   private long nowMs;
+  private boolean warming;
   private volatile boolean caughtUp;
 
   private volatile Memory memory = Memory.NONE;
@@ -252,6 +253,11 @@ public final class ViewKeeper<S> {
     }
   }
 
+  /** Says whether its process is warming up, which the next report passes on. */
+  public void setWarming(boolean still) {
+    warming = still;
+  }
+
   /** The engine's slice that an open can build on. It may be closed, and its objects freed. */
   public @Nullable S predecessor(PinnedSnapshot<S> opening) {
     return opening.base == null ? null : opening.base.opened();
@@ -331,7 +337,7 @@ public final class ViewKeeper<S> {
         holdings,
         emptied,
         directory.revision(),
-        heat.takeIfDue(collections.values(), nowMs));
+        heat.takeIfDue(collections.values(), nowMs), warming);
   }
 
   /**

@@ -33,6 +33,7 @@ public sealed interface FromPeer {
    * @param directoryRevision the {@link DirectoryUpdate#revision} that it has, or 0
    * @param heat about once a second, the CPU microseconds per second that each collection's
    *     searches took here, leaving out idle ones. It comes sooner from a node that is hot.
+   * @param warming whether it is still compiling the code that its work runs on
    */
   record Report(
       Session session,
@@ -42,7 +43,7 @@ public sealed interface FromPeer {
       List<ReplicaReport> holdings,
       List<String> emptied,
       long directoryRevision,
-      @Nullable Map<String, Long> heat)
+      @Nullable Map<String, Long> heat, boolean warming)
       implements FromPeer {
     /** A node is hot when searches use this share of its cores. */
     public static final double HOT_SHARE = 0.25;

@@ -37,6 +37,7 @@ final class FakeNode {
   boolean stalls;
 
   boolean silent;
+  boolean warming;
   List<ReplicaReport.Waste> waste = List.of();
   List<String> workers = List.of();
   Map<String, Long> heat = Map.of();
@@ -128,6 +129,6 @@ final class FakeNode {
     }
     changed.clear();
     return new FromPeer.Report(
-        session, reports++, applied, Memory.NONE, reported, emptied, 0, heat);
+        session, reports++, applied, Memory.NONE, reported, emptied, 0, heat, warming);
   }
 }

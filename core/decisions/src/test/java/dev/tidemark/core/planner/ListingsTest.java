@@ -8,6 +8,7 @@ import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,5 +73,23 @@ class ListingsTest {
     rig.planner.disconnected("n1");
     assertThat(rig.call(new Call.ListNodes()).nodes())
         .anyMatch(node -> node.up() && !node.safeToStop());
+  }
+
+  @Test
+  void aNodeThatServesSearchesMayStopOnlyOnceTheOthersHaveWarmedUp() {
+    rig.nodes.values().forEach(node -> node.warming = true);
+    assertThat(unsafeToStop()).as("with no searches to take over").isEmpty();
+    rig.nodes.get("n1").heat = Map.of("shop0", 1_000L);
+    assertThat(unsafeToStop()).containsExactly("n1");
+    rig.nodes.values().forEach(node -> node.warming = node.id.equals("n1"));
+    assertThat(unsafeToStop()).isEmpty();
+  }
+
+  private List<String> unsafeToStop() {
+    rig.nodes.values().forEach(node -> rig.planner.receive(node.id, node.report()));
+    return rig.call(new Call.ListNodes()).nodes().stream()
+        .filter(node -> !node.safeToStop())
+        .map(NodeStatus::id)
+        .toList();
   }
 }

@@ -23,6 +23,7 @@ public final class NodeState {
   private Memory memory = Memory.NONE;
   private Map<String, Long> heat = Map.of();
   private double load;
+  private boolean warming;
 
   /** How the node stands with this planner. */
   public enum Presence {
@@ -50,6 +51,7 @@ public final class NodeState {
     heardAt = now;
     applied = report.applied();
     memory = report.memory();
+    warming = report.warming();
     if (report.heat() != null) {
       heat = report.heat();
       load = heat.keySet().stream().mapToDouble(this::loadOf).sum();
@@ -135,6 +137,11 @@ public final class NodeState {
   /** The share of its cores that searches use. */
   public double load() {
     return load;
+  }
+
+  /** See {@link FromPeer.Report#warming}. */
+  public boolean isWarming() {
+    return warming;
   }
 
   private double loadOf(String collection) {

@@ -15,6 +15,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,7 +31,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
 
   /** One query node, as it last reported. */
   public record Node(
-      NodeInfo info, boolean live, boolean draining, long reserve, Memory memory, double load) {}
+      NodeInfo info, boolean live, boolean draining, long reserve, Memory memory, double load, boolean warming) {}
 
   private Stream<CollectionView> withoutDrafts() {
     return collections.stream().filter(each -> !each.isDraft());
@@ -38,14 +41,21 @@ public record CellView(Totals totals, List<CollectionView> collections) {
     return new Call.Summaries(withoutDrafts().map(CollectionView::summary).toList());
   }
 
+  /**
+   * A node is safe to stop if others can take over what it does: they have its shards in sync, and
+   * if it is serving searches they have also warmed up. Nodes that had just restarted were
+   * otherwise left with all the load, and lost searches (journal/warming-up.md, ListingsTest).
+   */
   public Call.Nodes nodes() {
+    Set<String> warming = idsOf(Node::warming);
+    Set<String> searched = idsOf(node -> node.load() > 0);
     var copies = new HashMap<String, Integer>();
     var needed = new HashSet<String>();
     for (CollectionView collection : collections) {
       for (String node :
           collection.catalog().placement().all().stream().map(Copy::node).distinct().toList()) {
         copies.merge(node, 1, Integer::sum);
-        if (collection.dependsOn(node)) {
+        if (collection.dependsOn(node, searched.contains(node) ? warming : Set.of())) {
           needed.add(node);
         }
       }
@@ -62,6 +72,10 @@ public record CellView(Totals totals, List<CollectionView> collections) {
                 Comparator.comparingInt((NodeStatus node) -> node.id().length())
                     .thenComparing(NodeStatus::id))
             .toList());
+  }
+
+  private Set<String> idsOf(Predicate<Node> which) {
+    return totals.nodes().stream().filter(which).map(node -> node.info().id()).collect(Collectors.toSet());
   }
 
   private static NodeStatus status(Node node, int copies, boolean safeToStop) {

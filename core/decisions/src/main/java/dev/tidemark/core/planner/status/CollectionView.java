@@ -19,6 +19,7 @@ import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,13 +111,13 @@ public record CollectionView(
         segments.flatMap(segment -> segment.content().indexes().stream()), swapped);
   }
 
-  /** Whether a node has some shard that no other node has in sync. */
-  boolean dependsOn(String node) {
+  /** Whether a node has some shard that no other has in sync, leaving out the {@code unfit}. */
+  boolean dependsOn(String node, Set<String> unfit) {
     ShardSet held =
         Copy.shardsOf(
             catalog.placement().all().stream().filter(copy -> copy.node().equals(node)).toList());
     ShardSet elsewhere =
-        Copy.shardsOf(inSync.stream().filter(copy -> !copy.node().equals(node)).toList());
+        Copy.shardsOf(inSync.stream().filter(copy -> !copy.node().equals(node) && !unfit.contains(copy.node())).toList());
     return !isDraft() && held.intersects(catalog.spec().allShards().minus(elsewhere));
   }
 }
