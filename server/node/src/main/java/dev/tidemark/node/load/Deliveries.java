@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What workers have sent ahead, until a load takes it. Small objects wait on the heap, as part of
  * the fixed allowance. Larger ones wait in files, and are charged to the part of the budget that is
- * free: they are refused without it, and dropped as soon as a load needs it. They are also dropped
- * after a while, since their change may never be saved.
+ * free: they are refused without it, and dropped as soon as a load needs it. Both are also dropped
+ * after a while, since their change may never be saved, or their load may have gone to the store.
  */
 final class Deliveries {
   static final long KEPT_MS = 10_000;
@@ -45,11 +47,16 @@ final class Deliveries {
     }
   }
 
+  private record Came(StoredObject object, long atMs) {}
+
   private final DiskCache cache;
   private final RecentObjects small = new RecentObjects(SMALL_BYTES);
 
   // Guarded by this.
   private final SequencedMap<StoredObject, Arriving> files = new LinkedHashMap<>();
+
+  /** The small ones, oldest first, taken or not. */
+  private final Queue<Came> came = new ArrayDeque<>();
 
   /** Those of the loads under way. */
   private final Map<StoredObject, Arriving> taken = new HashMap<>();
@@ -67,13 +74,18 @@ final class Deliveries {
     var writes = new ArrayList<CompletableFuture<?>>();
     for (Delivery.Parcel parcel : parcels) {
       if (parcel.object().isSmall()) {
-        small.put(parcel.object(), parcel.bytes());
+        keepSmall(parcel);
       } else {
         Arriving arriving = admit(parcel);
         writes.add(CompletableFuture.runAsync(() -> write(arriving, parcel), threads));
       }
     }
     return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private synchronized void keepSmall(Delivery.Parcel parcel) {
+    small.put(parcel.object(), parcel.bytes());
+    came.add(new Came(parcel.object(), nowMs));
   }
 
   private synchronized Arriving admit(Delivery.Parcel parcel) {
@@ -149,6 +161,9 @@ final class Deliveries {
   synchronized void trim(long freeBytes, long time, Executor threads) {
     roomBytes = Math.min(freeBytes, MAX_FILED_BYTES);
     nowMs = time;
+    while (!came.isEmpty() && nowMs - came.element().atMs() > KEPT_MS) {
+      var _ = small.take(came.remove().object());
+    }
     while (!files.isEmpty()
         && (filedBytes > roomBytes || nowMs - files.firstEntry().getValue().begunAtMs > KEPT_MS)) {
       Map.Entry<StoredObject, Arriving> oldest = files.pollFirstEntry();

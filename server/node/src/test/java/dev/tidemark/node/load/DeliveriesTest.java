@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,21 @@ class DeliveriesTest {
     deliveries.trim(BYTES, Deliveries.KEPT_MS + 1, Runnable::run);
     assertThat(dir).isEmptyDirectory();
     assertThat(deliveries.take(OBJECT)).isNotDone();
+  }
+
+  @Test
+  void aSmallObjectThatNoLoadTakesLeavesTheHeap() {
+    byte[] bytes = {1, 2, 3};
+    var crc = new CRC32C();
+    crc.update(bytes);
+    var early = new StoredObject("1/1-b", 0, bytes.length, (int) crc.getValue());
+    var late = new StoredObject("1/1-c", 0, bytes.length, (int) crc.getValue());
+    deliveries.receive(Delivery.of(Map.of(early, bytes)).getFirst().parcels(), Runnable::run).join();
+    deliveries.trim(BYTES, 1, Runnable::run);
+    deliveries.receive(Delivery.of(Map.of(late, bytes)).getFirst().parcels(), Runnable::run).join();
+    deliveries.trim(BYTES, Deliveries.KEPT_MS + 1, Runnable::run);
+    assertThat(deliveries.takeSmall(early)).isNull();
+    assertThat(deliveries.takeSmall(late)).isEqualTo(bytes);
   }
 
   @Test
