@@ -1901,7 +1901,9 @@ components:
         up: {type: boolean}
         draining: {type: boolean}
         safe_to_stop:
-          description: Whether every shard that it holds has an in-sync copy on another node.
+          description: >-
+            Whether every shard that it holds has an in-sync copy on another node, which must also
+            have warmed up if this one is serving searches.
           type: boolean
         budget_bytes: {$ref: '#/components/schemas/Count'}
         reserve_bytes:

@@ -1,0 +1,38 @@
+# A node that has the data but cannot carry the load
+
+## The problem
+
+[At full size](full-size-0.4.0.md), restarting every node in turn left 0.42% of searches unanswered, although each step waited for `/readyz` and `safe_to_stop`.
+
+We reproduced it with `tidewell --scale 0.12` on three virtual machines of 8 cores, each a zone of 12 nodes, and `verify/bench/restart-in-turn`. `searches.collection_skew=1.3` made the hottest collection more like that of full size.
+
+A machine's nodes were ready 17 s after they stopped. For the next 20 s its cores were all in use:
+
+| cores | compilers | searching threads | the rest |
+| --- | --- | --- | --- |
+| before the restart | 0.5 | 2.0 | 0.3 |
+| 5 to 20 s after ready | 4.2 to 4.8 | 2.3 to 3.5 | 0.7 |
+| a minute after ready | 0.9 | 1.5 | 0.3 |
+
+Linux shares cores by thread. So a hot node's few searching threads competed with 36 compiler threads that always had work, and ran code that was not compiled yet. Clients and entries went round such nodes while a warm copy was left. Nearly all the losses began when the third zone stopped, and only cold nodes remained. The seals that took longest to be seen had traces of under a second: what was late was the search that looks for them, at a cold entry.
+
+## The rule
+
+A copy counts towards another node's `safe_to_stop` only if its own node is not *warming*, unless that other node serves no searches. A node is warming while its compilers are busy for over half of the time, by the clock and over the last few seconds. So the wait is as long as the machine really needs, and a node that first meets its load much later is warming then.
+
+| one run each | searches unanswered | slowest save | slowest freshness | from one zone's stop to the next's |
+| --- | --- | --- | --- | --- |
+| before | 33,464 of 682,241 | 5.0 s | 14.9 s | 18 and 19 s |
+| after | 0 | 1.1 s | 3.6 s | 50 and 65 s |
+
+Searches' p99 was still 512 ms over that run, and missed its guard. Its worst seconds followed the stop of the first and the third zone, each a third of all the cores, and not the return of a cold one.
+
+| passed over, by reasoning | why |
+| --- | --- |
+| A pause between zones | The right one depends on the machine and the load. |
+| Not ready until warm | A load balancer would keep away the searches that warm it, and a whole cluster's start would wait for nothing. |
+| Made-up searches at the start | They cost as much compiling, for other shapes of query than the real ones. |
+| Warm once, warm for good | A node that starts idle would count as warm with nothing compiled. |
+| Judging by latency | A cold node that clients avoid looks quick. |
+
+`deploy/kubernetes/restart` does not ask for `safe_to_stop`. It takes one pod at a time, each with cores of its own, and waits for `minReadySeconds`.
