@@ -40,6 +40,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Restarting a coordinator while another is dead](absent-members.md): the leader marks members absent.
 - [What may cost a leader its office](staying-in-office.md): busy threads, pauses, and a save that outlasted a cut.
 - [Failure at peak, and retries that multiply](failure-at-peak.md): cuts, rehearsed take-overs, and one layer that retries.
+- [A node that has the data but cannot carry the load](warming-up.md): why `safe_to_stop` waits for the compilers.
 - [What one commit costs](one-commit.md) †: wake-ups, pipelining and the floor. See [The hops of a small seal](the-hops-of-a-small-seal.md).
 - [Load beside the first entry, and keep the second](one-entry-or-two.md): nodes load a next while its entry commits.
 - [Reads are confirmed by a round of heartbeats](reads-by-heartbeat.md): no entry and no disk for a read.

@@ -82,7 +82,8 @@ final class DrainCommand extends ClientCommand {
     String safety =
         status.safeToStop()
             ? node + " can stop without a failed search, but is not empty yet"
-            : node + " is not safe to stop: it holds the only in-sync copy of some shard, or the others are still warming up";
+            : node
+                + " is not safe to stop: it holds the only in-sync copy of some shard, or the others are still warming up";
     return status.draining()
         ? safety + ". The drain goes on. If it is stuck, the other nodes are too few or too full"
         : safety;

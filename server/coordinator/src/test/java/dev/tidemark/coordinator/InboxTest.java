@@ -40,7 +40,8 @@ class InboxTest {
             "shop", List.of(), List.of(), List.of(), List.of(), 0, 0, 0, 0, troubles, null,
             List.of(), List.of(), List.of());
     var report =
-        new FromPeer.Report(Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false);
+        new FromPeer.Report(
+            Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false);
     for (int round = 0; round < 2; round++) {
       for (int i = 0; i < 100; i++) {
         inbox.received("n1", report);

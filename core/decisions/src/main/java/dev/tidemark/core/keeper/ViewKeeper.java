@@ -337,7 +337,8 @@ public final class ViewKeeper<S> {
         holdings,
         emptied,
         directory.revision(),
-        heat.takeIfDue(collections.values(), nowMs), warming);
+        heat.takeIfDue(collections.values(), nowMs),
+        warming);
   }
 
   /**

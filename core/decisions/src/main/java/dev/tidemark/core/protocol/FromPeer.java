@@ -43,7 +43,8 @@ public sealed interface FromPeer {
       List<ReplicaReport> holdings,
       List<String> emptied,
       long directoryRevision,
-      @Nullable Map<String, Long> heat, boolean warming)
+      @Nullable Map<String, Long> heat,
+      boolean warming)
       implements FromPeer {
     /** A node is hot when searches use this share of its cores. */
     public static final double HOT_SHARE = 0.25;

@@ -62,7 +62,9 @@ class DeliveriesTest {
     crc.update(bytes);
     var early = new StoredObject("1/1-b", 0, bytes.length, (int) crc.getValue());
     var late = new StoredObject("1/1-c", 0, bytes.length, (int) crc.getValue());
-    deliveries.receive(Delivery.of(Map.of(early, bytes)).getFirst().parcels(), Runnable::run).join();
+    deliveries
+        .receive(Delivery.of(Map.of(early, bytes)).getFirst().parcels(), Runnable::run)
+        .join();
     deliveries.trim(BYTES, 1, Runnable::run);
     deliveries.receive(Delivery.of(Map.of(late, bytes)).getFirst().parcels(), Runnable::run).join();
     deliveries.trim(BYTES, Deliveries.KEPT_MS + 1, Runnable::run);

@@ -31,7 +31,13 @@ public record CellView(Totals totals, List<CollectionView> collections) {
 
   /** One query node, as it last reported. */
   public record Node(
-      NodeInfo info, boolean live, boolean draining, long reserve, Memory memory, double load, boolean warming) {}
+      NodeInfo info,
+      boolean live,
+      boolean draining,
+      long reserve,
+      Memory memory,
+      double load,
+      boolean warming) {}
 
   private Stream<CollectionView> withoutDrafts() {
     return collections.stream().filter(each -> !each.isDraft());
@@ -75,7 +81,10 @@ public record CellView(Totals totals, List<CollectionView> collections) {
   }
 
   private Set<String> idsOf(Predicate<Node> which) {
-    return totals.nodes().stream().filter(which).map(node -> node.info().id()).collect(Collectors.toSet());
+    return totals.nodes().stream()
+        .filter(which)
+        .map(node -> node.info().id())
+        .collect(Collectors.toSet());
   }
 
   private static NodeStatus status(Node node, int copies, boolean safeToStop) {

@@ -117,7 +117,10 @@ public record CollectionView(
         Copy.shardsOf(
             catalog.placement().all().stream().filter(copy -> copy.node().equals(node)).toList());
     ShardSet elsewhere =
-        Copy.shardsOf(inSync.stream().filter(copy -> !copy.node().equals(node) && !unfit.contains(copy.node())).toList());
+        Copy.shardsOf(
+            inSync.stream()
+                .filter(copy -> !copy.node().equals(node) && !unfit.contains(copy.node()))
+                .toList());
     return !isDraft() && held.intersects(catalog.spec().allShards().minus(elsewhere));
   }
 }

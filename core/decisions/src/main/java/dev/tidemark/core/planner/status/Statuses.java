@@ -141,7 +141,8 @@ public final class Statuses {
               node.isDraining(),
               ledgers.of(node).reserve(),
               node.memory(),
-              node.load(), node.isWarming()));
+              node.load(),
+              node.isWarming()));
     }
     return new CellView.Totals(planner.catalog().term(), nodes, workers.ids().size(), freshness);
   }

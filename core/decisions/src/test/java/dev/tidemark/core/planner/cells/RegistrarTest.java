@@ -54,7 +54,8 @@ class RegistrarTest {
               new Registration(new NodeInfo("n1", "n1:1", "", "", "", budgetBytes, 1), false, 0)));
       cell.node("n1")
           .reported(
-              new FromPeer.Report(Session.NONE, 0, -1, Memory.NONE, List.of(), List.of(), 0, null, false),
+              new FromPeer.Report(
+                  Session.NONE, 0, -1, Memory.NONE, List.of(), List.of(), 0, null, false),
               0);
     }
 
