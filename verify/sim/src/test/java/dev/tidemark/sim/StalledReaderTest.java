@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.entry.Answer;
@@ -69,6 +71,32 @@ class StalledReaderTest extends Script {
       assertThat(nextPage(first).answer.version()).isEqualTo(first.version());
     }
     assertThat(pinned).noneMatch(sim.store::has);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aPinEndsWithItsCollectionHoweverItsNodeHearsOfThat(boolean createdAgain, boolean cutOff) {
+    Answer<?> first = openCursor();
+    compact();
+    run(SECOND);
+    if (cutOff) {
+      sim.network.cut(List.of(entry), sim.coordinators);
+    }
+    sim.client.order(new Call.Drop(SHOP));
+    sim.await(10 * SECOND, () -> sim.log.catalog.collection(SHOP).isEmpty() ? null : "the drop");
+    if (createdAgain) {
+      sim.client.order(new Call.Create(Client.spec(SHOP, 4, 1), 0));
+    }
+    if (cutOff) {
+      run(SECOND);
+      sim.log.elect(1);
+      run(5 * SECOND);
+      sim.network.heal();
+    }
+    run(5 * SECOND);
+
+    assertThat(entry.entry().openCursors()).isZero();
+    assertThat(nextPage(first).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
   }
 
   @Test

@@ -107,15 +107,17 @@ public final class Catalog {
   /** Says how far these collections have come. */
   public Call.Confirmed confirm(Call.Confirm call) {
     var versions = new ArrayList<Long>();
+    var ids = new ArrayList<Long>();
     var redefined = new ArrayList<String>(0);
     for (String name : call.collections()) {
       CollectionState state = collections.get(name);
       versions.add(state == null ? 0 : state.current().number());
+      ids.add(state == null ? 0 : state.spec().id());
       if (state != null && state.awaitsDefinition()) {
         redefined.add(name);
       }
     }
-    return new Call.Confirmed(versions, redefined);
+    return new Call.Confirmed(versions, ids, redefined);
   }
 
   /** Applies one record. The planner calls this on its own copy, ahead of the log. */

@@ -1,5 +1,8 @@
 package dev.tidemark.core.entry;
 
+import dev.tidemark.core.protocol.Call;
+import java.util.List;
+import java.util.HashSet;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -44,6 +47,8 @@ final class PinnedCursors {
 
   private final Shares room = new Shares(MAX_OPEN);
   private long lastId;
+  private long directoryChanges;
+  private long asksAgainAtMs = Long.MIN_VALUE;
 
   /** Ids follow {@code seed}, so that a restarted process does not give out the same ones. */
   PinnedCursors(String self, long seed, QueryRouter.Io io) {
@@ -122,14 +127,45 @@ final class PinnedCursors {
     }
   }
 
-  void closeAll(String collection) {
-    closeIf(cursor -> cursor.collection().equals(collection));
+  synchronized void directoryChanged() {
+    directoryChanges++;
+    asksAgainAtMs = Long.MIN_VALUE;
+  }
+
+  /**
+   * Asks whether the cursors' collections still exist. Every drop changes the directory, but may not
+   * show in it: a node can miss it, or hear only of the next collection of that name. A cursor then
+   * went on serving the dropped rows ({@code StalledReaderTest}). No page waits for the answer.
+   */
+  private void confirm(long nowMs) {
+    long after = directoryChanges;
+    List<PinnedRoute> unsure =
+        routes.values().stream().filter(route -> route.confirmedAfter < after).toList();
+    if (!unsure.isEmpty()) {
+      asksAgainAtMs = nowMs + Confirmations.RESEND_MS;
+      List<String> names = unsure.stream().map(route -> route.at.spec.name()).distinct().toList();
+      io.confirm(new Call.Confirm(names), reply -> confirmed(unsure, after, reply.ids()));
+    }
+  }
+
+  /** Ids are never given out twice, so one list of them answers for all the names. */
+  private synchronized void confirmed(List<PinnedRoute> asked, long after, List<Long> ids) {
+    var gone = new HashSet<Long>();
+    for (PinnedRoute route : asked) {
+      route.confirmedAfter = Math.max(route.confirmedAfter, after);
+      gone.add(route.at.spec.id());
+    }
+    ids.forEach(gone::remove);
+    closeIf(cursor -> gone.contains(cursor.route.at.spec.id()));
   }
 
   /** Ends the cursors that are due, and keeps up the leases of the rest. */
   synchronized void advance(long nowMs) {
     closeIf(cursor -> nowMs >= Math.min(cursor.expiresAtMs, cursor.openedAtMs + LONGEST_MS));
     routes.values().forEach(route -> route.advance(nowMs));
+    if (!routes.isEmpty() && nowMs >= asksAgainAtMs) {
+      confirm(nowMs);
+    }
   }
 
   synchronized int size() {

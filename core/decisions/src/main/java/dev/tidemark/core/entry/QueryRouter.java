@@ -79,9 +79,9 @@ public final class QueryRouter {
     cursors.finish(cursor, nowMs());
   }
 
-  /** Ends the pinned cursors of a collection that has been dropped. */
-  public void endCursors(String collection) {
-    cursors.closeAll(collection);
+  /** Says that some collection may have been dropped, whose pinned cursors must then end. */
+  public void directoryChanged() {
+    cursors.directoryChanged();
   }
 
   /** Hedges, times out and expires whatever is due. */

@@ -86,7 +86,6 @@ final class LocalCollection<S> {
     Objects.requireNonNull(given, "the first assignment has no spec");
     if (spec != null && spec.id() != given.id()) {
       release(nowMs); // The name now means another collection.
-      keeper.entry.endCursors(name);
     }
     spec = given;
     Version fresh = resolve(assignment.current(), current, next);

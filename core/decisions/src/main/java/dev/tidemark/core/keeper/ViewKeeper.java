@@ -153,7 +153,7 @@ public final class ViewKeeper<S> {
   private void obey(ToPeer.Command command) {
     if (command.directory() != null) {
       directory.apply(command.directory());
-      command.directory().dropped().forEach(entry::endCursors);
+      entry.directoryChanged();
     }
     for (String name : command.released()) {
       LocalCollection<S> local = collections.get(name);

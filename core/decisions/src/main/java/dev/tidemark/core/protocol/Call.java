@@ -351,13 +351,10 @@ public sealed interface Call<R> {
    * Each collection's current version, in the order asked, with 0 where there is no such
    * collection.
    *
+   * @param ids their ids, in the same way
    * @param redefined those that have a newer definition than current names
    */
-  record Confirmed(List<Long> versions, List<String> redefined) {
-    public Confirmed(List<Long> versions) {
-      this(versions, List.of());
-    }
-  }
+  record Confirmed(List<Long> versions, List<Long> ids, List<String> redefined) {}
 
   /** Asks how to build a collection's segments. The answer may be kept for ten seconds. */
   record Describe(String collection) implements Call<BuildRules>, About {

@@ -13,8 +13,4 @@ import java.util.Map;
  * @param workers the addresses of all live workers
  */
 public record DirectoryUpdate(
-    long revision, List<NodeInfo> nodes, Map<String, List<String>> entries, List<String> workers) {
-  public List<String> dropped() {
-    return entries.keySet().stream().filter(name -> List.of().equals(entries.get(name))).toList();
-  }
-}
+    long revision, List<NodeInfo> nodes, Map<String, List<String>> entries, List<String> workers) {}

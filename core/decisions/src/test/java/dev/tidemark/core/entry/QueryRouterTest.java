@@ -1,5 +1,7 @@
 package dev.tidemark.core.entry;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
@@ -175,7 +177,7 @@ class QueryRouterTest implements QueryRouter.Io {
   }
 
   private void confirmed(int batch, long version) {
-    confirmations.get(batch).accept(new Call.Confirmed(List.of(version)));
+    confirmations.get(batch).accept(new Call.Confirmed(List.of(version), List.of(SPEC.id()), List.of()));
   }
 
   private void pass(long ms) {
@@ -199,7 +201,7 @@ class QueryRouterTest implements QueryRouter.Io {
   @Test
   void aSearchOfAnUnknownFieldWaitsForTheVersionThatDefinesIt() {
     Client client = searchOfColour();
-    confirmations.getFirst().accept(new Call.Confirmed(List.of(1L), List.of("shop")));
+    confirmations.getFirst().accept(new Call.Confirmed(List.of(1L), List.of(SPEC.id()), List.of("shop")));
     offer(2, COPIES); // It was chosen before the field was added.
     confirmed(1, 3);
     assertThat(client.outcome).isEqualTo("waiting");
@@ -579,15 +581,31 @@ class QueryRouterTest implements QueryRouter.Io {
   }
 
   @Test
-  void cursorsEndWhenFinishedIdleOrDropped() {
+  void cursorsEndWhenFinishedOrIdle() {
     entry.finishCursor(openCursor().cursor());
     openCursor();
     pass(PinnedCursors.FINISHED_MS);
     assertThat(entry.openCursors()).isOne();
     pass(PinnedCursors.IDLE_MS);
     assertThat(entry.openCursors()).isZero();
+    assertThat(leases).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2})
+  void cursorsEndOnceTheirCollectionHasGoneOrItsNameMeansAnother(long id) {
     openCursor();
-    entry.endCursors("shop");
+    pass(QueryRouter.TICK_MS);
+    confirmed(0, 1);
+    pass(2 * Confirmations.RESEND_MS);
+    assertThat(confirmations).hasSize(1);
+
+    entry.directoryChanged();
+    pass(2 * Confirmations.RESEND_MS);
+    pass(2 * Confirmations.RESEND_MS);
+    assertThat(entry.openCursors()).isOne();
+    assertThat(confirmations).hasSizeGreaterThan(2);
+    confirmations.getLast().accept(new Call.Confirmed(List.of(id), List.of(id), List.of()));
     assertThat(entry.openCursors()).isZero();
     assertThat(leases).isEmpty();
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class CellFenceTest {
   private static final Call.Confirm READ = new Call.Confirm(List.of());
-  private static final Call.Confirmed ANSWER = new Call.Confirmed(List.of());
+  private static final Call.Confirmed ANSWER = new Call.Confirmed(List.of(), List.of(), List.of());
 
   private long term = 1;
   private long steadyMs;

@@ -186,7 +186,7 @@ class PeerServerTest {
     @Override
     public <R> CompletableFuture<R> call(Call<R> call) {
       return CompletableFuture.completedFuture(
-          call.replyType().cast(new Call.Confirmed(List.of())));
+          call.replyType().cast(new Call.Confirmed(List.of(), List.of(), List.of())));
     }
   }
 }
