@@ -55,6 +55,8 @@ final class Convergence {
         () ->
             searches.stream()
                 .filter(search -> search.answer == null)
+                // A draft that a late call made is discarded, even while these searches run.
+                .filter(search -> sim.log.catalog.collection(search.collection).isPresent())
                 .map(s -> s.entry + " to answer for " + s.collection + ": " + s.refusal)
                 .findFirst()
                 .orElse(null));
