@@ -310,7 +310,8 @@ final class Rig implements PeerServer.Events, AutoCloseable {
   public <R> CompletableFuture<R> call(Call<R> call) {
     return call instanceof Call.Confirm
         ? CompletableFuture.completedFuture(
-            call.replyType().cast(new Call.Confirmed(List.of(current.number()), List.of(SPEC.id()), List.of())))
+            call.replyType()
+                .cast(new Call.Confirmed(List.of(current.number()), List.of(SPEC.id()), List.of())))
         : CompletableFuture.failedFuture(new TidemarkException(ErrorCode.NOT_FOUND, "not found"));
   }
 

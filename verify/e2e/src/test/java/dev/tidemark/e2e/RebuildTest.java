@@ -178,6 +178,21 @@ class RebuildTest {
     assertThat(published.rows()).isIn(before + 1, null);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDraftsDeleteByFilterJudgesItsOwnRowsWhateverLiesOnTop(boolean follow) {
+    client.write(NAME, puts(1, "hidden", "shown", "x", "y", "z"));
+    admin.createDraft(NAME, "next", follow ? DraftRequest.EMPTY.following() : DraftRequest.EMPTY);
+    client.write(DRAFT, puts(66, "hidden").put("shown", price(2)));
+    client.write(NAME, new Batch().patch("hidden", price(7)).patch("shown", price(66)));
+    assertThatThrownBy(() -> admin.publish(NAME, "next", new PublishRequest(null, 1.0)))
+        .hasMessageContaining("min_rows_share");
+
+    client.delete(DRAFT, List.of(Filter.eq("price", 66)));
+    admin.publish(NAME, "next", ANY_SHARE);
+    assertThat(prices()).isEqualTo(Map.of("shown", 66L));
+  }
+
   @Test
   void aLineThatDoesNotFitTheDraftIsNamed() {
     var fields = List.of(PRICE, Field.of("code", FieldType.LONG));

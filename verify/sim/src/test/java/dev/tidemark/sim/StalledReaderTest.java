@@ -1,7 +1,5 @@
 package dev.tidemark.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.entry.Answer;
@@ -12,6 +10,8 @@ import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A search holds the version that it reads, and nothing newer. A cursor holds it on the disk. */
 class StalledReaderTest extends Script {

@@ -135,6 +135,9 @@ public sealed interface CatalogRecord {
   /** Takes off a draft's rows all that was laid on them. */
   record Lifted(String collection) implements OfTrail {}
 
+  /** The draft's newest seal is a delete by filter, which is to run again on its own rows. */
+  record Refiltered(String collection) implements OfTrail {}
+
   /** A draft has taken over what its collection's definition has gained. */
   record Inherited(String collection) implements OfTrail {}
 

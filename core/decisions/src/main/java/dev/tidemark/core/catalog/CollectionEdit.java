@@ -212,6 +212,18 @@ final class CollectionEdit {
             new Transfer(kind, source, shards, spec.shards(), after)));
   }
 
+  /** Has a worker find anew what the newest seal, a delete by filter, matches. */
+  void refilter() {
+    var seal = (Waiting.Seal) waiting.removeLast();
+    waiting.add(
+        Waiting.Seal.of(
+            seal.number(),
+            seal.pieces(),
+            Transfer.Kind.REFILTERED,
+            before.newestSpec(),
+            spec.shards()));
+  }
+
   private void transfer(Transfer.Kind kind, CollectionSpec source, List<Piece> pieces) {
     convert(kind, source, pieces, 0);
     sealed();

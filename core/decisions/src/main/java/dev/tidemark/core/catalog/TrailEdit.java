@@ -27,6 +27,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       case CatalogRecord.Followed followed -> follow(collection, followed);
       case CatalogRecord.Carried carried -> carry(carried);
       case CatalogRecord.Lifted _ -> lift();
+      case CatalogRecord.Refiltered _ -> edit.refilter();
       case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec()));
       case CatalogRecord.Missed missed -> set(trail().missing(missed.what()));
     }

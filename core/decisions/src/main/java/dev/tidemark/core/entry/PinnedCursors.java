@@ -1,13 +1,13 @@
 package dev.tidemark.core.entry;
 
 import dev.tidemark.core.protocol.Call;
-import java.util.List;
-import java.util.HashSet;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -133,9 +133,10 @@ final class PinnedCursors {
   }
 
   /**
-   * Asks whether the cursors' collections still exist. Every drop changes the directory, but may not
-   * show in it: a node can miss it, or hear only of the next collection of that name. A cursor then
-   * went on serving the dropped rows ({@code StalledReaderTest}). No page waits for the answer.
+   * Asks whether the cursors' collections still exist. Every drop changes the directory, but may
+   * not show in it: a node can miss it, or hear only of the next collection of that name. A cursor
+   * then went on serving the dropped rows ({@code StalledReaderTest}). No page waits for the
+   * answer.
    */
   private void confirm(long nowMs) {
     long after = directoryChanges;

@@ -28,7 +28,9 @@ final class PinnedRoute {
   /** Guarded by its {@link PinnedCursors}. */
   int cursors;
 
-  /** The last change of the directory after which its collection was known to exist. Guarded too. */
+  /**
+   * The last change of the directory after which its collection was known to exist. Guarded too.
+   */
   long confirmedAfter = -1;
 
   private final QueryRouter.Io io;

@@ -11,7 +11,6 @@ import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -81,10 +80,7 @@ record Submissions(PlannerState planner, Trails trails) {
    * a later collection of that name.
    */
   private static void requireMatchedInEdition(CollectionState state, Call.Write write) {
-    Call.Matched matched = write.matched();
-    CollectionSpec spec = state.newestSpec();
-    if (matched != null
-        && (matched.collectionId() != spec.id() || matched.through() < spec.edition())) {
+    if (write.matchedBefore(state.newestSpec())) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
           "the collection was published, rolled back or created again while the matches were sought; nothing was deleted, so send the call again");

@@ -307,6 +307,14 @@ public sealed interface Call<R> {
     public boolean byFilter() {
       return matched != null;
     }
+
+    /**
+     * Whether it sought its matches in an earlier edition, or an earlier collection of the name.
+     */
+    public boolean matchedBefore(CollectionSpec spec) {
+      return matched != null
+          && (matched.collectionId() != spec.id() || matched.through() < spec.edition());
+    }
   }
 
   /** Where a delete by filter sought its matches: in which collection, and up to which change. */

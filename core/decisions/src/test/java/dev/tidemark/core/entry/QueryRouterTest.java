@@ -1,7 +1,5 @@
 package dev.tidemark.core.entry;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
@@ -32,6 +30,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The entry n1, of a collection whose shard 0 is on n1 and n2 and whose shard 1 is on n3 and n4.
@@ -177,7 +177,9 @@ class QueryRouterTest implements QueryRouter.Io {
   }
 
   private void confirmed(int batch, long version) {
-    confirmations.get(batch).accept(new Call.Confirmed(List.of(version), List.of(SPEC.id()), List.of()));
+    confirmations
+        .get(batch)
+        .accept(new Call.Confirmed(List.of(version), List.of(SPEC.id()), List.of()));
   }
 
   private void pass(long ms) {
@@ -201,7 +203,9 @@ class QueryRouterTest implements QueryRouter.Io {
   @Test
   void aSearchOfAnUnknownFieldWaitsForTheVersionThatDefinesIt() {
     Client client = searchOfColour();
-    confirmations.getFirst().accept(new Call.Confirmed(List.of(1L), List.of(SPEC.id()), List.of("shop")));
+    confirmations
+        .getFirst()
+        .accept(new Call.Confirmed(List.of(1L), List.of(SPEC.id()), List.of("shop")));
     offer(2, COPIES); // It was chosen before the field was added.
     confirmed(1, 3);
     assertThat(client.outcome).isEqualTo("waiting");

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 class CoordinatorLinkTest {
   private static final Call.Confirm CONFIRM = new Call.Confirm(List.of("c"));
-  private static final Call.Confirmed CONFIRMED = new Call.Confirmed(List.of(7L), List.of(1L), List.of());
+  private static final Call.Confirmed CONFIRMED =
+      new Call.Confirmed(List.of(7L), List.of(1L), List.of());
 
   @RegisterExtension final Processes processes = new Processes();
   private final BlockingQueue<ToPeer> heard = new LinkedBlockingQueue<>();

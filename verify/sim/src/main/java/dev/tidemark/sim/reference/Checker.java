@@ -216,7 +216,7 @@ final class Checker {
       return restored == null || restored.completesFrom(state.saved) ? List.of(state) : List.of();
     } else if (step.part == Part.SELECT && event.action() instanceof Action.DeleteWhere delete) {
       for (Table view :
-          state.saved == null ? List.<Table>of() : state.saved.views(event.request())) {
+          state.saved == null ? List.<Table>of() : state.saved.beneath(event.request())) {
         List<Line> found = view.deletesOf(delete.filter());
         states.add(new State(state.saved, Maps.with(state.selected, number, found)));
       }

@@ -145,19 +145,21 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return starts;
   }
 
+  /** What its own next write applies to. */
+  List<Table> base() {
+    return isCopyThatFollows()
+        ? views(true)
+        : starts().stream()
+            .map(start -> Objects.requireNonNullElse(after(start, Entry::own), start))
+            .toList();
+  }
+
   /** What a publish with {@code discard_changes} may give. */
   List<Table> withoutChanges() {
-    if (isCopyThatFollows()) {
-      return views(true);
-    }
-    var tables = new ArrayList<Table>();
-    for (Table start : starts()) {
-      Table own = Objects.requireNonNullElse(after(start, Entry::own), start);
-      tables.add(
-          own.withSources(Maps.overlaid(origin.sources(), ownPositions()))
-              .withTombstonesOf(origin));
-    }
-    return tables;
+    Map<String, Long> positions = Maps.overlaid(origin.sources(), ownPositions());
+    return isCopyThatFollows()
+        ? base()
+        : base().stream().map(own -> own.withSources(positions).withTombstonesOf(origin)).toList();
   }
 
   /** What a publish may give, which is nothing if some change cannot be carried over. */

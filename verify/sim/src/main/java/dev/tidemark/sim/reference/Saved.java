@@ -81,7 +81,15 @@ record Saved(
     return views(request, true);
   }
 
-  /** The same, where it is known whether a publish of the draft may have been tried. */
+  /** What a delete by filter may take its matches from. */
+  List<Table> beneath(Request request) {
+    Draft draft = drafts.get(request.draft());
+    return draft == null ? views(request) : draft.base();
+  }
+
+  /**
+   * What a search may show, where it is known whether a publish of the draft may have been tried.
+   */
   List<Table> views(Request request, boolean tried) {
     Draft draft = drafts.get(request.draft());
     return request.isLive() ? List.of(table) : draft == null ? List.of() : draft.views(tried);

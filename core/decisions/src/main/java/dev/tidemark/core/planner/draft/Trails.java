@@ -77,6 +77,10 @@ public final class Trails {
   /** To be called once a change has been saved. */
   public void saved(CollectionRuntime collection, Call.Submit call, Map<String, Long> sources) {
     CollectionSpec source = collection.state().newestSpec();
+    if (call.writes().stream().anyMatch(write -> write.matchedBefore(source))) {
+      // Its search saw the trail that has just been lifted off, which can hide a draft's own rows.
+      collection.replicas().record(new CatalogRecord.Refiltered(collection.name()));
+    }
     boolean seal = call.change() instanceof Change.Seal;
     if (!seal && !source.opaque()) {
       return; // It changes no row, as the cluster has checked even of a pipeline's.
