@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,7 +31,12 @@ final class Columns {
   /** WooCommerce puts a backslash before a comma that is part of a value. */
   private static final Pattern COMMA = Pattern.compile("(?<!\\\\),");
 
-  private static final Pattern BEFORE_ADDRESS = Pattern.compile(",(?=\\s|https?:)");
+  /** Not the one that ends an entity. */
+  private static final Pattern SEMICOLON = Pattern.compile("(?<!&#?\\w{1,8});");
+
+  private static final Pattern BEFORE_ADDRESS =
+      Pattern.compile(",(?=\\s|https?:)|;(?=\\s*https?:)");
+  private static final Pattern UNIT = Pattern.compile("[(\\[]([\\p{L}%°]{1,4})[)\\]]$");
   private static final Pattern PLAIN = Pattern.compile("\\p{L}[\\p{L}\\p{M}\\p{N}_.-]*");
 
   /**
@@ -39,12 +45,18 @@ final class Columns {
    * @param field the name of the field that it fills, or null if it is left out
    * @param separator what the user says stands between its values, if anything
    * @param list whether its name says that a cell has several values
+   * @param unit what its name says that its numbers measure, as in Weight (kg)
    */
-  record Use(boolean isId, @Nullable String field, @Nullable String separator, boolean list) {
+  record Use(
+      boolean isId,
+      @Nullable String field,
+      @Nullable String separator,
+      boolean list,
+      @Nullable String unit) {
     /** The values between the separators of a cell or a string. Any other value stays as it is. */
     @Nullable Object split(@Nullable Object value) {
       if (separator == null) {
-        return list && value instanceof Cell cell ? listIn(cell) : value;
+        return value instanceof Cell cell ? (list ? listIn(cell) : withoutUnit(cell)) : value;
       }
       Cell cell =
           value instanceof String text ? new Cell(text, false) : value instanceof Cell c ? c : null;
@@ -52,19 +64,28 @@ final class Columns {
           ? value
           : cells(cell, Stream.of(cell.text().split(Pattern.quote(separator))));
     }
+
+    private Cell withoutUnit(Cell cell) {
+      String text = cell.text();
+      if (unit == null
+          || !text.regionMatches(true, text.length() - unit.length(), unit, 0, unit.length())) {
+        return cell;
+      }
+      Cell bare = cell.with(text.substring(0, text.length() - unit.length()).strip());
+      return bare.number() == null ? cell : bare;
+    }
   }
 
   private final ReadOptions options;
   private final List<String> declared;
-  private final List<String> texts;
+  private final Map<String, FieldType> types = new HashMap<>();
   private final Map<String, Use> uses = new HashMap<>();
 
   /** For a collection that has, or will have, at least the {@code declared} fields. */
   Columns(ReadOptions options, List<Field> declared) {
     this.options = options;
     this.declared = declared.stream().map(Field::name).toList();
-    this.texts =
-        declared.stream().filter(field -> field.type() == FieldType.TEXT).map(Field::name).toList();
+    declared.forEach(field -> types.put(field.name(), field.type()));
   }
 
   static String key(String name) {
@@ -77,7 +98,9 @@ final class Columns {
     if (text.startsWith("[")) {
       return cell;
     }
-    Pattern separator = text.contains("|") ? BAR : text.contains("://") ? BEFORE_ADDRESS : COMMA;
+    Pattern betweenWords = text.contains(",") ? COMMA : SEMICOLON;
+    Pattern separator =
+        text.contains("|") ? BAR : text.contains("://") ? BEFORE_ADDRESS : betweenWords;
     return cells(cell, separator.splitAsStream(text).map(part -> part.replace("\\,", ",")));
   }
 
@@ -129,8 +152,12 @@ final class Columns {
   private Use decide(String column) {
     boolean isId = key(column).equals(key(options.id));
     String field = fieldOf(column, isId);
-    boolean list = field != null && !texts.contains(field) && Meaning.LIST.fits(column);
-    return new Use(isId, field, settingOf(column, options.split), list);
+    FieldType type = types.get(field);
+    boolean list = field != null && type != FieldType.TEXT && Meaning.LIST.fits(column);
+    Matcher unit = UNIT.matcher(column);
+    boolean measures = type != FieldType.TEXT && type != FieldType.KEYWORD && unit.find();
+    return new Use(
+        isId, field, settingOf(column, options.split), list, measures ? unit.group(1) : null);
   }
 
   private @Nullable String fieldOf(String column, boolean isId) {

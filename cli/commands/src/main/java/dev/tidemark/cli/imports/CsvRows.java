@@ -32,6 +32,11 @@ final class CsvRows implements RowReader {
   private final Header header;
   private final List<String> names;
   private final Records records;
+
+  /** The id's column, or -1 if lines may be patches or deletes, which lack words too. */
+  private final int idAt;
+
+  private List<String> previous = List.of();
   private boolean doubtedQuote;
 
   CsvRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
@@ -39,6 +44,9 @@ final class CsvRows implements RowReader {
     this.doubts = doubts;
     this.header = readHeader(text, options);
     this.names = distinct(header.names(), doubts);
+    boolean edits =
+        options.patch || names.contains(Columns.PATCH) || names.contains(Columns.DELETE);
+    this.idAt = edits ? -1 : idAt(names, options);
     char separator = header.separator();
     this.records =
         separator == '\t' || separator == '|'
@@ -74,12 +82,40 @@ final class CsvRows implements RowReader {
   @Override
   public @Nullable RawRow next() throws IOException {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
-      if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
+      if (isSum(cells)) {
+        doubts.accept("Line " + line + " is a sum of the others, and is left out.");
+      } else if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
         doubtQuotes(line, cells);
+        previous = cells;
         return row(line, cells);
       }
     }
     return null;
+  }
+
+  /**
+   * Whether a line is a spreadsheet's total: called so, with nothing but numbers, and no words
+   * where the row before it has some. A product that is called Total has words of its own.
+   */
+  private boolean isSum(List<String> cells) {
+    if (idAt < 0
+        || cells.size() != previous.size()
+        || idAt >= cells.size()
+        || !RowConverter.TOTAL.matcher(cells.get(idAt)).matches()) {
+      return false;
+    }
+    boolean lacksWords = false;
+    for (int at = 0; at < cells.size(); at++) {
+      if (at != idAt && hasWords(cells.get(at))) {
+        return false;
+      }
+      lacksWords |= cells.get(at).isEmpty() && hasWords(previous.get(at));
+    }
+    return lacksWords;
+  }
+
+  private static boolean hasWords(String cell) {
+    return cell.codePoints().anyMatch(Character::isLetter) && Money.read(cell, true) == null;
   }
 
   /** A stray quote that a later one closes is valid CSV, and joins the rows between into one. */
@@ -123,13 +159,20 @@ final class CsvRows implements RowReader {
   private static Header readHeader(BufferedReader text, ReadOptions options) throws IOException {
     Comparator<Header> widest = Comparator.comparingInt(h -> -h.names().size());
     var candidates = new ArrayList<Header>();
+    String unclosed = "";
     for (int line = 1; line <= HEADER_SEARCH_LINES; line++) {
       String one = Objects.requireNonNullElse(text.readLine(), "");
       for (char separator : SEPARATORS) {
         candidates.add(new Header(line, separator, split(one, separator)));
+        candidates.add(new Header(line, separator, split(unclosed + one, separator)));
+      }
+      // A header's cell may be wrapped, and then its quotes hold a line break.
+      unclosed += one + "\n";
+      if (unclosed.chars().filter(c -> c == '"').count() % 2 == 0) {
+        unclosed = "";
       }
       Optional<Header> found =
-          candidates.stream().filter(h -> namesId(h.names(), options)).min(widest);
+          candidates.stream().filter(h -> idAt(h.names(), options) >= 0).min(widest);
       if (found.isPresent()) {
         return found.get();
       }
@@ -138,9 +181,11 @@ final class CsvRows implements RowReader {
     throw new ImportException(likely.line(), Columns.noId(options.id, likely.names()));
   }
 
-  private static boolean namesId(List<String> names, ReadOptions options) {
-    return names.stream().anyMatch(name -> Columns.key(name).equals(Columns.key(options.id)))
-        || (options.id.equals(ReadOptions.DEFAULT_ID) && ShopifyRows.handleOf(names) != null);
+  private static int idAt(List<String> names, ReadOptions options) {
+    int at = names.stream().map(Columns::key).toList().indexOf(Columns.key(options.id));
+    String handle =
+        at < 0 && options.id.equals(ReadOptions.DEFAULT_ID) ? ShopifyRows.handleOf(names) : null;
+    return handle == null ? at : names.indexOf(handle);
   }
 
   private static List<String> split(String line, char separator) throws IOException {

@@ -52,6 +52,7 @@ final class Dates {
   private static final int MAX_CHARS = 64;
 
   private static final Pattern ISO = Pattern.compile("\\d{4}-\\d\\d-\\d\\d([T ]\\d\\d:\\S+)?");
+  private static final Pattern EAST_ASIAN = Pattern.compile("^(\\d{4})年(\\d\\d?)月(\\d\\d?)日");
   private static final Pattern FORM =
       Pattern.compile(
           """
@@ -120,7 +121,9 @@ final class Dates {
     } else if (ISO.matcher(text).matches() && DateValue.parse(text).isPresent()) {
       return new Reading(text, text);
     }
-    Matcher form = FORM.matcher(text);
+    Matcher form =
+        FORM.matcher(
+            text.indexOf('年') < 0 ? text : EAST_ASIAN.matcher(text).replaceFirst("$1-$2-$3"));
     String time = form.matches() ? timeOf(form) : null;
     if (time == null) {
       return null;

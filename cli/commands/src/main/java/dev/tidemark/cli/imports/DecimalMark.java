@@ -12,6 +12,9 @@ enum DecimalMark {
 
   static final int MAX_CHARS = 100;
 
+  /** India groups as 1,29,999. */
+  private static final String LAKHS = "|[1-9]\\d?(,\\d\\d)+,\\d{3}";
+
   private final char mark;
   private final Pattern form;
   private final Pattern grouping;
@@ -21,8 +24,8 @@ enum DecimalMark {
     this.grouping = Pattern.compile("[ '\u2019" + group + "]");
     this.form =
         Pattern.compile(
-            "[-+]?(?=[%1$s]?\\d)(\\d*|[1-9]\\d{0,2}(?<by>%2$s)\\d{3}(\\k<by>\\d{3})*)([%1$s]\\d*)?([eE][-+]?\\d{1,3})?"
-                .formatted(mark, grouping));
+            "[-+]?(?=[%1$s]?\\d)(\\d*|[1-9]\\d{0,2}(?<by>%2$s)\\d{3}(\\k<by>\\d{3})*%3$s)([%1$s]\\d*)?([eE][-+]?\\d{1,3})?"
+                .formatted(mark, grouping, group == ',' ? LAKHS : ""));
   }
 
   /** The number that {@code text} is when written this way, if it is one. */

@@ -46,6 +46,7 @@ final class Evidence {
   private final String name;
   private final ReadOptions options;
   private final boolean namesDate;
+  private final boolean namesAmount;
   private final Set<DecimalMark> marks = EnumSet.noneOf(DecimalMark.class);
   private final Set<Dates.Order> orders = EnumSet.noneOf(Dates.Order.class);
 
@@ -63,6 +64,7 @@ final class Evidence {
   private long codes;
   private long phrases;
   private long withUnits;
+  private long withSeparators;
   private long dates;
   private long serials;
   private boolean markup;
@@ -83,6 +85,7 @@ final class Evidence {
   Evidence(String name, ReadOptions options) {
     this.options = options;
     this.namesDate = Meaning.DATE.fits(name);
+    this.namesAmount = Meaning.AMOUNT.fits(name);
     this.name = name;
   }
 
@@ -141,13 +144,13 @@ final class Evidence {
     if (!mayHaveDigits(text)) {
       return false;
     }
-    if (CODE.matcher(text).matches() || (cell.isRounded() && !Meaning.AMOUNT.fits(name))) {
+    if (CODE.matcher(text).matches() || (cell.isRounded() && !namesAmount)) {
       codes++;
       return true;
     }
     Cell amount = cell;
     BigDecimal number = cell.number();
-    Money money = number == null ? Money.read(text) : null;
+    Money money = number == null ? Money.read(text, namesAmount) : null;
     if (money != null) {
       amount = cell.with(money.amount());
       number = amount.number();
@@ -217,6 +220,7 @@ final class Evidence {
     }
     tooLongForKeyword |= text.length() > Limits.MAX_KEYWORD_BYTES / 4;
     phrases += TWO_WORDS.matcher(text).find() ? 1 : 0;
+    withSeparators += text.indexOf('|') >= 0 || text.indexOf(',') >= 0 ? 1 : 0;
     withUnits += WITH_UNIT.matcher(text).matches() ? 1 : 0;
   }
 
@@ -248,6 +252,14 @@ final class Evidence {
       return new Field(name, FieldType.VECTOR, longestArray);
     }
     FieldType type = type(conventions, doubts);
+    if (type == FieldType.KEYWORD
+        && arrays == 0
+        && withSeparators > 0
+        && Meaning.PLURAL.fits(name)) {
+      doubts.accept(
+          "%1$s has commas or bars, and each cell is one value. For a list, pass --split %1$s or --split '%1$s=|'."
+              .formatted(name));
+    }
     return type == null ? null : Field.of(name, type);
   }
 
@@ -272,7 +284,12 @@ final class Evidence {
     } else if (dates * 2 > values) {
       return dateOrKeyword(doubts);
     }
-    boolean varied = distinct.size() > Math.min(MANY_VALUES, values * 3 / 4);
+    if (Meaning.PRICE.fits(name) && stray != null && !markup && !tooLongForKeyword) {
+      doubts.accept(asKeyword(Checks.quote(stray) + " is no number"));
+      return FieldType.KEYWORD;
+    }
+    boolean varied =
+        !Meaning.LABEL.fits(name) && distinct.size() > Math.min(MANY_VALUES, values * 3 / 4);
     if (prose || markup || tooLongForKeyword || (varied && phrases * 2 > values)) {
       return FieldType.TEXT;
     }
@@ -293,7 +310,7 @@ final class Evidence {
       doubts.accept(asKeyword(reason + ". For numbers, pass --field " + name + ":double"));
       return FieldType.KEYWORD;
     }
-    boolean whole = Meaning.COUNT.fits(name) || (large && !Meaning.AMOUNT.fits(name));
+    boolean whole = Meaning.COUNT.fits(name) || (large && !namesAmount);
     return whole && !hasFractions(conventions) ? FieldType.LONG : FieldType.DOUBLE;
   }
 
@@ -321,7 +338,7 @@ final class Evidence {
   private @Nullable String whyNotNumbers() {
     if (codes > 0) {
       return "some of its values are codes, with a leading zero or plus or too many digits";
-    } else if (Meaning.AMOUNT.fits(name)) {
+    } else if (namesAmount) {
       return null;
     } else if (stray != null) {
       return Checks.quote(stray) + " is no number";

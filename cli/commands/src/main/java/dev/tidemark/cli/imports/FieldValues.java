@@ -60,7 +60,7 @@ final class FieldValues {
       case TEXT -> shown(cell.text(), exported);
       case KEYWORD -> {
         doubtDigits(cell);
-        yield cell.text();
+        yield exported && !options.keepMarkup ? Markup.withoutEntities(cell.text()) : cell.text();
       }
       case DATE -> date(cell.text());
       case BOOLEAN -> Objects.requireNonNullElse(cell.truth(), cell.text());
@@ -117,14 +117,16 @@ final class FieldValues {
   private BigDecimal number(Cell cell) {
     doubtDigits(cell);
     BigDecimal number = read(cell);
-    Money money = number == null ? Money.read(cell.text()) : null;
-    if (money != null) {
+    Money money = number == null ? Money.read(cell.text(), amount) : null;
+    if (money != null && !money.currency().isEmpty()) {
       currency = Objects.requireNonNullElse(currency, money.currency());
       if (!currency.equals(money.currency())) {
         throw Checks.bad(
             "field \"%1$s\" has amounts in both %2$s and %3$s. Convert them, or create the collection with --field %1$s:keyword"
                 .formatted(field.name(), currency, money.currency()));
       }
+    }
+    if (money != null) {
       number = read(cell.with(money.amount()));
     }
     if (number == null) {

@@ -40,11 +40,19 @@ final class Markup {
     if (html) {
       // WooCommerce writes a line break as a backslash and an n.
       return Jsoup.parseBodyFragment(text.replace("\\n", " ")).body().text();
-    } else if ((page || exported) && text.indexOf('&') >= 0) {
-      return ENTITY
-          .matcher(text)
-          .replaceAll(one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
     }
-    return text;
+    String plain = page || exported ? withoutEntities(text) : text;
+    // OpenCart escapes a whole description, tags and all.
+    boolean escaped = text.startsWith("&lt;") && BLOCK_FIRST.matcher(plain).lookingAt();
+    return escaped ? shown(plain, page, exported) : plain;
+  }
+
+  static String withoutEntities(String text) {
+    return text.indexOf('&') < 0
+        ? text
+        : ENTITY
+            .matcher(text)
+            .replaceAll(
+                one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
   }
 }

@@ -9,16 +9,22 @@ import java.util.regex.Pattern;
 enum Meaning {
   /** Several values in a cell. */
   LIST(
-      "^(tags|categories|images|product_websites|additional_images|up_?sells|cross_?sells"
+      "^(product_)?(tags|categories|images|image_urls)(_x_y_z)?$"
+          + "|^(product_websites|additional_images|up_?sells|cross_?sells"
           + "|grouped_products|(related|crosssell|upsell|associated)_skus|attribute_\\d+_value_s)$"),
+  /** Perhaps several values in a cell. */
+  PLURAL("[^su]s$"),
   /** A name for something, even if it is written in digits. */
   CODE(
       "(^|_)(sku|ean|ean13|gtin|upc|isbn|mpn|barcode|zip|postcode|phone|code)$"
-          + "|^((shoe|clothing|dress|ring)_)?(size|sizes|größe|taille|talla)$|^option\\d_value$"),
+          + "|^((shoe|clothing|dress|ring|eu|uk|us)_)*(size|sizes|größe|taille|talla)(_(eu|uk|us))?$"
+          + "|^option\\d_value$"),
+  /** What shoppers filter by, although a short file may have a different phrase in each row. */
+  LABEL("^(brand|vendor|manufacturer|category|availability|condition|colou?r|material)$"),
   /** Text that a page shows, and that may be HTML. */
   PAGE("(^|_)(description|body|html)$"),
   DATE("(^|_)(date|datum|added|created|updated|modified|released|at|on)(_|$)"),
-  PROSE("^(title|name|text)$"),
+  PROSE("^((product|item)_?)?(title|name)$|^text$"),
   PRICE("(^|_)(price|prices|cost|msrp|preis|prix|precio)$"),
   /** Always a whole number. */
   COUNT("(^|_)(id|stock|quantity|qty|count|year|position|rank|published|status)$|^(is|has)_"),
@@ -27,6 +33,9 @@ enum Meaning {
       "(^|_)(price|prices|cost|amount|weight|rating|stock|quantity|qty|count|preis|prix|precio)(_|$)"),
   VECTOR("(^|_)(vec|vector|emb|embedding|embeddings)(_|$)");
 
+  /** Where a word starts in salePrice. It may also be inside one, as in barCode. */
+  private static final Pattern CAMEL_HUMP = Pattern.compile("(?<=\\p{Ll})(?=\\p{Lu})");
+
   private final Pattern names;
 
   Meaning(String names) {
@@ -34,6 +43,7 @@ enum Meaning {
   }
 
   boolean fits(String name) {
-    return names.matcher(Columns.key(name)).find();
+    return names.matcher(Columns.key(CAMEL_HUMP.matcher(name).replaceAll("_"))).find()
+        || names.matcher(Columns.key(name)).find();
   }
 }

@@ -20,6 +20,9 @@ public final class ReadOptions {
 
   static final String DEFAULT_ID = "id";
 
+  /** How MySQL, and so PrestaShop and OpenCart, write that there is no date. */
+  private static final List<String> ZERO_DATES = List.of("0000-00-00", "0000-00-00 00:00:00");
+
   @Option(
       names = "--id",
       paramLabel = "COLUMN",
@@ -91,6 +94,7 @@ public final class ReadOptions {
 
   /** The cell that holds {@code text}, unless that means no value. */
   @Nullable Cell cell(String text, boolean semicolons) {
-    return text.isEmpty() || nulls.contains(text) ? null : new Cell(text, semicolons);
+    boolean none = text.isEmpty() || nulls.contains(text) || ZERO_DATES.contains(text);
+    return none ? null : new Cell(text, semicolons);
   }
 }

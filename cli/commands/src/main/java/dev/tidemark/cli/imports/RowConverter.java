@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
 
 /** Gives a file's rows their fields' types, and checks them as the cluster will. */
 final class RowConverter {
-  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
+  static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
 
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("\\d+\\.0");
 

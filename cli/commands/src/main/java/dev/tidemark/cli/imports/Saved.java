@@ -25,7 +25,7 @@ public record Saved(long rows, long change, List<Lines> lines, List<Lines> unsur
   public String describe() {
     String known =
         rows == 0
-            ? "No rows were saved."
+            ? (unsure.isEmpty() ? "No rows were saved." : "No rows are known to be saved.")
             : String.format(
                 Locale.ROOT,
                 rows == 1

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,6 +56,68 @@ class ExportsTest extends FilesTest {
             "1 {'preis':5.0,'preis_2':6.0,'column_3d_view':'x'}"));
   }
 
+  static Stream<Arguments> prices() {
+    return Stream.of(
+        arguments("id;Preis\n1;1.299,00 €\n2;49,- €\n", "1 {'Preis':1299.0}|2 {'Preis':49.0}"),
+        arguments("id;price\n1;1.200,-\n2;9,50 €\n", "1 {'price':1200.0}|2 {'price':9.5}"),
+        arguments("id;price\n1;99,90 zł\n2;129 zł\n", "1 {'price':99.9}|2 {'price':129.0}"),
+        arguments(
+            "id,price\n1,'Rs. 1,29,999'\n2,Rs 499\n", "1 {'price':129999.0}|2 {'price':499.0}"),
+        arguments("id,model,length\n1,R 100,6 Ft\n", "1 {'model':'R 100','length':'6 Ft'}"),
+        arguments(
+            "id,Weight (kg)\n1,0.35 kg\n2,12KG\n", "1 {'weight_kg':0.35}|2 {'weight_kg':12.0}"),
+        arguments(
+            "id,Mass (g)\n1,2 kg\n2,3 kg\n3,5 g\n",
+            "1 {'mass_g':'2 kg'}|2 {'mass_g':'3 kg'}|3 {'mass_g':'5 g'}"));
+  }
+
+  static Stream<Arguments> cellsAndNames() {
+    return Stream.of(
+        arguments("id,shoeSize,Size (EU)\n1,38,39\n", "1 {'shoeSize':'38','size_eu':'39'}"),
+        arguments(
+            "id,productTags,'Categories (x,y,z...)',Image URLs\n1,'a, b','Home,Gifts',http://c/a;http://c/b\n",
+            "1 {'productTags':['a','b'],'categories_x_y_z':['Home','Gifts'],'image_urls':['http://c/a','http://c/b']}"),
+        arguments(
+            "id,tags,brand\n1,Bed &amp; bath;new,Black &amp; Blue\n",
+            "1 {'tags':['Bed & bath','new'],'brand':'Black & Blue'}"),
+        arguments(
+            "id,description\n1,&lt;p&gt;Salt &amp;amp; oil&lt;/p&gt;\n",
+            "1 {'description':'Salt & oil'}"),
+        arguments("id,from\n1,0000-00-00\n2,2026年3月5日\n", "1 {}|2 {'from':'2026-03-05'}"),
+        arguments("Prices\nid,'Price\n(incl. VAT)'\n1,9.5\n", "1 {'price_incl_vat':9.5}"),
+        arguments("id,title,price\n1,Mug,$4\nTotal,,$4\n", "1 {'title':'Mug','price':4.0}"),
+        arguments("id,title\n1,Mug\nTotal,Cereal\n", "1 {'title':'Mug'}|Total {'title':'Cereal'}"),
+        arguments("id,price\n1,4\nTotal,4\n", "1 {'price':4.0}|Total {'price':4.0}"));
+  }
+
+  @Test
+  void aShortFileKeepsLabelsFilterableAndNamesSearchable() throws IOException {
+    try (RowSource source =
+        open("id,productName,availability,salePrice\n1,Mug,in stock,\n2,Jug,out of stock,\n")) {
+      assertThat(source.inferFields(List.of()))
+          .containsExactly(
+              Field.of("productName", FieldType.TEXT),
+              Field.of("availability", FieldType.KEYWORD),
+              Field.of("salePrice", FieldType.DOUBLE));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          id,price      | 1,from 5 to 9 | price is a keyword
+          id,rooms      | 1,'hall,loft' | --split rooms
+          id,name,price | 1,Mug,4/Sum,,4 | Line 3 is a sum of the others, and is left out
+          """)
+  void saysWhatItCouldNotTell(String header, String lines, String doubt) throws IOException {
+    read(header + "\n" + lines.replace('/', '\n') + "\n");
+
+    assertThat(doubts).anyMatch(each -> each.contains(doubt));
+  }
+
   static Stream<Arguments> wrappers() {
     return Stream.of(
             "{'meta':{'n':2},'data':{'articles':[{'id':'a','t':'x'},{'id':'b','t':'y'}]},'next':null}",
@@ -67,7 +130,7 @@ class ExportsTest extends FilesTest {
   }
 
   @ParameterizedTest
-  @MethodSource({"conventions", "wrappers"})
+  @MethodSource({"conventions", "prices", "cellsAndNames", "wrappers"})
   void readsWhatWasMeant(String file, String rows) throws IOException {
     assertThat(String.join("|", read(file))).isEqualTo(rows);
   }
