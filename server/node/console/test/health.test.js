@@ -87,13 +87,15 @@ test("a slow write is listed first, and its trace opens on a click", async (t) =
     .getByRole("row", { name: /upload w1 \d{4}/ })
     .waitFor();
   await page.screenshot({ path: "screenshots/trace.png" });
+  const explained = await cluster.cli("explain", "slow", "--change", `${change}`);
+  assert.match(explained, /longest stage is upload, at w1: writing to the object store/);
 });
 
 test("a failing store is a warning", async (t) => {
   const faults = join(cluster.dir, "faults", "w1.json");
   await writeFile(faults, JSON.stringify({ store: "error=1" }));
   const page = await open(t, "feed");
-  const warning = page.locator("#health li", { hasText: /w1 warns: .*store/ });
+  const warning = page.locator("#health li", { hasText: /w1 warns: the object store fails/ });
   while ((await warning.count()) === 0) await post("feed", 1000);
   assert.match(await cluster.cli("explain", "feed"), /w1 warns: .*store/);
   await rm(faults);

@@ -77,6 +77,6 @@ final class PushBack {
   private static String inDebt(CollectionRuntime runtime) {
     return "batches reach "
         + runtime.name()
-        + " faster than they can be compacted; send fewer, larger ones";
+        + " faster than they can be compacted; send fewer, larger ones, unless the cluster's status warns of the store";
   }
 }

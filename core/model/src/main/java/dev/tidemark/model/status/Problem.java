@@ -57,7 +57,8 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
                     "writes to %s took up to %.1f s to be served in the last minute",
                     collection,
                     recent.maxMs() / 1e3),
-                "a slow change's trace names the stage and the process that took the time"));
+                "take a number from the console's slowest changes, or from /v1/changes/slow, and run 'tidemark explain %s --change NUMBER'"
+                    .formatted(collection)));
   }
 
   static List<Problem> plusFreshness(

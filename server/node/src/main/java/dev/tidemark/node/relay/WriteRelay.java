@@ -140,7 +140,8 @@ public final class WriteRelay {
     var order = new ArrayList<>(directory.workers());
     if (order.isEmpty()) {
       return CompletableFuture.failedFuture(
-          new TidemarkException(ErrorCode.UNAVAILABLE, "no worker is running"));
+          new TidemarkException(
+              ErrorCode.UNAVAILABLE, "no worker is running, or none has been heard from lately"));
     }
     Collections.rotate(order, turn);
     long firstAt = TraceNotes.nowMicros();

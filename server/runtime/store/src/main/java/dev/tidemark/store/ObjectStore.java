@@ -106,7 +106,7 @@ public final class ObjectStore implements Closeable {
 
   /** Why some kind of request keeps failing, if one does. */
   public Optional<String> trouble() {
-    return backend.trouble();
+    return backend.trouble().map(why -> "the object store fails: " + why);
   }
 
   /** Saves a whole file, and returns once it is durable. */

@@ -66,7 +66,7 @@ public final class CoordinatorLink implements AutoCloseable {
   public CoordinatorLink(Wire wire, List<String> coordinators, Consumer<ToPeer> receiver) {
     this.loop = wire.linkLoop();
     this.receiver = receiver;
-    this.calls = new LeaderCalls(loop, this::leaderConnection, this::lostMajority);
+    this.calls = new LeaderCalls(loop, this::leaderConnection, this::absentMembers);
     this.wire = wire;
     this.belonging = new Belonging(wire, coordinators);
     coordinators.forEach(this::dial);
@@ -130,9 +130,10 @@ public final class CoordinatorLink implements AutoCloseable {
   }
 
   /**
-   * Names the coordinators that are out of reach, if no leader is heard and the rest are too few.
+   * Names the coordinators that are out of reach, if no leader is heard. A majority that has
+   * restarted waits for them too, so they are named even when they are few.
    */
-  private Optional<String> lostMajority() {
+  private Optional<String> absentMembers() {
     List<String> silent =
         dialers.entrySet().stream()
             .filter(each -> !isOpen(each.getValue().connection()))
@@ -142,11 +143,12 @@ public final class CoordinatorLink implements AutoCloseable {
                     names.containsKey(address) ? names.get(address) + " at " + address : address)
             .sorted()
             .toList();
-    return isConnected() || 2 * silent.size() < dialers.size()
+    String who = 2 * silent.size() < dialers.size() ? "a minority" : "a majority";
+    return isConnected() || silent.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "no coordinator leads, and a majority is down or out of reach (%s). Writes fail until a majority runs"
-                .formatted(String.join(", ", silent)));
+            "no coordinator leads, and %s is down or out of reach (%s). Start them all: a majority that has restarted waits for every member"
+                .formatted(who, String.join(", ", silent)));
   }
 
   private static boolean isOpen(Connection connection) {

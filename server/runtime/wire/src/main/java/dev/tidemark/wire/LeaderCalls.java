@@ -29,7 +29,7 @@ final class LeaderCalls {
 
   private final EventLoop loop;
   private final Supplier<@Nullable Connection> leader;
-  private final Supplier<Optional<String>> lostMajority;
+  private final Supplier<Optional<String>> absentMembers;
   private final Shares places = new Shares(MAX_CALLS);
 
   /** Since when calls have waited with none answered, or null. */
@@ -41,9 +41,9 @@ final class LeaderCalls {
   LeaderCalls(
       EventLoop loop,
       Supplier<@Nullable Connection> leader,
-      Supplier<Optional<String>> lostMajority) {
+      Supplier<Optional<String>> absentMembers) {
     this.loop = loop;
-    this.lostMajority = lostMajority;
+    this.absentMembers = absentMembers;
     this.leader = leader;
   }
 
@@ -116,7 +116,7 @@ final class LeaderCalls {
                           "the catalog did not answer in "
                               + timeoutMs
                               + " ms: "
-                              + lostMajority.get().orElse(obstacle))),
+                              + absentMembers.get().orElse(obstacle))),
               timeoutMs,
               TimeUnit.MILLISECONDS);
       var _ = result.whenComplete((_, _) -> forgetIfCalledOff());
