@@ -44,7 +44,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
 
   /** One part for each search. Several together may take no more of the heap than one could. */
   public List<Partial> search(
-      Searchable slice, ShardSet shards, long deadlineNanos, HeapAllowance heap) {
+      Searchable slice, ShardSet shards, Deadline deadline, HeapAllowance heap) {
     var parts = new ArrayList<Partial>(each.size());
     long bytes = 0;
     for (Query query : each) {
@@ -54,7 +54,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
             ErrorCode.TOO_LARGE,
             "searches: their hits and facets take over %d bytes".formatted(Limits.MAX_PAGE_BYTES));
       }
-      parts.add(slice.search(query, shards, deadlineNanos, heap));
+      parts.add(slice.search(query, shards, deadline, heap));
     }
     return parts;
   }

@@ -13,7 +13,7 @@ public interface Searchable {
   Partial search(Query query, ShardSet shards, long deadlineNanos);
 
   /** The same, for an engine that takes what it builds from {@code heap} as it goes. */
-  default Partial search(Query query, ShardSet shards, long deadlineNanos, HeapAllowance heap) {
-    return search(query, shards, deadlineNanos);
+  default Partial search(Query query, ShardSet shards, Deadline deadline, HeapAllowance heap) {
+    return search(query, shards, deadline.nanos());
   }
 }

@@ -59,7 +59,7 @@ class PartsTest extends ShelfTest {
               .map(
                   part ->
                       queries.search(
-                          part, queries.shards(), Shelf.noDeadline(), HeapAllowance.unlimited()))
+                          part, queries.shards(), Shelf::noDeadline, HeapAllowance.unlimited()))
               .reduce(queries::add)
               .orElseThrow();
       assertThat(queries.merge(1, 1, List.of(sum)))

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.LiveRows;
 import dev.tidemark.engine.OpenObject;
@@ -66,8 +67,8 @@ final class FlatSlice implements Slice {
   }
 
   @Override
-  public Partial search(Query query, ShardSet asked, long deadlineNanos, HeapAllowance heap) {
-    return all.search(query, asked, deadlineNanos, heap);
+  public Partial search(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
+    return all.search(query, asked, deadline, heap);
   }
 
   @Override

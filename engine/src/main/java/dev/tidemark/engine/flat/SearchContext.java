@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Deadline;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Matches;
@@ -23,15 +24,15 @@ final class SearchContext {
   final Query query;
   final HeapAllowance heap;
   private final Vocabulary vocabulary;
-  private final long deadlineNanos;
+  private final Deadline deadline;
   private final @Nullable List<WantedId> ids;
   private @Nullable QueryWords words;
 
-  SearchContext(Query query, Vocabulary vocabulary, long deadlineNanos, HeapAllowance heap) {
+  SearchContext(Query query, Vocabulary vocabulary, Deadline deadline, HeapAllowance heap) {
     this.heap = heap;
     this.query = query;
     this.vocabulary = vocabulary;
-    this.deadlineNanos = deadlineNanos;
+    this.deadline = deadline;
     List<String> given = query.request().ids();
     ids = given == null ? null : given.stream().distinct().map(this::locate).toList();
   }
@@ -81,7 +82,7 @@ final class SearchContext {
   }
 
   void checkDeadline() {
-    if (System.nanoTime() - deadlineNanos > 0) {
+    if (deadline.hasPassed()) {
       throw new TidemarkException(ErrorCode.TIMEOUT, "the search ran past its deadline");
     }
   }

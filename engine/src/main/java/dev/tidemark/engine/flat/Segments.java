@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Deadline;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Matches;
@@ -51,18 +52,18 @@ final class Segments implements Searchable {
 
   @Override
   public Partial search(Query query, ShardSet asked, long deadlineNanos) {
-    return search(query, asked, deadlineNanos, HeapAllowance.unlimited());
+    return search(query, asked, () -> deadlineNanos, HeapAllowance.unlimited());
   }
 
   @Override
-  public Partial search(Query query, ShardSet asked, long deadlineNanos, HeapAllowance heap) {
+  public Partial search(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
     if (!shards.containsAll(asked)) {
       throw new TidemarkException(
           ErrorCode.VIEW_NOT_HELD, "this slice lacks shards " + asked.minus(shards));
     }
     ShardSet wanted = asked.intersection(query.shards());
     List<SegmentSearch> searches =
-        new SearchContext(query, vocabulary, deadlineNanos, heap).searches();
+        new SearchContext(query, vocabulary, deadline, heap).searches();
     if (searches.getLast() instanceof RankedSearch) {
       KeywordWords.checkLimit(query, shards, segments);
     }

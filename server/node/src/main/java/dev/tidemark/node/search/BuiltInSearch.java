@@ -12,8 +12,6 @@ import dev.tidemark.engine.Queries;
 import dev.tidemark.engine.Slice;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.node.load.View;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +22,6 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
 
   /** About what a search costs outside the engine: sockets, JSON and wake-ups. */
   private static final long HANDLING_MICROS = 200;
-
-  private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   @Override
   public ShardSet shards() {
@@ -42,17 +38,15 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
         attempt -> searchNow(work, attempt));
   }
 
-  private List<Part<ShardResult>> searchNow(Work work, SearchThreads.Attempt attempt) {
-    long deadlineNanos = attempt.deadlineNanos();
-    work.ask().requireWanted(deadlineNanos);
-    long startNanos = CPU.getCurrentThreadCpuTime();
+  private List<Part<ShardResult>> searchNow(Work work, Attempt attempt) {
+    work.ask().requireWanted();
     try {
       var parts = new ArrayList<Part<ShardResult>>(work.views().size());
       for (int i = 0; i < work.views().size(); i++) {
         PinnedSnapshot<View> held = work.slices().get(i);
         ShardSet shards = work.views().get(i).shards();
         Slice slice = ((View.InProcess) held.opened()).slice();
-        List<Partial> found = queries.search(slice, shards, deadlineNanos, attempt.heap());
+        List<Partial> found = queries.search(slice, shards, attempt, attempt.heap);
         parts.add(
             held.part(work.ask().node(), shards, ShardResult.of(found, work.ask().forPeer())));
       }
@@ -60,7 +54,7 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
     } finally {
       work.slices()
           .getFirst()
-          .spent((CPU.getCurrentThreadCpuTime() - startNanos) / 1_000 + HANDLING_MICROS);
+          .spent(attempt.cpuNanos() / 1_000 + HANDLING_MICROS);
     }
   }
 

@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  * where they can be neither shared fairly nor refused. So it earns half of the time that passes.
  */
 final class LoopTime {
-  /** The longest that one search may keep a loop. One that needs more starts again in the pool. */
-  static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /**
+   * The CPU time for which one search may keep a loop. One that needs more starts again in the
+   * pool, so few should. See journal/searching-twice.md.
+   */
+  static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long MAX_SAVED_NANOS = 2 * TURN_NANOS;
 

@@ -57,15 +57,15 @@ final class ParkedPage implements PageReader {
                         false,
                         ask.deadlineNanos(),
                         attempt -> {
-                          ask.requireWanted(attempt.deadlineNanos());
+                          ask.requireWanted();
                           Queries queries =
                               ((BuiltInSearch) ask.compile().apply(slice.spec())).queries();
                           List<Partial> more =
                               queries.search(
-                                  opener.apply(attempt.heap()),
+                                  opener.apply(attempt.heap),
                                   shards,
-                                  attempt.deadlineNanos(),
-                                  attempt.heap());
+                                  attempt,
+                                  attempt.heap);
                           found = found == null ? more : queries.add(found, more);
                           return last
                               ? Optional.of(ShardResult.of(found, ask.forPeer()))

@@ -16,15 +16,12 @@ import java.util.function.Function;
  * {@code SearchThreadsTest}.
  */
 public final class SearchThreads implements AutoCloseable {
-  /** The limits of one attempt. */
-  record Attempt(long deadlineNanos, HeapAllowance heap) {}
-
   static final int LARGE_AT_ONCE = 2;
 
   /** What the hits and facets of all the pool's running searches may come to. */
   static final long POOL_BYTES = 16 << 20;
 
-  private static final long LIGHT_MICROS = 1_000;
+  private static final long LIGHT_MICROS = 2_000;
 
   /** Parts that are larger than this in all are not merged and encoded on an event loop. */
   private static final long LOOP_MERGE_BYTES = 128 << 10;
@@ -61,8 +58,8 @@ public final class SearchThreads implements AutoCloseable {
     LoopTime loop = light ? LoopTime.available(startNanos) : null;
     if (loop != null) {
       try {
-        long turnNanos = Math.min(LoopTime.TURN_NANOS, deadlineNanos - startNanos);
-        return CompletableFuture.completedFuture(search.apply(limited(startNanos + turnNanos)));
+        var turn = new Attempt(deadlineNanos, LoopTime.TURN_NANOS, new HeapAllowance(allowedBytes));
+        return CompletableFuture.completedFuture(search.apply(turn));
       } catch (HeapAllowance.Exceeded _) {
         return runLarge(collection, usualMicros, deadlineNanos, search);
       } catch (TidemarkException e) {
@@ -74,17 +71,13 @@ public final class SearchThreads implements AutoCloseable {
       }
     }
     return CompletableFuture.supplyAsync(
-            () -> search.apply(limited(deadlineNanos)),
+            () -> search.apply(new Attempt(deadlineNanos, new HeapAllowance(allowedBytes))),
             task -> pool.submit(collection, usualMicros, task))
         .exceptionallyCompose(
             failure ->
                 Failures.unwrap(failure) instanceof HeapAllowance.Exceeded
                     ? runLarge(collection, usualMicros, deadlineNanos, search)
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private Attempt limited(long deadlineNanos) {
-    return new Attempt(deadlineNanos, new HeapAllowance(allowedBytes));
   }
 
   private <T> CompletableFuture<T> runLarge(

@@ -54,8 +54,8 @@ public final class ShardServer implements Turns.Cores {
       boolean forPeer,
       long deadlineNanos,
       BooleanSupplier unwanted) {
-    void requireWanted(long untilNanos) {
-      if (System.nanoTime() - untilNanos >= 0 || unwanted.getAsBoolean()) {
+    void requireWanted() {
+      if (System.nanoTime() - deadlineNanos >= 0 || unwanted.getAsBoolean()) {
         throw new TidemarkException(ErrorCode.TIMEOUT, "the search waited too long on " + node);
       }
     }

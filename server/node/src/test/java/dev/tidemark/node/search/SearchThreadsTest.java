@@ -1,5 +1,7 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.engine.HeapAllowance;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +13,28 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class SearchThreadsTest {
   private static final int CORES = 32;
+
+  @Test
+  void aTurnEndsWithItsCpuTimeAndNotWhileItsThreadWaits() throws InterruptedException {
+    long turnNanos = TimeUnit.MILLISECONDS.toNanos(200);
+    long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    var attempt = new Attempt(deadlineNanos, turnNanos, HeapAllowance.unlimited());
+
+    TimeUnit.NANOSECONDS.sleep(2 * turnNanos);
+    assertThat(attempt.hasPassed()).isFalse();
+
+    while (attempt.cpuNanos() < 2 * turnNanos) {
+      Thread.onSpinWait();
+    }
+    assertThat(attempt.hasPassed()).isTrue();
+  }
+
+  @Test
+  void aTurnEndsWithItsSearchsDeadline() {
+    long turnNanos = TimeUnit.HOURS.toNanos(1);
+    var attempt = new Attempt(System.nanoTime() - 1, turnNanos, HeapAllowance.unlimited());
+    assertThat(attempt.hasPassed()).isTrue();
+  }
 
   @Test
   void largeResultsAreBuiltAFewAtATimeWhileSmallOnesGoOn() {
@@ -28,7 +52,7 @@ class SearchThreadsTest {
                 Long.MAX_VALUE,
                 attempt -> {
                   tried.release();
-                  attempt.heap().take(8 << 20);
+                  attempt.heap.take(8 << 20);
                   building.release();
                   finish.acquireUninterruptibly();
                   return "page";

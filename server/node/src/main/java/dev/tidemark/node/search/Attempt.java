@@ -1,0 +1,59 @@
+package dev.tidemark.node.search;
+
+import dev.tidemark.engine.Deadline;
+import dev.tidemark.engine.HeapAllowance;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+
+/**
+ * The limits of one attempt at a search, which is made on the thread that runs it.
+ *
+ * <p>Its turn is counted in CPU time. By the clock, a busy machine ended every turn in which the
+ * thread had to wait for a core, and so searched twice just when it could least afford to. See
+ * {@code SearchThreadsTest}.
+ */
+final class Attempt implements Deadline {
+  private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
+
+  final HeapAllowance heap;
+  private final long deadlineNanos;
+  private final long turnNanos;
+  private final long startCpuNanos = CPU.getCurrentThreadCpuTime();
+
+  /** The earliest that it can be over. Reading the CPU time is a system call, and waits for this. */
+  private long dueNanos;
+
+  /** One that may take until the search's own deadline. */
+  Attempt(long deadlineNanos, HeapAllowance heap) {
+    this(deadlineNanos, Long.MAX_VALUE, heap);
+  }
+
+  Attempt(long deadlineNanos, long turnNanos, HeapAllowance heap) {
+    this.deadlineNanos = deadlineNanos;
+    this.turnNanos = turnNanos;
+    this.heap = heap;
+    allow(turnNanos, System.nanoTime());
+  }
+
+  long cpuNanos() {
+    return CPU.getCurrentThreadCpuTime() - startCpuNanos;
+  }
+
+  @Override
+  public long nanos() {
+    return dueNanos;
+  }
+
+  @Override
+  public boolean hasPassed() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - dueNanos > 0) {
+      allow(turnNanos - cpuNanos(), nowNanos);
+    }
+    return nowNanos - dueNanos > 0;
+  }
+
+  private void allow(long leftNanos, long nowNanos) {
+    dueNanos = nowNanos + Math.min(leftNanos, deadlineNanos - nowNanos);
+  }
+}
