@@ -60,7 +60,8 @@ final class Expected {
   }
 
   private double rank(Product product, boolean stemming) {
-    if (!query.conditions().holdFor(product)) {
+    if ((wanted.length == 0 && words.length > 0 && !product.mayHave(words[0]))
+        || !query.conditions().holdFor(product)) {
       return NO_MATCH;
     }
     double score = wanted.length > 0 ? cosine(product) : textScore(product, stemming);

@@ -18,6 +18,7 @@ public record Product(int row, int rev, long key) {
   private static final short[] BRAND_OF_BITS = new Zipf(BRANDS, 1, 4).table(12);
   private static final int ID_DIGITS = 8;
   private static final int WORDS_PER_HASH = 3;
+  private static final int MOST_WORDS = 9;
   private static final int WORD_BITS = 18;
 
   /** The id of a row. Ids sort as their rows' numbers do. */
@@ -85,6 +86,22 @@ public record Product(int row, int rev, long key) {
   public int word(int position) {
     long bits = Hash.of(key, position / WORDS_PER_HASH);
     return Vocabulary.draw(bits >>> (position % WORDS_PER_HASH * WORD_BITS));
+  }
+
+  /**
+   * False only if the title has neither form of a word. It looks at all nine words that a title
+   * could have, without a branch, and so spares a scan most of its work.
+   */
+  public boolean mayHave(int word) {
+    int stem = Vocabulary.stem(word);
+    int found = 0;
+    for (int hash = 0; hash < MOST_WORDS / WORDS_PER_HASH; hash++) {
+      long bits = Hash.of(key, hash);
+      for (int each = 0; each < WORDS_PER_HASH; each++) {
+        found |= Vocabulary.drawsStem(bits >>> (each * WORD_BITS), stem);
+      }
+    }
+    return found < 0;
   }
 
   public String title() {

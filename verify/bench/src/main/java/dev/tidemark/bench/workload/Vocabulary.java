@@ -15,7 +15,16 @@ public final class Vocabulary {
   /** With this offset the commonest stem is in about a tenth of the titles. */
   private static final short[] STEM_OF_BITS = new Zipf(STEMS, 1, 9).table(16);
 
+  /** The least 16 bits that draw each stem or a later one. Those of one stem are neighbours. */
+  private static final int[] FIRST_BITS = new int[STEMS + 1];
+
   static {
+    for (int stem = 0, bits = 0; stem <= STEMS; stem++) {
+      while (bits < STEM_OF_BITS.length && STEM_OF_BITS[bits] < stem) {
+        bits++;
+      }
+      FIRST_BITS[stem] = bits;
+    }
     int syllables = CONSONANTS.length() * VOWELS.length();
     for (int stem = 0; stem < STEMS; stem++) {
       String singular =
@@ -40,6 +49,12 @@ public final class Vocabulary {
   /** The word for the low 18 bits of {@code bits}. A quarter are plurals. */
   static int draw(long bits) {
     return 2 * STEM_OF_BITS[(int) bits & 0xffff] + ((bits & 0x30000) == 0 ? 1 : 0);
+  }
+
+  /** Negative if {@link #draw} makes a word with this stem of the bits. It does not branch. */
+  static int drawsStem(long bits, int stem) {
+    int low = (int) bits & 0xffff;
+    return (FIRST_BITS[stem] - 1 - low) & (low - FIRST_BITS[stem + 1]);
   }
 
   private static String syllable(int number) {
