@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 
@@ -40,7 +39,9 @@ public final class FacetCounts {
   /** Empty counts for each of a search's facets. */
   public static List<FacetCounts> forSearch(int facets) {
     var room = new Room();
-    return Stream.generate(() -> new FacetCounts(room)).limit(facets).toList();
+    var counts = new FacetCounts[facets];
+    Arrays.setAll(counts, _ -> new FacetCounts(room));
+    return List.of(counts);
   }
 
   public void add(byte[] value, long count) {

@@ -16,6 +16,7 @@ import dev.tidemark.model.TidemarkException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,6 +107,8 @@ final class Merge {
     checkBytes(best);
     int end = Math.min(best.size(), request.offset() + request.limit());
     List<Ranked> page = best.subList(Math.min(end, request.offset()), end);
+    var hits = new Hit[page.size()];
+    Arrays.setAll(hits, at -> page.get(at).hit());
     boolean more =
         !page.isEmpty()
             && page.size() == request.limit()
@@ -116,7 +119,7 @@ final class Merge {
         version,
         through,
         total,
-        page.stream().map(Ranked::hit).toList(),
+        List.of(hits),
         facets(),
         more ? CursorText.write(query.ordering(), page.getLast().position()) : null,
         request.explain() ? views : null,

@@ -10,6 +10,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The searches of one call. They go to the shards together, and so read the same version. */
 public record Queries(CollectionSpec spec, List<Query> each) {
@@ -39,7 +40,24 @@ public record Queries(CollectionSpec spec, List<Query> each) {
   }
 
   public boolean hasVector() {
-    return each.stream().anyMatch(query -> query.request().vector() != null);
+    return any(request -> request.vector() != null);
+  }
+
+  public boolean explains() {
+    return any(SearchRequest::explain);
+  }
+
+  /**
+   * Every search comes here. A stream's code has left the processor's caches by then, and takes
+   * microseconds to bring back, so that path has loops. See journal/searching-twice.md.
+   */
+  private boolean any(Predicate<SearchRequest> test) {
+    for (Query query : each) {
+      if (test.test(query.request())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One part for each search. Several together may take no more of the heap than one could. */

@@ -163,9 +163,10 @@ public final class Query {
     if (ids == null) {
       return spec.allShards();
     }
-    return ids.stream()
-        .map(id -> ShardSet.of(ShardHash.shard(id, spec.shards())))
-        .reduce(ShardSet::union)
-        .orElse(ShardSet.of(0));
+    ShardSet shards = ShardSet.EMPTY;
+    for (String id : ids) {
+      shards = shards.union(ShardSet.of(ShardHash.shard(id, spec.shards())));
+    }
+    return ids.isEmpty() ? ShardSet.of(0) : shards;
   }
 }

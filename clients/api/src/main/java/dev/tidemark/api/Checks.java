@@ -6,14 +6,15 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The small guards that the requests share. Each throws a {@code bad_request}. */
 public final class Checks {
   private static final int MAX_QUOTED = 80;
-  private static final Pattern COLLECTION = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]*");
-  private static final Pattern FIELD = Pattern.compile("\\p{L}[\\p{L}\\p{M}\\p{N}_.-]*");
+  private static final Predicate<String> FIELD =
+      Pattern.compile("\\p{L}[\\p{L}\\p{M}\\p{N}_.-]*").asMatchPredicate();
 
   private Checks() {}
 
@@ -37,23 +38,23 @@ public final class Checks {
   }
 
   public static String collectionName(String name) {
-    return name("collection", name, COLLECTION, "a letter or digit");
+    return name("collection", name, Checks::isPlainName, "a letter or digit");
   }
 
   public static String draftName(String name) {
-    return name("draft", name, COLLECTION, "a letter or digit");
+    return name("draft", name, Checks::isPlainName, "a letter or digit");
   }
 
   public static String checkpointName(String name) {
-    return name("checkpoint", name, COLLECTION, "a letter or digit");
+    return name("checkpoint", name, Checks::isPlainName, "a letter or digit");
   }
 
   public static String cellName(String name) {
-    return name("cell", name, COLLECTION, "a letter or digit");
+    return name("cell", name, Checks::isPlainName, "a letter or digit");
   }
 
   public static String engineName(String name) {
-    return name("engine", name, COLLECTION, "a letter or digit");
+    return name("engine", name, Checks::isPlainName, "a letter or digit");
   }
 
   /** Settings that only an engine reads. They go into the catalog, so they are kept small. */
@@ -81,8 +82,20 @@ public final class Checks {
     return name("field", name, FIELD, "a letter");
   }
 
-  private static String name(String kind, String name, Pattern form, String start) {
-    if (name.length() > Limits.MAX_NAME_CHARS || !form.matcher(name).matches()) {
+  /** Every search names a collection, and a pattern would cost it several microseconds. */
+  private static boolean isPlainName(String name) {
+    for (int at = 0; at < name.length(); at++) {
+      char c = name.charAt(at);
+      boolean letterOrDigit = c < 128 && Character.isLetterOrDigit(c);
+      if (!letterOrDigit && (at == 0 || (c != '_' && c != '.' && c != '-'))) {
+        return false;
+      }
+    }
+    return !name.isEmpty();
+  }
+
+  private static String name(String kind, String name, Predicate<String> form, String start) {
+    if (name.length() > Limits.MAX_NAME_CHARS || !form.test(name)) {
       throw bad(
           "%s name %s must start with %s and have at most %d letters, digits, '_', '-' or '.'"
               .formatted(kind, quote(name), start, Limits.MAX_NAME_CHARS));

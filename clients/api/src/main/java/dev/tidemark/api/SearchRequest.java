@@ -3,6 +3,7 @@ package dev.tidemark.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import dev.tidemark.model.CollectionSpec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -147,9 +148,12 @@ public record SearchRequest(
    */
   public SearchRequest check(CollectionSpec spec) {
     SearchChecks.checkFields(this, spec);
-    return filter.isEmpty()
-        ? this
-        : toBuilder().filter(filter.stream().map(each -> each.check(spec)).toList()).build();
+    if (filter.isEmpty()) {
+      return this;
+    }
+    var typed = new Filter[filter.size()];
+    Arrays.setAll(typed, at -> filter.get(at).check(spec));
+    return toBuilder().filter(List.of(typed)).build();
   }
 
   /** Builds a search. Each call replaces what was set for that key, and null means the default. */

@@ -260,7 +260,8 @@ public record CollectionSpec(
 
   /** Whether a change of this number, if there was one, was saved after a restored backup. */
   public boolean hasLost(long change) {
-    return lost.stream().anyMatch(gap -> gap.after() < change && change <= gap.through());
+    return !lost.isEmpty()
+        && lost.stream().anyMatch(gap -> gap.after() < change && change <= gap.through());
   }
 
   /** The same definition for a draft, whose numbers have the same gaps. */

@@ -152,7 +152,8 @@ final class Collector {
 
   Matches finish(long unfiltered) {
     byId.offerPage(block);
-    List<Range> found = ranges.stream().map(RangeFinder::range).toList();
+    List<Range> found =
+        ranges.isEmpty() ? List.of() : ranges.stream().map(RangeFinder::range).toList();
     return new Matches(
         level,
         unfiltered,

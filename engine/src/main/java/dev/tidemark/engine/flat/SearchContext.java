@@ -1,7 +1,7 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.Deadline;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;

@@ -1,7 +1,7 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.Deadline;
 import dev.tidemark.api.ShardView;
+import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.OpenObject;
@@ -62,8 +62,7 @@ final class Segments implements Searchable {
           ErrorCode.VIEW_NOT_HELD, "this slice lacks shards " + asked.minus(shards));
     }
     ShardSet wanted = asked.intersection(query.shards());
-    List<SegmentSearch> searches =
-        new SearchContext(query, vocabulary, deadline, heap).searches();
+    List<SegmentSearch> searches = new SearchContext(query, vocabulary, deadline, heap).searches();
     if (searches.getLast() instanceof RankedSearch) {
       KeywordWords.checkLimit(query, shards, segments);
     }

@@ -20,7 +20,9 @@ final class Attempt implements Deadline {
   private final long turnNanos;
   private final long startCpuNanos = CPU.getCurrentThreadCpuTime();
 
-  /** The earliest that it can be over. Reading the CPU time is a system call, and waits for this. */
+  /**
+   * The earliest that it can be over. Reading the CPU time is a system call, and waits for this.
+   */
   private long dueNanos;
 
   /** One that may take until the search's own deadline. */

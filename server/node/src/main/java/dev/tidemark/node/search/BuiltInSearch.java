@@ -52,15 +52,13 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
       }
       return parts;
     } finally {
-      work.slices()
-          .getFirst()
-          .spent(attempt.cpuNanos() / 1_000 + HANDLING_MICROS);
+      work.slices().getFirst().spent(attempt.cpuNanos() / 1_000 + HANDLING_MICROS);
     }
   }
 
   @Override
   public CompletableFuture<?> merge(Answer<ShardResult> answer) {
-    boolean explain = call.searches().stream().anyMatch(SearchRequest::explain);
+    boolean explain = queries.explains();
     var found = new ArrayList<List<Partial>>(answer.parts().size());
     for (Part<ShardResult> part : answer.parts()) {
       List<Partial> each = part.found().unpack();

@@ -62,10 +62,7 @@ final class ParkedPage implements PageReader {
                               ((BuiltInSearch) ask.compile().apply(slice.spec())).queries();
                           List<Partial> more =
                               queries.search(
-                                  opener.apply(attempt.heap),
-                                  shards,
-                                  attempt,
-                                  attempt.heap);
+                                  opener.apply(attempt.heap), shards, attempt, attempt.heap);
                           found = found == null ? more : queries.add(found, more);
                           return last
                               ? Optional.of(ShardResult.of(found, ask.forPeer()))

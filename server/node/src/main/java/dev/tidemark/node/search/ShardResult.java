@@ -14,10 +14,22 @@ import org.jspecify.annotations.Nullable;
 public final class ShardResult {
   private final @Nullable List<Partial> partials;
   private final @Nullable List<byte[]> packed;
+  private final long heapBytes;
 
   private ShardResult(@Nullable List<Partial> partials, @Nullable List<byte[]> packed) {
     this.partials = partials;
     this.packed = packed;
+    long bytes = 0;
+    if (packed != null) {
+      for (byte[] each : packed) {
+        bytes += each.length;
+      }
+    } else {
+      for (Partial each : Objects.requireNonNull(partials)) {
+        bytes += each.heapBytes();
+      }
+    }
+    heapBytes = bytes;
   }
 
   static ShardResult of(List<Partial> partials, boolean forPeer) {
@@ -46,8 +58,6 @@ public final class ShardResult {
   }
 
   long heapBytes() {
-    return packed != null
-        ? packed.stream().mapToLong(bytes -> bytes.length).sum()
-        : unpack().stream().mapToLong(Partial::heapBytes).sum();
+    return heapBytes;
   }
 }

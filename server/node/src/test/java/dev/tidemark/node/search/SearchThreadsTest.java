@@ -1,12 +1,12 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.engine.HeapAllowance;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.engine.HeapAllowance;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
