@@ -127,9 +127,9 @@ final class PinnedCursors {
     }
   }
 
-  synchronized void directoryChanged() {
+  synchronized void directoryChanged(long nowMs) {
     directoryChanges++;
-    asksAgainAtMs = Long.MIN_VALUE;
+    confirm(nowMs);
   }
 
   /**

@@ -81,7 +81,7 @@ public final class QueryRouter {
 
   /** Says that some collection may have been dropped, whose pinned cursors must then end. */
   public void directoryChanged() {
-    cursors.directoryChanged();
+    cursors.directoryChanged(nowMs());
   }
 
   /** Hedges, times out and expires whatever is due. */
