@@ -274,6 +274,11 @@ final class History {
     while (!record.withoutEntries() && truth.onTop.size() < truth.followed) {
       truth.onTop.add(truth.owed.remove());
       rows.addAll(truth.onTop.getLast());
+      if (draft.spec().opaque() && truth.onTop.size() < truth.followed) {
+        // No worker joins an engine's own seals, so a version may end at any of them.
+        truth.seal(last - (truth.followed - truth.onTop.size()), rows);
+        rows.clear();
+      }
     }
     if (!tombstones || last - 1 > truth.digests.lastKey()) {
       truth.seal(tombstones ? last - 1 : last, rows);

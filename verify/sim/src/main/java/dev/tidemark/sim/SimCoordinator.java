@@ -225,7 +225,10 @@ final class SimCoordinator extends SimProcess {
     @Override
     public void send(String to, ToPeer message) {
       if (message instanceof ToPeer.Command command) {
-        sim.barrier.answered(to, command.session());
+        // What a deposed planner hears does not keep its successor from finding a node silent.
+        if (sim.log.leader == SimCoordinator.this) {
+          sim.barrier.answered(to, command.session());
+        }
         for (Assignment assignment : command.assignments()) {
           sim.log
               .catalog
