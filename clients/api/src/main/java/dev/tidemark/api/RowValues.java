@@ -17,26 +17,48 @@ import org.jspecify.annotations.Nullable;
 public final class RowValues extends AbstractMap<String, Object> implements RowFields {
   static final RowValues NONE = new RowValues(List.of(), Map.of());
 
+  /** A row of a wide collection has no place for each field until it has more values than this. */
+  private static final int FEW = 8;
+
   private final List<Field> fields;
   private final Map<String, Integer> places;
-  private final @Nullable Object[] byPlace;
-  private final byte[] shape;
+
+  /** If not {@link #byPlace}, they are in the order of {@link #shape}. */
+  private @Nullable Object[] values;
+
+  private boolean byPlace;
+  private byte[] shape;
   private int size;
 
   /** {@code places} gives each field's index in {@code fields}. */
   RowValues(List<Field> fields, Map<String, Integer> places) {
     this.fields = fields;
     this.places = places;
-    this.byPlace = new Object[fields.size()];
-    this.shape = new byte[fields.size()];
+    byPlace = fields.size() <= 4 * FEW;
+    values = new Object[byPlace ? fields.size() : FEW];
+    shape = new byte[values.length];
   }
 
   /** Checks and adds the value of a field that has none yet. Null is the same as none. */
   void add(int place, @Nullable Object value) {
     if (value != null) {
-      byPlace[place] = Values.inRow(fields.get(place), value);
-      shape[size++] = (byte) (byPlace[place] instanceof List<?> ? place | ARRAY : place);
+      Object checked = Values.inRow(fields.get(place), value);
+      if (!byPlace && size == FEW) {
+        spread();
+      }
+      values[byPlace ? place : size] = checked;
+      shape[size++] = (byte) (checked instanceof List<?> ? place | ARRAY : place);
     }
+  }
+
+  private void spread() {
+    @Nullable Object[] few = values;
+    values = new Object[fields.size()];
+    for (int at = 0; at < size; at++) {
+      values[RowFields.placeOf(shape[at])] = few[at];
+    }
+    shape = Arrays.copyOf(shape, fields.size());
+    byPlace = true;
   }
 
   @Override
@@ -51,13 +73,21 @@ public final class RowValues extends AbstractMap<String, Object> implements RowF
 
   @Override
   public @Nullable Object at(int place) {
-    return byPlace[place];
+    if (byPlace) {
+      return values[place];
+    }
+    for (int at = 0; at < size; at++) {
+      if (RowFields.placeOf(shape[at]) == place) {
+        return values[at];
+      }
+    }
+    return null;
   }
 
   @Override
   public @Nullable Object get(Object name) {
     Integer place = places.get(name);
-    return place == null ? null : byPlace[place];
+    return place == null ? null : at(place);
   }
 
   @Override
