@@ -9,14 +9,12 @@ import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.promotion.Losses;
-import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
-import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
@@ -122,9 +120,10 @@ public final class Compaction {
   /** A segment must fit the slot of each of its nodes, and the heap of any worker. */
   private long maxSegmentBytes() {
     long cap = Math.min(planner.settings().maxSegmentBytes(), workers.buildableBytes());
-    for (Copy copy : askedCopies()) {
-      long step = ledgers.of(collection.of(copy).node()).step();
-      cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, step));
+    for (ReplicaState replica : collection.replicas()) {
+      if (!replica.askedShards().isEmpty()) {
+        cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.of(replica.node()).step()));
+      }
     }
     return cap;
   }
@@ -250,21 +249,20 @@ public final class Compaction {
             ? Pressure.DEMAND
             : keptLedgers().map(Pressure::of).reduce(Pressure.NONE, Pressure::or),
         LogRoom.isDue(planner.catalog(), collection.state()),
-        collection.isCoveredBy(collection.routable()),
+        collection.isCoveredBy(ReplicaState::isRoutable),
         maxSegmentBytes(),
         patchedBytes);
   }
 
   /** The ledgers of the copies that were asked for. A copy for heat shapes no segment. */
   private Stream<Ledger> keptLedgers() {
-    return askedCopies().stream()
-        .map(copy -> collection.of(copy).node())
-        .filter(NodeState::isLive)
-        .map(ledgers::of);
-  }
-
-  private List<Copy> askedCopies() {
-    return collection.placement().asked(collection.state().spec().copies());
+    var kept = new ArrayList<Ledger>();
+    for (ReplicaState replica : collection.replicas()) {
+      if (!replica.askedShards().isEmpty() && replica.node().isLive()) {
+        kept.add(ledgers.of(replica.node()));
+      }
+    }
+    return kept.stream();
   }
 
   private long room() {

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -29,7 +30,10 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
   /** Leaves every queue. Whatever still finds no room joins it again, in its old place. */
   public void stopWaiting() {
     for (ReplicaState replica : collection.replicas()) {
-      ledgers.of(replica.node()).waitlist().remove(collection);
+      if (replica.waitsForRoom()) {
+        replica.waitsForRoom(false);
+        ledgers.of(replica.node()).waitlist().remove(collection);
+      }
     }
   }
 
@@ -80,7 +84,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
           Ledger ledger = ledgers.of(replica.node());
           ledger.checkInvariants();
           Invariant.check(
-              share.equals(ledger.shareOf(replica)), "each ledger has the replica's present share");
+              share.equals(replica.share()), "each ledger has the replica's present share");
         });
   }
 }

@@ -5,7 +5,6 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
-import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.LargeRows;
@@ -230,8 +229,7 @@ public final class Footprint {
 
   /** What a replica's node has built from patches, which no version's charge includes. */
   public static long patched(ReplicaState replica) {
-    ReplicaReport report = replica.report();
-    return report == null ? 0 : report.patchedBytes();
+    return replica.patchedBytes();
   }
 
   /**

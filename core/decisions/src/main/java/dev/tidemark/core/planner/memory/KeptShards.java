@@ -17,10 +17,10 @@ record KeptShards(ReplicaSet collection, ShardSet covered) {
 
   static KeptShards of(ReplicaSet collection) {
     ShardSet covered = ShardSet.EMPTY;
-    for (Copy copy : collection.asked()) {
-      ReplicaState replica = collection.of(copy);
-      if (!replica.active().isEmpty() || replica.node().presence() == NodeState.Presence.UNHEARD) {
-        covered = covered.union(copy.shards());
+    for (ReplicaState replica : collection.replicas()) {
+      if (!replica.activeShards().isEmpty()
+          || replica.node().presence() == NodeState.Presence.UNHEARD) {
+        covered = covered.union(replica.askedShards());
       }
     }
     return new KeptShards(collection, covered);

@@ -4,6 +4,7 @@ import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.Share;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -47,7 +48,7 @@ public final class Ledger {
   private final PlannerState planner;
   private final NodeState node;
   private final Waitlist waitlist = new Waitlist();
-  private final Map<ReplicaState, Share> shares = new HashMap<>();
+
   private Share total = Share.NONE;
 
   /** Each replica's largest segment, if that is over one step. */
@@ -140,6 +141,7 @@ public final class Ledger {
   void await(Shortage waiter) {
     long spare = spare();
     waitlist.add(waiter);
+    waiter.replica().waitsForRoom(true);
     evictIfBelow(spare);
   }
 
@@ -204,13 +206,17 @@ public final class Ledger {
 
   /** Replaces one replica's share, and wakes those for whom that changes something. */
   void book(ReplicaState replica, Share share, long largestSegment) {
-    Share old = shareOf(replica);
+    Share old = replica.share();
     if (share.equals(old) && largestSegment <= step() && oversize.isEmpty()) {
       return;
     }
     long spare = spare();
-    shares.compute(replica, (_, _) -> share.equals(Share.NONE) ? null : share);
-    oversize.compute(replica, (_, _) -> largestSegment > step() ? largestSegment : null);
+    replica.booked(share);
+    if (largestSegment > step()) {
+      oversize.put(replica, largestSegment);
+    } else {
+      oversize.remove(replica);
+    }
     total = total.plus(share, 1).plus(old, -1);
     if (share.optional() > 0) {
       optional.add(replica);
@@ -225,7 +231,7 @@ public final class Ledger {
 
   /** Adds to one replica's share, until it is next booked. */
   void add(ReplicaState replica, Share more) {
-    book(replica, shareOf(replica).plus(more, 1), oversize.getOrDefault(replica, 0L));
+    book(replica, replica.share().plus(more, 1), oversize.getOrDefault(replica, 0L));
   }
 
   /** Wakes the optional replicas, newest first. Each goes unless enough have gone before it. */
@@ -233,10 +239,6 @@ public final class Ledger {
     if (!optional.isEmpty() && spare() < Math.min(0, spareBefore)) {
       optional.reversed().forEach(replica -> replica.collection().wake());
     }
-  }
-
-  Share shareOf(ReplicaState replica) {
-    return shares.getOrDefault(replica, Share.NONE);
   }
 
   public Share total() {
@@ -248,7 +250,7 @@ public final class Ledger {
   }
 
   public long budget() {
-    return node.info().budgetBytes();
+    return node.budgetBytes();
   }
 
   /** The distance between the lines. A segment of up to this size does not enlarge the slot. */
@@ -268,7 +270,7 @@ public final class Ledger {
 
   /** The budget, less what the node has failed to free. */
   private long capacity() {
-    return budget() - node.memory().failedFreeBytes();
+    return budget() - node.failedFreeBytes();
   }
 
   /** What is loaded or reserved, and neither passes nor can be evicted. */
@@ -278,7 +280,9 @@ public final class Ledger {
 
   void checkInvariants() {
     Share sum =
-        node.replicas().stream().map(this::shareOf).reduce(Share.NONE, (a, b) -> a.plus(b, 1));
+        node.replicas().stream()
+            .map(ReplicaState::share)
+            .reduce(Share.NONE, (a, b) -> a.plus(b, 1));
     Invariant.check(sum.equals(total), "a ledger's total is the sum over its node's replicas");
   }
 }

@@ -1,14 +1,13 @@
 package dev.tidemark.core.planner.memory;
 
+import dev.tidemark.core.planner.state.ByNode;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Every node's ledger. */
 public final class Ledgers {
   private final PlannerState planner;
-  private final Map<NodeState, Ledger> ledgers = new HashMap<>();
+  private final ByNode<Ledger> ledgers = new ByNode<>();
 
   public Ledgers(PlannerState planner) {
     this.planner = planner;

@@ -43,7 +43,7 @@ public final class ReplicaAdmission {
    * @return false if a shard's only copy waits for room, before which nothing may be reserved
    */
   public boolean admit(Runnable giveWay) {
-    List<Copy> placed = collection.placement().following();
+    boolean anyInactive = false;
     for (ReplicaState replica : collection.replicas()) {
       for (Copy copy : replica.active()) {
         if (!replica.follows(copy)) {
@@ -53,12 +53,13 @@ public final class ReplicaAdmission {
       if (isInTheWay(replica)) {
         replica.setActive(List.of());
       }
+      anyInactive |= replica.hasInactiveCopy();
     }
     Map<Copy, Shortage> before = waiting;
     waiting = Map.of();
     boolean clear = true;
     boolean booked = false;
-    for (Copy copy : placed) {
+    for (Copy copy : anyInactive ? collection.placement().following() : List.<Copy>of()) {
       ReplicaState replica = collection.of(copy);
       if (replica.node().isLive() && !replica.active().contains(copy)) {
         if (!booked) {
@@ -73,10 +74,7 @@ public final class ReplicaAdmission {
 
   /** A copy for heat stays while no other copy of its shards is in sync, as searches need it. */
   private boolean isInTheWay(ReplicaState replica) {
-    Ledger ledger = ledgers.of(replica.node());
-    if (ledger.total().optional() == 0
-        || ledger.spare() >= 0
-        || ledger.shareOf(replica).optional() == 0) {
+    if (replica.share().optional() == 0 || ledgers.of(replica.node()).spare() >= 0) {
       return false;
     }
     collection.wakeAtNextTick();
@@ -142,7 +140,7 @@ public final class ReplicaAdmission {
     long growth =
         footprint.steady(shards, reservations.reservedSeals(), reservations.reservedReplacements())
             + Footprint.patched(replica)
-            - ledgers.of(replica.node()).shareOf(replica).steady();
+            - replica.share().steady();
     boolean resident = line == Ledger.Line.BUDGET && load == 0 && !collection.isDraft();
     return new Claim(
         Claim.Kind.KEPT,

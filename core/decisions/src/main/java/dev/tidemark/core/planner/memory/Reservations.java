@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -242,7 +243,11 @@ public final class Reservations {
     long since = queuedSince(change);
     ToLongFunction<Map.Entry<ReplicaState, Claim>> delay =
         each -> ledgers.of(each.getKey().node()).delay(each.getValue(), since);
-    if (claims.entrySet().stream().allMatch(each -> delay.applyAsLong(each) == 0)) {
+    boolean delayed = false;
+    for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
+      delayed |= delay.applyAsLong(each) > 0;
+    }
+    if (!delayed) {
       return false;
     }
     for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
@@ -281,8 +286,18 @@ public final class Reservations {
     claims.forEach(
         (replica, claim) -> {
           replica.held().stage(change, replica.activeShards());
-          ledgers.of(replica.node()).add(replica, Share.ofReserved(claim, change));
+          ledgers.of(replica.node()).add(replica, shareOf(claim, change));
         });
+  }
+
+  private static Share shareOf(Claim claim, Waiting change) {
+    return new Share(
+        claim.load(),
+        change instanceof Waiting.Seal ? 0 : claim.load(),
+        claim.growth(),
+        claim.kind() == Claim.Kind.OPTIONAL ? claim.growth() : 0,
+        claim.kind() == Claim.Kind.PASSING ? Math.max(0, claim.growth()) : 0,
+        0);
   }
 
   private boolean isResting(Waiting change) {

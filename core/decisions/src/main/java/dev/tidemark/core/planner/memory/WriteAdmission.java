@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
@@ -57,7 +58,9 @@ public final class WriteAdmission {
       long bytes =
           Footprint.charge(contents, inNewest(kept.on(replica)))
               + Footprint.PATCHED_COPIES * footprint.patchEstimate(contents, kept.on(replica));
-      ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes));
+      if (bytes > 0) {
+        ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes));
+      }
     }
   }
 
@@ -116,9 +119,12 @@ public final class WriteAdmission {
         bytes += charge;
         largest = Math.max(largest, charge);
       }
+      if (bytes == 0) {
+        continue;
+      }
       Ledger ledger = ledgers.of(replica.node());
       long missing = bytes - ledger.room(line, largest);
-      if (bytes > 0 && missing > 0 && counts(replica.node())) {
+      if (missing > 0 && counts(replica.node())) {
         full.accept(ledger);
         lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
       }

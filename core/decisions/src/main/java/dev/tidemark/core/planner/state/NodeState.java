@@ -16,7 +16,10 @@ public final class NodeState {
   /** Counts the nodes that this planner has known. See {@link ByNode}. */
   final int ordinal;
 
+  private final String id;
   private Registration registration;
+  private long budgetBytes;
+  private long failedFreeBytes;
   private Presence presence = Presence.UNHEARD;
   private long heardAt;
   private long applied = -1;
@@ -39,10 +42,13 @@ public final class NodeState {
   NodeState(Registration registration, int ordinal) {
     this.ordinal = ordinal;
     this.registration = registration;
+    id = info().id();
+    budgetBytes = info().budgetBytes();
   }
 
   void register(Registration changed) {
     registration = changed;
+    budgetBytes = info().budgetBytes();
     wakeCollections();
   }
 
@@ -52,6 +58,7 @@ public final class NodeState {
     applied = report.applied();
     memory = report.memory();
     warming = report.warming();
+    failedFreeBytes = memory.failedFreeBytes();
     if (report.heat() != null) {
       heat = report.heat();
       load = heat.keySet().stream().mapToDouble(this::loadOf).sum();
@@ -91,7 +98,15 @@ public final class NodeState {
   }
 
   public String id() {
-    return info().id();
+    return id;
+  }
+
+  public long budgetBytes() {
+    return budgetBytes;
+  }
+
+  public long failedFreeBytes() {
+    return failedFreeBytes;
   }
 
   public NodeInfo info() {

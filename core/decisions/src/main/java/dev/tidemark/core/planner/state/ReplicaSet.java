@@ -34,7 +34,7 @@ public final class ReplicaSet {
   private ShardSet allShards;
   private CollectionState state;
   private @Nullable Backlog backlog;
-  private List<Copy> asked = List.of();
+
   private boolean dropped;
 
   /** Whether the {@link Agenda} has it for this turn, and for the next tick. */
@@ -132,17 +132,12 @@ public final class ReplicaSet {
     return state.placement();
   }
 
-  /** See {@link Placement#asked}. */
-  public List<Copy> asked() {
-    return asked;
-  }
-
   /** Tells each replica its part in the placement, in one pass however many they are. */
   private void assignRoles() {
     Placement placement = placement();
-    asked = placement.asked(state.spec().copies());
+
     Map<String, List<Copy>> serving = byNode(placement.serving());
-    Map<String, List<Copy>> askedOf = byNode(asked);
+    Map<String, List<Copy>> askedOf = byNode(placement.asked(state.spec().copies()));
     Map<String, List<Copy>> moving = byNode(placement.moving());
     Map<String, List<Copy>> leaving = byNode(placement.leaving());
     placement.all().forEach(copy -> on(planner.node(copy.node())));

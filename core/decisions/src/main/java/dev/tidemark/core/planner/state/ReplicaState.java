@@ -38,13 +38,16 @@ public final class ReplicaState {
   private long activeAfter;
 
   private Role role = Role.NONE;
+  private Share share = Share.NONE;
+  private boolean waitsForRoom;
   private List<Copy> expected = List.of();
   private long expectedUntil;
   private @Nullable ReplicaReport report;
 
-  /** Of that report. It is read once, while it is still in the processor's cache. */
+  /** Parts of that report. They are read once, while it is still in the processor's cache. */
   private List<ReplicaReport.Trouble> troubles = List.of();
 
+  private long patchedBytes;
   private long stalledSince;
   private long lastStalledAt = -SPELL_MS;
 
@@ -123,6 +126,34 @@ public final class ReplicaState {
     return copy.shards().equals(servedShards()) || role.moving().contains(copy);
   }
 
+  /** Whether it may have a copy that it {@link #follows} and that is not active. */
+  public boolean hasInactiveCopy() {
+    return active.size() < (servedShards().isEmpty() ? 0 : 1) + role.moving().size();
+  }
+
+  /** Its part of its node's ledger, which alone changes it. */
+  public Share share() {
+    return share;
+  }
+
+  public void booked(Share newShare) {
+    share = newShare;
+  }
+
+  /** Whether it may be on its node's waitlist. */
+  public boolean waitsForRoom() {
+    return waitsForRoom;
+  }
+
+  public void waitsForRoom(boolean waits) {
+    waitsForRoom = waits;
+  }
+
+  /** What its node has built from patches, which no version's charge includes. */
+  public long patchedBytes() {
+    return patchedBytes;
+  }
+
   public boolean isEntry() {
     return !placedShards().isEmpty();
   }
@@ -147,6 +178,7 @@ public final class ReplicaState {
   public void reported(@Nullable ReplicaReport holding) {
     boolean wasStalled = isStalled();
     report = holding;
+    patchedBytes = holding == null ? 0 : holding.patchedBytes();
     troubles = holding == null || holding.troubles().isEmpty() ? List.of() : holding.troubles();
     held.reported(holding == null ? List.of() : holding.ready());
     if (wasStalled || isStalled()) {

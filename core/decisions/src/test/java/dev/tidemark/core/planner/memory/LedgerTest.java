@@ -10,6 +10,7 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.NodeInfo;
 import java.util.List;

@@ -1,6 +1,4 @@
-package dev.tidemark.core.planner.memory;
-
-import dev.tidemark.core.catalog.Waiting;
+package dev.tidemark.core.planner.state;
 
 /**
  * One replica's part of its node's ledger, or the sum of all parts. Each is a charge in bytes.
@@ -13,23 +11,13 @@ import dev.tidemark.core.catalog.Waiting;
  * @param expected what their creators expect them to grow by, which keeps no room from anything
  */
 public record Share(long held, long staged, long steady, long optional, long kept, long expected) {
-  static final Share NONE = new Share(0, 0, 0, 0, 0, 0);
+  public static final Share NONE = new Share(0, 0, 0, 0, 0, 0);
 
-  static Share ofSaved(long bytes) {
+  public static Share ofSaved(long bytes) {
     return new Share(0, 0, 0, 0, bytes, 0);
   }
 
-  static Share ofReserved(Claim claim, Waiting change) {
-    return new Share(
-        claim.load(),
-        change instanceof Waiting.Seal ? 0 : claim.load(),
-        claim.growth(),
-        claim.kind() == Claim.Kind.OPTIONAL ? claim.growth() : 0,
-        claim.kind() == Claim.Kind.PASSING ? Math.max(0, claim.growth()) : 0,
-        0);
-  }
-
-  Share plus(Share other, int sign) {
+  public Share plus(Share other, int sign) {
     return new Share(
         held + sign * other.held,
         staged + sign * other.staged,
@@ -45,7 +33,7 @@ public record Share(long held, long staged, long steady, long optional, long kep
   }
 
   /** What will be freed when its last reader has gone. */
-  long superseded() {
+  public long superseded() {
     return held - steady - staged;
   }
 }
