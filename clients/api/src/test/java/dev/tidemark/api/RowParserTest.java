@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -143,5 +147,19 @@ class RowParserTest {
   @Test
   void anEmptyBodyIsRefused() {
     assertThatThrownBy(() -> parser.parseLines(bytes("\n"))).hasMessageContaining("no rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 9, 100})
+  void aRowOfAWideCollectionHasItsValuesHoweverFewTheyAre(int count) {
+    List<Field> fields =
+        IntStream.range(0, 100).mapToObj(at -> Field.of("f" + at, FieldType.LONG)).toList();
+    var values = new LinkedHashMap<String, Object>();
+    IntStream.range(0, count).forEach(at -> values.put("f" + (99 - at), (long) at));
+
+    Row row = new RowParser(CreateRequest.of(1, 1, fields).toSpec("wide")).row("id", values);
+
+    assertThat(row.values()).containsExactlyEntriesOf(values);
+    assertThat(row.values().get("f0")).isEqualTo(values.get("f0"));
   }
 }

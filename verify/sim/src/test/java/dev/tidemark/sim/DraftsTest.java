@@ -11,11 +11,9 @@ import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drafts, publishing and rollback. {@link History} checks every version and answer meanwhile. */
 class DraftsTest {
@@ -61,14 +59,6 @@ class DraftsTest {
         .filteredOn(summary -> summary.matches(".*\\([1-9].* shards\\), [1-9].*"))
         .filteredOn(summary -> summary.contains("patches") == (kind == Seeds.Kind.PATCHES))
         .hasSizeGreaterThan(10);
-  }
-
-  /** A route outlives its shards; an edition loses many indexes; a draft is displaced by turns. */
-  @ParameterizedTest
-  @ValueSource(longs = {241, 107, 298})
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void seedsThatOnceFailed(long seed) {
-    assertThat(Seeds.run(seed, Seeds.Kind.DRAFTS, null).failure()).isNull();
   }
 
   /** In the last two a copy spans several nodes, and one of them is left with no shard. */

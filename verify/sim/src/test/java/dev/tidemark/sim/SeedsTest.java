@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
   @Test
@@ -33,36 +31,6 @@ class SeedsTest {
         Seeds.Kind.CALLS,
         4,
         outcome -> assertThat(outcome.failure()).as("seed %d", outcome.seed()).isNull());
-  }
-
-  /** In these, a node is given shards that fit its budget, but not beside those it is giving up. */
-  @ParameterizedTest
-  @ValueSource(longs = {13_652, 15_123})
-  void aMoveThatWouldPassTheTurnLineIsUndone(long seed) {
-    assertThat(Seeds.run(seed, null).failure()).isNull();
-  }
-
-  /** Budgets shrink to one copy, and copies that are moving hold the room that only copies need. */
-  @ParameterizedTest
-  @ValueSource(longs = {1_199, 1_499})
-  void oneCopyOfEveryShardComesToBeServed(long seed) {
-    assertThat(Seeds.run(seed, null).failure()).isNull();
-  }
-
-  @Test
-  void aCopyIsNotMovedForRoomThatItsOwnCollectionWillFree() {
-    assertThat(Seeds.run(11_570, null).failure()).isNull();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {141, 142, 243})
-  void theRoomForPatchesDoesNotKeepTheirCollectionMoving(long seed) {
-    Seeds.run(seed, 1, Seeds.Kind.PATCHES, 1, outcome -> assertThat(outcome.failure()).isNull());
-  }
-
-  @Test
-  void aSecondFullCompactionOvertakesTheFirst() {
-    assertThat(Seeds.run(15_624, null).failure()).isNull();
   }
 
   @Test

@@ -151,4 +151,24 @@ class AllocatorTest {
     }
     assertThat(watched.state("shop")).isEqualTo(rig.state("shop"));
   }
+
+  @Test
+  void roomThatIsBeingClearedIsNotFilledAgainForBalance() {
+    rig.addNodes(4, 1_000 * MB);
+    rig.create("whole", 1, 1);
+    IntStream.range(0, 70).forEach(_ -> rig.write("whole", 10 * MB));
+    IntStream.range(0, 24).forEach(i -> collection("shop" + i, 1, 90));
+    rig.pass(5_000);
+    rig.nodes.get("n4").loadsBefore = 0;
+    rig.call(new Call.SetCopies("whole", 2));
+    rig.pass(2_000);
+
+    long revision = rig.log.revision();
+    rig.pass(10_000);
+    assertThat(rig.log.revision()).isEqualTo(revision);
+    rig.nodes.get("n4").loadsBefore = Long.MAX_VALUE;
+    rig.report(rig.nodes.get("n4"));
+    rig.pass(2_000);
+    assertThat(rig.state("whole").placement().serving()).hasSize(2);
+  }
 }

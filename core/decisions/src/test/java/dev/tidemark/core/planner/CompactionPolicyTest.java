@@ -300,4 +300,71 @@ class CompactionPolicyTest {
     worker.finish(); // This worker cuts only by shards.
     assertThat(worker.compactions(5_000)).isEmpty();
   }
+
+  @Test
+  void whileWritesAreRefusedFreshRowsAreSplitSoonerButNotAtOnce() {
+    start(1_000 * MB);
+    fill(10 * MB);
+    assertThatThrownBy(() -> rig.write("shop", 60 * MB)).hasMessageContaining("lacks");
+    seal(1, ALL, 500 * KB);
+    assertThat(worker.compactions(500)).isEmpty();
+    seal(1, ALL, 200 * KB);
+    assertThat(worker.compactions(500)).singleElement().matches(job -> job.parts().size() == 16);
+  }
+
+  @Test
+  void segmentsAreNotMergedIntoOneThatWouldHaveToBeCutAgain() {
+    start(100 * MB);
+    seal(2, ONE, 1_000 * KB);
+    assertThat(worker.compactions(5_000)).isEmpty();
+  }
+
+  @Test
+  void aGroupThatHasBeenHalvedKeepsTwoSegmentsButNotThree() {
+    start(100 * MB);
+    seal(2, ALL, 1_500 * KB);
+    rig.rewrite("shop");
+    assertThat(worker.compactions(5_000)).isEmpty();
+    seal(1, ALL, 1_500 * KB);
+    rig.rewrite("shop");
+    assertThat(worker.compactions(5_000)).isNotEmpty().allMatch(job -> job.parts().size() > 1);
+  }
+
+  @Test
+  void aMergeDropsWasteThatWouldNotBeWorthARewriteOfItsOwn() {
+    start(10_000 * MB);
+    seal(1, ONE, 10 * MB);
+    hide(100, MB);
+    seal(1, ONE, 10 * MB);
+    assertThat(worker.compactions(5_000)).singleElement().matches(job -> job.context() != null);
+  }
+
+  @Test
+  void onlyARebuildOfVeryFewRowsIsQuick() {
+    rig.addNodes(1, 10_000 * MB);
+    var title = Field.of("title", FieldType.TEXT);
+    Map<String, IndexSettings> indexes = Map.of("title", new IndexSettings.Text("standard"));
+    rig.call(new Call.Create(new CollectionSpec("shop", 0, 2, 1, List.of(title), indexes), 0));
+    List<Content> segments =
+        List.of(
+            rig.content("shop", ONE, 1_000, 5 * MB),
+            rig.content("shop", ShardSet.of(1), 2_000, 5 * MB));
+    rig.call(rig.submit("shop", new Change.Seal(segments)));
+    rig.call(new Call.SetIndex("shop", "title", new IndexSettings.Text("english")));
+    assertThat(worker.work(500, Job.Rebuild.class))
+        .extracting(Job::quick)
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void aRefusedWriteHasEvenAGroupsSmallSegmentMergedIntoItsLargeOne() {
+    start(1_000 * MB);
+    fill(10 * MB);
+    seal(1, ONE, MB);
+    assertThat(worker.compactions(3_000)).isEmpty();
+    assertThatThrownBy(() -> rig.write("shop", 60 * MB)).hasMessageContaining("lacks");
+    assertThat(worker.compactions(500))
+        .singleElement()
+        .matches(job -> job.inputs().size() == 2 && job.context() != null);
+  }
 }

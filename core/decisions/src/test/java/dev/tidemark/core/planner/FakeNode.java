@@ -38,6 +38,7 @@ final class FakeNode {
 
   boolean silent;
   boolean warming;
+  long patchedBytes;
   List<ReplicaReport.Waste> waste = List.of();
   List<String> workers = List.of();
   Map<String, Long> heat = Map.of();
@@ -110,7 +111,7 @@ final class FakeNode {
                     .toList(),
                 0,
                 0,
-                0,
+                name.equals("shop") ? patchedBytes : 0,
                 0,
                 stalls
                     ? List.of(

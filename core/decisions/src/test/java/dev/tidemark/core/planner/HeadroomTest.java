@@ -80,14 +80,18 @@ class HeadroomTest {
     rig.nodes.get("n1").heat = Map.of();
     rig.nodes.get("n2").loadsBefore = rig.state("hot").current().number() + 1;
     rig.write("hot", 1_000);
-    for (int ticks = 0; rig.state("hot").placement().serving().size() == 3; ticks++) {
-      assertThat(ticks).isLessThan(1_000);
-      rig.pass(Timing.TICK_MS);
-    }
+    rig.nodes.values().forEach(rig::report);
+    rig.pass(1_000);
+    rig.advisersStall = true;
+    rig.pass(31_000);
+    rig.advise();
+    rig.pass(Timing.TICK_MS);
+    rig.advise();
 
     List<Content> rows =
         Stream.generate(() -> rig.content("shop", ShardSet.of(0), 100, 10 * MB)).limit(50).toList();
     rig.call(rig.submit("shop", new Change.Seal(rows)));
+    assertThat(rig.state("hot").placement().serving()).hasSize(2);
     assertThat(rig.state("shop").waiting()).isEmpty();
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.ShardSet;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -102,8 +104,8 @@ class HeatCopiesTest {
   }
 
   @Test
-  void oneNodeThatCannotLoadHoldsUpNoWaveAndIsThenAvoided() {
-    start(30);
+  void oneNodeThatCannotLoadHoldsUpNoWaveAndIsThenAvoidedForAMinute() {
+    start(20);
     FakeNode sick = rig.nodes.get("n2");
     sick.stalls = true;
     sick.loadsBefore = 0;
@@ -111,9 +113,41 @@ class HeatCopiesTest {
     assertThat(rig.state("hot").placement().entries()).hasSize(20).contains("n2");
 
     search(4, 25_000);
-    for (int seconds = 0; seconds < 30; seconds++) {
+    for (int seconds = 0; seconds < 50; seconds++) {
       search(4, 1_000);
-      assertThat(rig.state("hot").placement().entries()).hasSize(20).doesNotContain("n2");
+      assertThat(rig.state("hot").placement().entries()).hasSize(19).doesNotContain("n2");
     }
+    search(4, 10_000);
+    assertThat(rig.state("hot").placement().entries()).contains("n2");
+  }
+
+  @Test
+  void laterWavesLeaveEachNodeAStepForTheNextCollectionToTurnHot() {
+    start(1);
+    rig.addNodes(10, 35 * MB);
+    search(4, 3_000);
+    assertThat(rig.state("hot").placement().serving())
+        .filteredOn(copy -> copy.shards().size() == 32)
+        .hasSize(5);
+  }
+
+  @Test
+  void aCopyOnASmallNodeLowersNoLineThere() {
+    rig.addNodes(1, 10_000 * MB);
+    rig.create("hot", 32, 1);
+    rig.write("hot", 1_000);
+    rig.call(
+        rig.submit(
+            "hot", new Change.Seal(List.of(rig.content("hot", ShardSet.of(0), 1, 100 * MB)))));
+    rig.create("ballast", 50, 1);
+    rig.write("ballast", 20 * MB);
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("shop", 50, 1);
+    search(0.3, 1_000);
+    assertThat(copies()).isEqualTo(2);
+
+    rig.write("shop", 18 * MB);
+
+    assertThat(rig.state("shop").waiting()).isEmpty();
   }
 }

@@ -7,9 +7,13 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** How jobs reach workers, and what becomes of those that fail or are overtaken. */
@@ -114,5 +118,18 @@ class JobsTest {
       }
     }
     assertThat(pauses).containsExactly(1L, 1L, 2L, 4L, 8L, 16L, 16L);
+  }
+
+  @Test
+  void onlySoManyFilesAreRememberedForDeleting() {
+    rig.checks = false;
+    rig.create("shop", 1, 1);
+    List<Content> files =
+        Stream.generate(() -> rig.content("shop", ShardSet.of(0), 1, 1)).limit(101_000).toList();
+    rig.nodes.get("n1").silent = true;
+    rig.call(rig.submit("shop", new Change.Seal(files)));
+    rig.call(new Call.Drop("shop"));
+    rig.pass(3_000);
+    assertThat(worker.work(12_000, Job.Delete.class)).hasSize(100);
   }
 }

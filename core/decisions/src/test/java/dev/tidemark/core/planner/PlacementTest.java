@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When copies move, and how many at once. */
 class PlacementTest {
@@ -224,5 +226,85 @@ class PlacementTest {
 
     assertThat(rig.state("shop").current().number()).isGreaterThan(version);
     assertThat(rig.state("shop").placement().moving()).hasSize(1);
+  }
+
+  @Test
+  void theRoomForPatchesDoesNotKeepTheirCollectionMoving() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("shop", 4, 1, 40);
+    collection("other", 8, 1, 100);
+    rig.nodes.values().forEach(node -> node.patchedBytes = 200 * MB);
+    rig.nodes.values().forEach(rig::report);
+    rig.pass(2_000);
+    long revision = rig.log.revision();
+    rig.pass(5_000);
+    assertThat(rig.log.revision()).isEqualTo(revision);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2, true", "10, 3, false", "200, 4, true", "200, 5, false"})
+  void shardsWaitIfManyNodesFallSilentTogether(int nodes, int silent, boolean moves) {
+    rig.checks = false;
+    rig.addNodes(nodes, 1_000 * MB);
+    collection("shop", 4, 1, 10);
+    for (int i = 1; i <= silent; i++) {
+      rig.nodes.get("n" + i).silent = true;
+      rig.planner.disconnected("n" + i);
+    }
+    rig.pass(5_000);
+    assertThat(copiesOn("n1")).isEqualTo(moves ? 0 : 1);
+  }
+
+  @Test
+  void aSearchWeighsOnlyAFewOfManyNodes() {
+    rig.checks = false;
+    rig.addNodes(500, 1_000 * MB);
+    rig.mostAllocatedByAnAdviser = 0;
+    rig.call(new Call.Create(new CollectionSpec("shop", 0, 64, 3, List.of(), Map.of()), 900 * MB));
+    assertThat(rig.mostAllocatedByAnAdviser).isBetween(1L, 12 * MB);
+  }
+
+  @Test
+  void aFullNodeGivesAnEmptyOneNearlyHalfOfALargeCopy() {
+    rig.addNodes(1, 1_000 * MB);
+    collection("shop", 40, 1, 800);
+    rig.addNodes(1, 1_000 * MB);
+    rig.pass(2_000);
+    assertThat(rig.state("shop").placement().servedBy("n2").size()).isBetween(14, 20);
+  }
+
+  @Test
+  void aCopyDoesNotGoBackAndForthBetweenTwoNodesThatCannotLoadIt() {
+    rig.addNodes(1, 1_000 * MB);
+    collection("other", 1, 1, 10);
+    rig.addNodes(2, 1_000 * MB);
+    for (String id : List.of("n2", "n3")) {
+      rig.nodes.get(id).stalls = true;
+      rig.nodes.get(id).loadsBefore = 0;
+    }
+    rig.offer(
+        new Call.Create(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of()), MB),
+        _ -> {},
+        _ -> {});
+    rig.pass(65_000);
+    assertThat(serving("shop")).extracting(Copy::node).containsExactly("n1");
+  }
+
+  @Test
+  void aMoveEndsAlthoughTheCopyThatStaysIsAlwaysAMomentBehind() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("shop", 1, 2, 1);
+    rig.addNodes(1, 1_000 * MB);
+    rig.nodes.get("n3").loadsBefore = 0;
+    rig.call(new Call.Drain("n1", true));
+    rig.pass(500);
+
+    rig.nodes.get("n2").loadsBefore = rig.state("shop").current().number() + 1;
+    rig.write("shop", 1_000);
+    rig.nodes.get("n3").loadsBefore = Long.MAX_VALUE;
+    rig.report(rig.nodes.get("n3"));
+    rig.pass(Timing.TICK_MS);
+
+    assertThat(rig.state("shop").placement().moving()).isEmpty();
   }
 }

@@ -209,13 +209,8 @@ final class Rig implements Planner.Io {
     for (; rounds > 0; rounds--) {
       planner.confirmed();
     }
-    for (int left = advisersStall ? 0 : questions.size(); left > 0; left--) {
-      Adviser.Question question = questions.remove();
-      long allocated = THREADS.getCurrentThreadAllocatedBytes();
-      question.think();
-      mostAllocatedByAnAdviser =
-          Math.max(mostAllocatedByAnAdviser, THREADS.getCurrentThreadAllocatedBytes() - allocated);
-      question.conclude();
+    if (!advisersStall) {
+      advise();
     }
     for (int left = Math.min(commanded.size(), reportsPerTurn); left > 0; left--) {
       FakeNode node = commanded.removeFirst();
@@ -230,6 +225,18 @@ final class Rig implements Planner.Io {
         || (!advisersStall && !questions.isEmpty())
         || !commanded.isEmpty()
         || (!logStalls && !appended.isEmpty());
+  }
+
+  /** Has the advisers answer, ahead of the planner's next pass. */
+  void advise() {
+    for (int left = questions.size(); left > 0; left--) {
+      Adviser.Question question = questions.remove();
+      long allocated = THREADS.getCurrentThreadAllocatedBytes();
+      question.think();
+      mostAllocatedByAnAdviser =
+          Math.max(mostAllocatedByAnAdviser, THREADS.getCurrentThreadAllocatedBytes() - allocated);
+      question.conclude();
+    }
   }
 
   /** Has a node report what a test has changed about it. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,5 +64,20 @@ class WriteAdmissionTest {
               "shop", new Change.Seal(List.of(rig.content("shop", ShardSet.of(0), 1, 100)))));
     }
     assertThat(node.assigned.get("shop").staged()).hasSize(256);
+  }
+
+  @Test
+  void aPatchNeedsRoomForItsRowsTwice() {
+    rig.write("shop", 9 * MB);
+    assertThatThrownBy(() -> patch(3_000)).hasMessageContaining("lacks");
+    patch(2_500);
+  }
+
+  /** A hundred of the rows take 9 MB. */
+  private void patch(int rows) {
+    ShardSet all = ShardSet.all(50);
+    StoredObject lines = rig.content("shop", all, rows, 10_000).rows();
+    var content = new Content(all, rows, 0, lines, List.of(), rows);
+    rig.call(rig.submit("shop", new Change.Seal(List.of(content))));
   }
 }

@@ -25,15 +25,17 @@ import org.jspecify.annotations.Nullable;
  * their shards. Each of the {@link Groups} has another. Within a bucket, smallest first, a run is:
  *
  * <ol>
- *   <li>a segment that is <em>due</em>, as when its waste is worth the {@link Pressure}'s price,
- *       with all that are smaller; or
+ *   <li>a segment that is <em>due</em>, with all that are smaller. It is due if a user has ordered
+ *       that, if its hidden rows and idle deletes are worth the {@link Pressure}'s price, or if it
+ *       is too large for its nodes' slots; or
  *   <li>a full tier: many segments of about one size, so that a row is rewritten only a few times
  *       however fast rows arrive; or
  *   <li>eagerly, as many of the smallest as come to a good deal more than the largest of them. No
  *       byte is then rewritten again until its segment has grown by as much.
  * </ol>
  *
- * A run of the fresh bucket becomes one segment. Once that bucket is large, it is split by group.
+ * A run of the fresh bucket becomes one segment. Once that bucket is large, it is split by group,
+ * or by a coarser {@link Cut} where the nodes lack the room for that.
  */
 final class CompactionPolicy {
   /** Segments of up to this length count as being of one size. */
@@ -123,11 +125,11 @@ final class CompactionPolicy {
       debt +=
           (int) (Compaction.MAX_DEBT * over / Math.max(1, FRESH_STEPS * now.step() - freshLimit));
     }
-    survey(fresh, true);
+    choose(fresh, true);
     // The groups would otherwise be rewritten twice: now, and with their part of the fresh bucket.
     if (pressure.isTight()
         || fresh.stream().noneMatch(piece -> isOrdered(piece) && canSplit(List.of(piece)))) {
-      buckets.values().forEach(bucket -> survey(bucket, false));
+      buckets.values().forEach(bucket -> choose(bucket, false));
     }
     runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
   }
@@ -184,7 +186,7 @@ final class CompactionPolicy {
     return null;
   }
 
-  private void survey(List<Piece> bucket, boolean fresh) {
+  private void choose(List<Piece> bucket, boolean fresh) {
     if (bucket.size() == 1 && !fresh && !isDue(bucket.getFirst(), false)) {
       return;
     }
@@ -258,6 +260,9 @@ final class CompactionPolicy {
   private void takeEagerly(List<Piece> free, boolean fresh) {
     long most = fresh ? now.rules().maxSpanningBytes() : maxRunBytes;
     double growth = fresh && !pressure.isTight() ? FRESH_GROWTH : GROUP_GROWTH;
+    if (!fresh && pressure.equals(Pressure.DEMAND)) {
+      growth = 1; // Each segment has its overhead, and waste that is too little to be reported.
+    }
     long bytes = 0;
     int count = 0;
     for (int at = 0; at < Math.min(free.size(), MAX_INPUTS); at++) {
@@ -305,18 +310,18 @@ final class CompactionPolicy {
     } else if (inputs.stream().anyMatch(this::isOversize)) {
       // No finer than need be, since each segment has its overhead and the nodes may be full.
       List<ShardSet> parts = Groups.bySize(nodeRuns, inputs, 2 * maxRunBytes);
-      runs.add(
-          new Run(
-              inputs, parts.stream().filter(shards::intersects).toList(), false, false, false, 0));
+      runs.add(Run.split(inputs, parts.stream().filter(shards::intersects).toList(), false));
     } else if (!fresh) {
       long dirty = freed + inputs.stream().mapToLong(CompactionPolicy::unresolvedBytes).sum();
-      boolean cleans = due || dirty * TIER >= length(inputs);
-      runs.add(new Run(inputs, List.of(shards), false, cleans, eager, cleans ? freed : 0));
+      Run merge = Run.merge(inputs, shards, eager);
+      boolean cleans = due || dirty * TIER >= length(inputs) || pressure.equals(Pressure.DEMAND);
+      runs.add(cleans ? merge.cleaning(freed) : merge);
     } else if ((due || length(inputs) > Math.min(freshLimit, now.rules().maxSpanningBytes()))
         && canSplit(inputs)) {
       split(inputs, eager);
     } else if (due || inputs.size() == 1 || length(inputs) <= now.rules().maxSpanningBytes()) {
-      runs.add(new Run(inputs, List.of(shards), true, due, eager, due ? freed : 0));
+      Run minor = Run.gather(inputs, shards, eager);
+      runs.add(due ? minor.cleaning(freed) : minor);
     } else {
       return false;
     }
@@ -324,7 +329,7 @@ final class CompactionPolicy {
   }
 
   private void split(List<Piece> inputs, boolean eager) {
-    runs.add(new Run(inputs, partsOf(inputs), false, false, eager, 0));
+    runs.add(Run.split(inputs, partsOf(inputs), eager));
   }
 
   private boolean canSplit(List<Piece> inputs) {

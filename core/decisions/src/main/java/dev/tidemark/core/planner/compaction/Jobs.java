@@ -27,7 +27,9 @@ public final class Jobs {
   private static final long ARRIVAL_MS = 3_000;
 
   private static final int FILES_PER_DELETE = 1_000;
-  private static final int MAX_UNDELETED = 1_000_000;
+
+  /** Bounds the list while the store takes no deletes. A sweep finds the files beyond it. */
+  private static final int MAX_UNDELETED = 100_000;
 
   /** So many segments fill one job. */
   static final int FAR_BEHIND = 64;

@@ -21,6 +21,25 @@ record Run(
     boolean eager,
     long freedBytes) {
 
+  /** Its outputs go to their groups. */
+  static Run split(List<Piece> inputs, List<ShardSet> parts, boolean eager) {
+    return new Run(inputs, parts, false, false, eager, 0);
+  }
+
+  /** Segments of one group become one. */
+  static Run merge(List<Piece> inputs, ShardSet shards, boolean eager) {
+    return new Run(inputs, List.of(shards), false, false, eager, 0);
+  }
+
+  /** Fresh segments become one, which is fresh again. */
+  static Run gather(List<Piece> inputs, ShardSet shards, boolean eager) {
+    return new Run(inputs, List.of(shards), true, false, eager, 0);
+  }
+
+  Run cleaning(long waste) {
+    return new Run(inputs, parts, minor, true, eager, waste);
+  }
+
   /** The bytes that it frees for each that it reads. */
   double gain() {
     return (double) freedBytes / CompactionPolicy.length(inputs);

@@ -26,6 +26,17 @@ public record Claim(
     return new Claim(Kind.OPTIONAL, Ledger.Line.ROWS, load, growth, largestSegment, queues);
   }
 
+  /** An optional claim keeps its own line. */
+  Claim stoppingAt(Ledger.Line other) {
+    return kind == Kind.OPTIONAL
+        ? this
+        : new Claim(kind, other, load, growth, largestSegment, queues);
+  }
+
+  Claim withLoad(long bytes) {
+    return new Claim(kind, line, bytes, growth, largestSegment, queues);
+  }
+
   /** The bytes that it needs beside all that is kept. A kept claim's growth is among those. */
   long beside() {
     return kind == Kind.KEPT ? load - Math.max(0, growth) : load;

@@ -86,30 +86,21 @@ public final class ReplicaAdmission {
     Ledger ledger = ledgers.of(replica.node());
     boolean needed = collection.missingFrom(collection.active()).intersects(copy.shards());
     boolean only = needed && !collection.isDraft();
-    // A copy that others can stand in for leaves the slot alone. Its node could otherwise load no
-    // compaction, not even the one that would give the room back.
-    boolean inService = replica.canServe(collection.state().current(), copy);
-    Claim claim = claim(replica, copy, inService ? Ledger.Line.BUDGET : Ledger.Line.DELETES);
-    if (only && (ledger.lack(claim) > 0 || ledger.delay(claim, 0) > 0)) {
-      // Nothing newer can be promoted without this copy, so it would hold its room for good.
-      giveWay.run();
-      claim = claim(replica, copy, Ledger.Line.BUDGET);
-    } else if (!only && KeptShards.of(collection).isOptional(replica)) {
-      claim = claim.asOptional();
-    }
+    Claim claim = only ? claimOfOnlyCopy(replica, copy, giveWay) : claimOfOtherCopy(replica, copy);
     // What its collection holds in passing will go by itself. Moving the copy for that would only
-    // make it start again elsewhere, for ever.
-    long lack =
-        ledger.lack(
-            new Claim(
-                claim.kind(), claim.line(), 0, claim.growth(), claim.largestSegment(), false));
-    long bytes = lack > 0 ? lack : ledger.delay(claim, 0);
+    // make it start again elsewhere, for ever (ReservationsTest).
+    long lack = ledger.lack(claim.withLoad(0));
+    boolean lasting = lack > 0;
+    if (!lasting) {
+      claim = claim.withLoad(loadOf(replica, copy));
+    }
+    long bytes = lasting ? lack : ledger.delay(claim, 0);
     if (bytes > 0) {
       long since =
-          before != null && before.lasting() == lack > 0 ? before.since() : collection.now();
+          before != null && before.lasting() == lasting ? before.since() : collection.now();
       Shortage.Subject subject = only ? Shortage.Subject.ONLY_COPY : Shortage.Subject.COPY;
       var shortage =
-          new Shortage(replica, copy.shards().first(), subject, claim, bytes, lack > 0, since);
+          new Shortage(replica, copy.shards().first(), subject, claim, bytes, lasting, since);
       ledger.await(shortage);
       waiting = new HashMap<>(waiting);
       waiting.put(copy, shortage);
@@ -123,7 +114,49 @@ public final class ReplicaAdmission {
     return true;
   }
 
+  /** Nothing newer can be promoted without this copy, so that would hold its room for good. */
+  private Claim claimOfOnlyCopy(ReplicaState replica, Copy copy, Runnable giveWay) {
+    Ledger ledger = ledgers.of(replica.node());
+    Claim claim = claim(replica, copy, lineOf(replica, copy)).withLoad(loadOf(replica, copy));
+    if (ledger.lack(claim) == 0 && ledger.delay(claim, 0) == 0) {
+      return claim;
+    }
+    giveWay.run();
+    return claim(replica, copy, Ledger.Line.BUDGET);
+  }
+
+  private Claim claimOfOtherCopy(ReplicaState replica, Copy copy) {
+    Claim claim = claim(replica, copy, lineOf(replica, copy));
+    return KeptShards.of(collection).isOptional(replica) ? claim.asOptional() : claim;
+  }
+
+  /**
+   * A copy that is not in service yet leaves the slot alone. Its node could otherwise load no
+   * compaction, not even the one that would give the room back.
+   */
+  private Ledger.Line lineOf(ReplicaState replica, Copy copy) {
+    boolean inService = replica.canServe(collection.state().current(), copy);
+    return inService ? Ledger.Line.BUDGET : Ledger.Line.DELETES;
+  }
+
+  /** It has no load, which takes a pass over all segments and so waits until the rest fits. */
   private Claim claim(ReplicaState replica, Copy copy, Ledger.Line line) {
+    ShardSet shards = replica.activeShards().union(copy.shards());
+    Footprint footprint = reservations.footprint();
+    long growth =
+        footprint.steady(shards, reservations.reservedSeals(), reservations.reservedReplacements())
+            + Footprint.patched(replica)
+            - replica.share().steady();
+    boolean keptAndResident =
+        line == Ledger.Line.BUDGET
+            && !collection.isDraft()
+            && replica.askedShards().intersects(copy.shards())
+            && loadOf(replica, copy) == 0;
+    long largest = footprint.ofNewest(shards).largestSegment();
+    return new Claim(Claim.Kind.KEPT, line, 0, keptAndResident ? 0 : growth, largest, false);
+  }
+
+  private long loadOf(ReplicaState replica, Copy copy) {
     CollectionState state = collection.state();
     ShardSet shards = replica.activeShards().union(copy.shards());
     var objects = new HashSet<StoredObject>();
@@ -135,20 +168,7 @@ public final class ReplicaAdmission {
       }
     }
     reservations.staged().forEach(change -> objects.addAll(change.objectsFor(shards)));
-    Footprint footprint = reservations.footprint();
-    long load = replica.held().bytesToAdd(objects);
-    long growth =
-        footprint.steady(shards, reservations.reservedSeals(), reservations.reservedReplacements())
-            + Footprint.patched(replica)
-            - replica.share().steady();
-    boolean resident = line == Ledger.Line.BUDGET && load == 0 && !collection.isDraft();
-    return new Claim(
-        Claim.Kind.KEPT,
-        line,
-        load,
-        resident && replica.askedShards().intersects(copy.shards()) ? 0 : growth,
-        footprint.ofNewest(shards).largestSegment(),
-        false);
+    return replica.held().bytesToAdd(objects);
   }
 
   /** Whether a copy waits for room. */

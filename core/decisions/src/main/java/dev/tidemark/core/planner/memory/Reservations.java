@@ -77,12 +77,14 @@ public final class Reservations {
         continue;
       }
       StoredObject mended = lostIndex(change, lost);
-      ShardSet shards = shardsOf(change);
-      if (mended == null && queues(change) && queued.intersects(shards)) {
+      if (mended == null && queued.intersects(shardsOf(change)) && queues(change)) {
         continue;
       }
-      Ledger.Line line = mended == null ? lineOf(change) : Ledger.Line.DELETES;
-      Map<ReplicaState, Claim> claims = claims(change, line);
+      Map<ReplicaState, Claim> claims = claimOrEvict(change);
+      Ledger.Line line = mended == null ? lineOf(change, claims) : Ledger.Line.DELETES;
+      if (line != Ledger.Line.DELETES) {
+        claims.replaceAll((_, claim) -> claim.stoppingAt(line));
+      }
       long lack = awaitRoom(change, claims);
       if (lack > 0) {
         boolean grows = line == Ledger.Line.ROWS || line == Ledger.Line.CAN_WAIT;
@@ -116,7 +118,7 @@ public final class Reservations {
       if (!collection.state().mayLoad(seal) || isResting(seal)) {
         return;
       }
-      Map<ReplicaState, Claim> claims = claims(seal, Ledger.Line.DELETES);
+      Map<ReplicaState, Claim> claims = claimOrEvict(seal);
       if (awaitRoom(seal, claims) > 0 || awaitsTurn(seal, claims)) {
         return;
       }
@@ -130,15 +132,15 @@ public final class Reservations {
    * splits an oversize segment stops at no line, since that segment is what has lowered them
    * (SmallerBudgetsTest).
    */
-  private Ledger.Line lineOf(Waiting change) {
+  private Ledger.Line lineOf(Waiting change, Map<ReplicaState, Claim> claims) {
     long input = footprint.largestInput(change);
     boolean splits =
         collection.state().isOwn(change)
             && Footprint.largest(change.added(), collection.allShards()) < input;
     long growth = 0;
-    for (ReplicaState replica : collection.replicas()) {
-      growth += footprint.growth(change, replica.activeShards());
-      if (splits && Ledger.isOversize(input, ledgers.of(replica.node()).step())) {
+    for (Map.Entry<ReplicaState, Claim> each : claims.entrySet()) {
+      growth += each.getValue().growth();
+      if (splits && Ledger.isOversize(input, ledgers.of(each.getKey().node()).step())) {
         return Ledger.Line.BUDGET;
       }
     }
@@ -157,18 +159,18 @@ public final class Reservations {
   }
 
   private static ShardSet shardsOf(Waiting change) {
-    return change instanceof Waiting.Swap swap
-        ? swap.shards()
-        : change.added().stream()
-            .map(segment -> segment.content().shards())
-            .reduce(ShardSet.EMPTY, ShardSet::union);
+    ShardSet shards = change instanceof Waiting.Swap swap ? swap.shards() : ShardSet.EMPTY;
+    for (Segment segment : change.added()) {
+      shards = shards.union(segment.content().shards());
+    }
+    return shards;
   }
 
   /**
    * What a change asks of each node that it touches. A copy for heat holds up no change: where one
    * does not fit beside it, the copy is evicted.
    */
-  private Map<ReplicaState, Claim> claims(Waiting change, Ledger.Line line) {
+  private Map<ReplicaState, Claim> claimOrEvict(Waiting change) {
     Claim.Kind kind = change instanceof Waiting.Seal ? Claim.Kind.KEPT : Claim.Kind.PASSING;
     boolean queues = queues(change);
     KeptShards kept = KeptShards.of(collection);
@@ -184,8 +186,8 @@ public final class Reservations {
         continue;
       }
       long largest = Footprint.largest(change.added(), shards);
-      var claim =
-          new Claim(kind, line, replica.held().bytesToAdd(objects), growth, largest, queues);
+      long load = replica.held().bytesToAdd(objects);
+      var claim = new Claim(kind, Ledger.Line.DELETES, load, growth, largest, queues);
       if (collection.isDraft()) {
         claims.put(replica, claim.asOptional());
       } else if (!kept.isOptional(replica)) {
@@ -317,7 +319,6 @@ public final class Reservations {
   /** Begins a pass: forgets what the last one was short of, and the changes that wait no longer. */
   public void reset() {
     shortage = null;
-
     if (tickets.size() > 2 * collection.state().waiting().size()) {
       tickets.keySet().retainAll(collection.waitingNumbers());
     }
@@ -331,7 +332,7 @@ public final class Reservations {
 
   /**
    * A seal keeps its room while its lost indexes are replaced. Each would otherwise start its whole
-   * load afresh (DraftsTest, seed 107).
+   * load afresh ({@code ReservationsTest}).
    */
   private static boolean isMended(Waiting before, Waiting now) {
     return !before.added().isEmpty()

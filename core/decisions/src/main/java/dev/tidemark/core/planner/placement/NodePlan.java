@@ -117,7 +117,7 @@ final class NodePlan {
   /**
    * What it is meant to keep once its moves are done. The unlisted bytes take room, but do not
    * count here, since no move is known to take them along. The room for patches would otherwise
-   * send their collection from node to node for ever ({@code SeedsTest}).
+   * send their collection from node to node for ever ({@code PlacementTest}).
    */
   long planned() {
     return total.kept() - total.leaving() + total.expected();

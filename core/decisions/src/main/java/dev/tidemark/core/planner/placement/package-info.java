@@ -1,14 +1,18 @@
 /**
- * Where copies go. Only {@code Allocator} and {@code Handover} run on the promoting thread. The
- * first gives the {@code PlacementAdviser} a {@code Briefing}, checks its {@code Advice} and
- * records the moves. The second sees them through. The rest works on the adviser's own {@code
- * Cluster}:
+ * Where copies go. Read it in this order:
  *
- * <ul>
- *   <li>{@code Heat} says how many copies a hot collection wants, and {@code ExtraCopies} places
- *       and drops them.
- *   <li>Every other {@code Move} must lower the {@code Cost}, so moves come to an end. {@code
- *       MoveSearch} finds the best one, and {@code Clearing} makes way where none fits.
- * </ul>
+ * <ol>
+ *   <li>{@code Cost}: what can be wrong with a placement, most serious first. Every {@code Move}
+ *       must lower it, so moves come to an end. {@code Layout} works out one collection's terms.
+ *   <li>{@code Allocator} and {@code Handover}, which alone run on the promoting thread. The first
+ *       gives the adviser a {@code Briefing} and checks its {@code Advice}. The second sees each
+ *       move through. The <em>moving</em> copy is the old one.
+ *   <li>{@code PlacementAdviser}: what is looked at when. It works on its own picture, a {@code
+ *       Cluster} of {@code NodePlan}s and {@code CollectionPlan}s.
+ *   <li>{@code Mover} picks the nodes to try, and {@code MoveSearch} the best shards to move to one
+ *       of them. {@code Clearing} makes way where none fits.
+ *   <li>Apart from all that, {@code Heat} says how many copies a hot collection wants, and {@code
+ *       ExtraCopies} places and drops them.
+ * </ol>
  */
 package dev.tidemark.core.planner.placement;

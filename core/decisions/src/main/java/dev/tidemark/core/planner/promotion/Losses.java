@@ -174,7 +174,7 @@ public final class Losses {
 
   /**
    * Discards the replacements that a later order has overtaken: indexes of other settings, and
-   * outputs that would be loaded only to be rewritten (SeedsTest, seed 15624).
+   * outputs that would be loaded only to be rewritten ({@code ReservationsTest}).
    */
   public void discardOvertaken() {
     CollectionState state = collection.state();

@@ -140,4 +140,22 @@ class LedgerTest {
         new Shortage(replica, 0, Shortage.Subject.SEAL, rows(Claim.Kind.KEPT, 1), 0, false, 2));
     assertThat(ledger.delay(replacement(10), 2)).isPositive();
   }
+
+  @Test
+  void onlyALargeReplacementTakesTheSealsPartAndOnlyWhenLittleWaitsToBeFreed() {
+    hold(800, 90, 0);
+    assertThat(ledger.delay(replacement(100), 1)).isZero();
+    assertThat(ledger.delay(replacement(75), 1)).isEqualTo(5);
+    hold(800, 110, 0);
+    assertThat(ledger.delay(replacement(85), 1)).isEqualTo(35);
+  }
+
+  @Test
+  void workThatCanWaitTakesTheHeadroomOnlyWhileWritesAreRefused() {
+    hold(930, 0, 0);
+    var split = new Claim(Claim.Kind.PASSING, Ledger.Line.CAN_WAIT, 40, 15, 0, true);
+    assertThat(ledger.lack(split)).isEqualTo(5);
+    ledger.refused();
+    assertThat(ledger.lack(split)).isZero();
+  }
 }

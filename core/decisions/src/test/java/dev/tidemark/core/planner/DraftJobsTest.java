@@ -1,0 +1,103 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.*;
+import dev.tidemark.core.protocol.*;
+import dev.tidemark.model.*;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The jobs that fill a draft of other shards, and that keep a draft's trail short. */
+class DraftJobsTest {
+  private static final long KB = 1 << 10;
+
+  private final Rig rig = new Rig();
+  private final FakeWorker worker = new FakeWorker(rig);
+
+  private void start(int shards, long shardBytes, boolean follows) {
+    rig.addNodes(1, 100_000 * MB);
+    rig.create("shop", shards, 1);
+    rig.write("shop", shardBytes);
+    DraftLayout layout = follows ? DraftLayout.ofShards(2 * shards) : null;
+    var create = new Call.CreateDraft("shop", "shop/new", layout, follows, follows);
+    rig.offer(new Call.Guarded<>(create, "key", rig.log.token()), _ -> {}, _ -> {});
+    rig.pass(Timing.TICK_MS);
+  }
+
+  private void seal(int times, int rows, long bytes) {
+    for (int i = 0; i < times; i++) {
+      Content content = rig.content("shop", ShardSet.of(0), rows, bytes);
+      rig.call(rig.submit("shop", new Change.Seal(List.of(content))));
+    }
+  }
+
+  private List<Job.Convert> followed(long ms) {
+    return worker.work(ms, Job.Convert.class).stream().filter(job -> !job.whole()).toList();
+  }
+
+  private List<Integer> foldedEntries() {
+    return worker.work(300, Job.Fold.class).stream().map(job -> job.inputs().size()).toList();
+  }
+
+  @Test
+  void aDraftIsCopiedByFourJobsAtOnce() {
+    start(16, 400 * MB, true);
+    assertThat(worker.work(1_000, Job.Convert.class)).hasSize(4).allMatch(Job.Convert::whole);
+  }
+
+  @Test
+  void followedWritesGatherForAMomentAndShareAJob() {
+    start(1, MB, true);
+    seal(2, 1, KB);
+    assertThat(followed(200)).isEmpty();
+    assertThat(followed(300)).singleElement().matches(job -> job.inputs().size() == 2);
+  }
+
+  @Test
+  void aBacklogOfFollowedWritesIsCutIntoRunsOfWhichFourGoAtOnce() {
+    start(1, MB, true);
+    seal(12, 10_000, MB);
+    assertThat(followed(1_000)).hasSize(4).allMatch(job -> job.inputs().size() == 2);
+  }
+
+  @Test
+  void aTrailIsFoldedOnceItHasThirtyTwoSmallEntriesOfAnySizes() {
+    start(1, MB, false);
+    seal(30, 1, 200 * KB);
+    seal(1, 1, KB);
+    assertThat(foldedEntries()).isEmpty();
+    seal(1, 1, KB);
+    assertThat(foldedEntries()).containsExactly(32);
+  }
+
+  @Test
+  void aLargeEntryIsNotRewrittenWithAFewSmallOnes() {
+    start(1, MB, false);
+    seal(1, 1, 10 * MB);
+    seal(32, 1, KB);
+    assertThat(foldedEntries()).containsExactly(32);
+  }
+
+  @Test
+  void largeEntriesAreLeftAsTheyAre() {
+    start(1, MB, false);
+    seal(40, 1, 10 * MB);
+    assertThat(foldedEntries()).isEmpty();
+  }
+
+  @Test
+  void aFewEntriesAreFoldedOnceTheyTakeMuchOfTheLog() {
+    start(1, MB, false);
+    IntStream.range(0, 8).forEach(_ -> log());
+    assertThat(foldedEntries()).isEmpty();
+    log();
+    assertThat(foldedEntries()).containsExactly(9);
+  }
+
+  private void log() {
+    rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, 60_000)));
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.*;
+import dev.tidemark.core.protocol.*;
+import dev.tidemark.model.*;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What becomes of a change or a copy that has its room, or waits for it. */
+class ReservationsTest {
+  private final Rig rig = new Rig();
+
+  /** Saves a rewrite of 600 MB, of which only a part has room, and which the nodes never open. */
+  private void beginRewrite(int copies) {
+    rig.addNodes(copies, 1_000 * MB);
+    rig.create("shop", 60, copies);
+    rig.write("shop", 10 * MB);
+    long version = rig.state("shop").current().number();
+    rig.nodes.values().forEach(node -> node.loadsBefore = version + 1);
+    rig.rewrite("shop");
+  }
+
+  @Test
+  void aFullCompactionOvertakesTheOutputsThatHaveNotBegunToLoad() {
+    beginRewrite(1);
+    assertThat(rig.state("shop").waiting()).hasSize(60);
+    rig.call(new Call.CompactAll("shop"));
+    assertThat(rig.state("shop").waiting()).hasSizeBetween(30, 40);
+  }
+
+  @Test
+  void aCopyIsNotGivenUpForRoomThatItsOwnCollectionWillFree() {
+    beginRewrite(2);
+    rig.restart("n2", 700 * MB);
+    rig.pass(10_000);
+    assertThat(rig.state("shop").placement().serving())
+        .hasSize(2)
+        .allMatch(copy -> copy.shards().size() == 60);
+  }
+
+  @Test
+  void aSealKeepsItsRoomWhileItsLostIndexIsReplaced() {
+    rig.addNodes(1, 1_000 * MB);
+    FakeNode node = rig.nodes.get("n1");
+    var title = Field.of("title", FieldType.TEXT);
+    Map<String, IndexSettings> indexes = Map.of("title", new IndexSettings.Text("standard"));
+    rig.call(new Call.Create(new CollectionSpec("shop", 0, 60, 1, List.of(title), indexes), 0));
+    node.loadsBefore = rig.state("shop").current().number() + 1;
+    rig.write("shop", 1_000);
+    Change.Seal seal = rig.seal("shop", 10 * MB);
+    seal.segments().forEach(content -> node.lost.add(content.indexes().getFirst().object()));
+    rig.call(rig.submit("shop", seal));
+    Job.Rebuild job = new FakeWorker(rig).work(4_000, Job.Rebuild.class).getFirst();
+
+    Index index = rig.content("shop", ShardSet.of(0), 100, MB).indexes().getFirst();
+    rig.offer(rig.submit("shop", new Change.Swap(job.segment().id(), index)), _ -> {}, _ -> {});
+    while (rig.turn()) {
+      assertThat(node.assigned.get("shop").staged()).hasSize(1);
+    }
+
+    assertThat(node.assigned.get("shop").staged().getFirst().objects()).contains(index.object());
+  }
+}
