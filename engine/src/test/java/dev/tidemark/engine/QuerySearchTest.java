@@ -162,6 +162,7 @@ class QuerySearchTest extends ShelfTest {
     "'loaf ', loaves",
     "'bookshelves ', shelf",
     "'mice ', mouse",
+    "'tvs ', tv",
     "'knifes ', knives",
     "'knfie ', knives"
   })
@@ -171,6 +172,7 @@ class QuerySearchTest extends ShelfTest {
       shelf.seal(
           rows(
               "{'id':'puppy','title':'Puppy food'}",
+              "{'id':'tv','title':'Smart TV'}",
               "{'id':'bottle','title':'Glass bottle'}",
               "{'id':'berries','title':'Frozen raspberries'}",
               "{'id':'loaves','title':'Rye loaves'}",

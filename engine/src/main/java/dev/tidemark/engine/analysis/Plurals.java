@@ -19,13 +19,17 @@ public final class Plurals {
       child children, woman women, person people, cactus cacti, fungus fungi, lens lenses,
       canvas canvases, atlas atlases, thermos thermoses, quiz quizzes""";
 
-  /** These do not: olives are no olife, nor is ramen a plural. */
+  /**
+   * These do not: olives are no olife, nor is ramen a plural. The stemmer leaves the s on
+   * abbreviations.
+   */
   private static final String WORDS =
       """
       life lives, elf elves, man men, snowman snowmen, fireman firemen, gentleman gentlemen,
       fisherman fishermen, ox oxen, louse lice, bus buses, gas gases, iris irises,
       index indices, matrix matrices, antenna antennae, formula formulae, radius radii,
-      octopus octopi, gateau gateaux""";
+      octopus octopi, gateau gateaux, tv tvs, pc pcs, cd cds, dvd dvds, lp lps, ssd ssds,
+      hdd hdds, cpu cpus, gpu gpus""";
 
   private static final int SHORTEST_ENDING = 4;
   private static final int SHORTEST_FIRST_PART = 3;

@@ -88,6 +88,17 @@ class CoordinatorLinkTest {
   }
 
   @Test
+  void withoutALeaderEvenOneAbsentMemberOfThreeIsNamed() throws Exception {
+    var c = new Coordinator("c");
+    a.server.announce(List.of(a.address, b.address, c.address));
+    next(c.joined);
+    c.wire.close();
+
+    assertRefused(
+        link.call(CONFIRM, 1_000), ErrorCode.UNAVAILABLE, c.address + "). Start them all");
+  }
+
+  @Test
   void aCallWhoseCallerHasGoneIsNotSentToTheNextLeader() throws Exception {
     link.call(CONFIRM, PATIENCE_MS).cancel(false);
     var later = link.call(new Call.Confirm(List.of()), PATIENCE_MS);
@@ -121,10 +132,12 @@ class CoordinatorLinkTest {
     final BlockingQueue<FromPeer> messages = new LinkedBlockingQueue<>();
     final BlockingQueue<CompletableFuture<Object>> calls = new LinkedBlockingQueue<>();
     final PeerServer server = new PeerServer(this);
+    final Wire wire;
     final String address;
 
     Coordinator(String id) {
-      address = processes.start(id).listen(ANY_PORT, server.handlers());
+      wire = processes.start(id);
+      address = wire.listen(ANY_PORT, server.handlers());
     }
 
     void lead(long term) throws InterruptedException {
