@@ -99,7 +99,7 @@ class ArchitectureTest {
                                 + "|getenv|getProperty|parallel|parallelStream")))
         .orShould()
         .dependOnClassesThat()
-        .haveNameMatching("java\\..*Random.*")
+        .haveNameMatching("java\\..*Random(?!Access$).*")
         .check(ALL);
   }
 
