@@ -16,6 +16,7 @@ public record BuiltSegment(
     int rowCount,
     int deleteCount,
     int editCount,
+    boolean settledRevisions,
     List<LargeRows> largeRows,
     byte[] rows,
     List<BuiltIndex> indexes) {
@@ -23,7 +24,15 @@ public record BuiltSegment(
   /** Its content, given where its objects are. */
   public Content with(StoredObject storedRows, List<Index> storedIndexes) {
     return new Content(
-        shards, rowCount, deleteCount, storedRows, storedIndexes, editCount, largeRows, null);
+        shards,
+        rowCount,
+        deleteCount,
+        storedRows,
+        storedIndexes,
+        editCount,
+        settledRevisions,
+        largeRows,
+        null);
   }
 
   /** Its content, given that its objects lie end to end from {@code offset} of {@code file}. */

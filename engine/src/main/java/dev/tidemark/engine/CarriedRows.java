@@ -9,6 +9,7 @@ import dev.tidemark.api.RowValues;
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
@@ -58,8 +59,9 @@ public final class CarriedRows {
       throws IOException {
     ShardSet shards = RowMerge.shardsOf(seals);
     List<PieceRows> lines = collection.open(seals, shards);
-    List<PieceRows> rows = collection.open(earlier, shardsWithEdits(lines));
-    walk(shards, lines, rows, walk -> outcome(walk, after), converter);
+    boolean revisions = earlier.stream().anyMatch(piece -> piece.content().mayHaveRevisions());
+    List<PieceRows> rows = collection.open(earlier, shardsThatDepend(seals, revisions));
+    walk(shards, lines, rows, walk -> outcome(walk, after, revisions), converter);
     build(converter, outputs);
   }
 
@@ -123,15 +125,17 @@ public final class CarriedRows {
         : row(walk, null, history.settled(Math.max(1, draftRules.age())));
   }
 
-  private @Nullable SealedRow outcome(IdWalk walk, long after) {
+  private @Nullable SealedRow outcome(IdWalk walk, long after, boolean revisions) {
     List<Entry> lines = walk.entries().stream().filter(Entry::leads).toList();
-    if (lines.stream().noneMatch(entry -> entry.mark().isEdit())) {
+    if (lines.stream()
+        .noneMatch(entry -> entry.mark().isEdit() || (revisions && entry.isDelete()))) {
       Entry last = lines.getLast();
       return row(walk, last.isDelete() ? null : fieldsOf(last), RowMark.PLAIN);
     }
     String id = new String(walk.id(), StandardCharsets.UTF_8);
     var steps = new ArrayList<Step>();
-    for (Step step : RowHistory.effectiveSteps(walk.entries(), after, id, parser)) {
+    for (Step step :
+        RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), id, parser)) {
       Row line = parser.storedLine(step.line());
       Edit edit = line.edit();
       var unconditional = new Edit(edit.patch(), edit.removed(), edit.revision(), List.of());
@@ -148,11 +152,12 @@ public final class CarriedRows {
     return new SealedRow(walk.shard(), walk.id(), number, fields, mark, SealedRow.NOTHING);
   }
 
-  private static ShardSet shardsWithEdits(List<PieceRows> pieces) {
+  private static ShardSet shardsThatDepend(List<Piece> seals, boolean revisions) {
     ShardSet shards = ShardSet.EMPTY;
-    for (PieceRows rows : pieces) {
-      shards =
-          rows.piece().content().editCount() > 0 ? shards.union(rows.piece().shards()) : shards;
+    for (Piece piece : seals) {
+      Content content = piece.content();
+      boolean depends = content.editCount() > 0 || (revisions && content.deleteCount() > 0);
+      shards = depends ? shards.union(piece.shards()) : shards;
     }
     return shards;
   }

@@ -65,9 +65,11 @@ final class RowHistory {
 
   /**
    * The writes in the leading entries that take effect after the others' writes through seal {@code
-   * after}, as steps.
+   * after}, as steps. A delete that leaves a revision behind is followed by one that names it, as
+   * of {@code epoch}, for whoever carries the steps out without the others' writes.
    */
-  static List<Step> effectiveSteps(List<Entry> entries, long after, String id, RowParser parser) {
+  static List<Step> effectiveSteps(
+      List<Entry> entries, long after, long epoch, String id, RowParser parser) {
     var history = new RowHistory(List.of(), parser);
     writesOf(entries.stream().filter(entry -> !entry.leads()).toList()).stream()
         .filter(write -> write.seal <= after)
@@ -76,6 +78,13 @@ final class RowHistory {
     for (Write write : writesOf(entries.stream().filter(Entry::leads).toList())) {
       if (history.carryOut(write)) {
         steps.add(stepOf(write, id, parser));
+        if (write.mark.kind() == RowMark.Kind.PLAIN
+            && !history.exists()
+            && history.revisionCountsIn(epoch)) {
+          var mark = new RowMark(RowMark.Kind.REVISED, history.revision, epoch);
+          var edit = new Edit(false, List.of(), history.revision, List.of());
+          steps.add(new Step(write.seal, mark, Row.deleteOf(id).with(edit)));
+        }
       }
     }
     return steps;

@@ -41,6 +41,10 @@ public record RowMark(Kind kind, long revision, long epoch) {
     }
   }
 
+  boolean isSettledRevision() {
+    return kind == Kind.SETTLED && revision != Edit.NO_REVISION;
+  }
+
   /** Whether its outcome depends on earlier rows. */
   public boolean isEdit() {
     return kind == Kind.REVISED || kind == Kind.STEPS;

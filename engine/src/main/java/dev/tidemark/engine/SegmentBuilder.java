@@ -269,6 +269,7 @@ public final class SegmentBuilder {
         rows.size(),
         counts.deletes(),
         counts.edits(),
+        rows.stream().anyMatch(row -> row.mark().isSettledRevision()),
         largeRows(rows, object.length + indexes.stream().mapToLong(it -> it.bytes().length).sum()),
         object,
         List.copyOf(indexes));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount all its rows, deletes and edits included
  * @param editCount the rows whose outcome depends on earlier rows, such as patches and writes with
  *     a revision. A compaction that has the context of its inputs settles them.
+ * @param settledRevisions whether a row that is no edit has a revision. 0.3.0 did not say.
  * @param largeRows a builder may leave them out, as 0.3.0 did
  * @param summarizes null unless it {@link #isSummary}
  */
@@ -24,6 +25,7 @@ public record Content(
     StoredObject rows,
     List<Index> indexes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int editCount,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean settledRevisions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LargeRows> largeRows,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes) {
   /**
@@ -45,11 +47,11 @@ public record Content(
       StoredObject rows,
       List<Index> indexes,
       int editCount) {
-    this(shards, rowCount, deleteCount, rows, indexes, editCount, List.of(), null);
+    this(shards, rowCount, deleteCount, rows, indexes, editCount, false, List.of(), null);
   }
 
   public static Content summary(CollectionSpec spec, StoredObject object, Basis basis) {
-    return new Content(spec.allShards(), 0, 0, object, List.of(), 0, List.of(), basis);
+    return new Content(spec.allShards(), 0, 0, object, List.of(), 0, false, List.of(), basis);
   }
 
   /** One without edits. */
@@ -66,6 +68,10 @@ public record Content(
   @JsonIgnore
   public boolean isSummary() {
     return summarizes != null;
+  }
+
+  public boolean mayHaveRevisions() {
+    return editCount > 0 || settledRevisions;
   }
 
   public List<StoredObject> objects() {
@@ -116,6 +122,7 @@ public record Content(
     if (!swapped.contains(index)) {
       swapped.add(index);
     }
-    return new Content(shards, rowCount, deleteCount, rows, swapped, editCount, largeRows, null);
+    return new Content(
+        shards, rowCount, deleteCount, rows, swapped, editCount, settledRevisions, largeRows, null);
   }
 }

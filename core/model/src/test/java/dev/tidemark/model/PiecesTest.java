@@ -16,7 +16,8 @@ class PiecesTest {
     var rows = new StoredObject("1/0-a", id, length, 0, length % 2 == 0 ? new byte[0] : null);
     var basis = length == 7 ? new Content.Basis(0, 0, 0) : null;
     var content =
-        new Content(ShardSet.of(0), 1, 0, rows, List.of(), length == 5 ? 1 : 0, List.of(), basis);
+        new Content(
+            ShardSet.of(0), 1, 0, rows, List.of(), length == 5 ? 1 : 0, false, List.of(), basis);
     return Piece.whole(new Segment(id, 0, Segment.Origin.SEAL, content));
   }
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a publish carries over, with the real engine, and the commands that replace and patch. */
@@ -191,6 +192,31 @@ class RebuildTest {
     client.delete(DRAFT, List.of(Filter.eq("price", 66)));
     admin.publish(NAME, "next", ANY_SHARE);
     assertThat(prices()).isEqualTo(Map.of("shown", 66L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void aRowThatIsDeletedBesideTheDraftKeepsItsRevision(boolean follow, boolean compacted) {
+    List<String> ids = List.of("plain", "own", "patched", "filtered");
+    var rows = puts(1, "kept");
+    ids.forEach(id -> rows.put(id, 100, price(id.equals("filtered") ? 66 : 1)));
+    client.write(NAME, rows);
+    if (compacted) {
+      cli.ok("compact", NAME, "--wait");
+    }
+    admin.createDraft(NAME, "next", follow ? DraftRequest.EMPTY.following() : DraftRequest.EMPTY);
+    client.write(NAME, new Batch().delete("plain").delete("own"));
+    client.delete(NAME, List.of(Filter.eq("price", 66)));
+    client.write(NAME, new Batch().patch("patched", price(7)).delete("patched"));
+    client.write(DRAFT, puts(2, "kept", "own"));
+    admin.publish(NAME, "next", ANY_SHARE);
+
+    var late = new Batch();
+    ids.forEach(id -> late.put(id, 50, price(50)));
+    client.write(NAME, late);
+    assertThat(prices()).isEqualTo(Map.of("kept", 2L));
+    client.write(NAME, new Batch().put("plain", 101, price(101)));
+    assertThat(prices()).containsEntry("plain", 101L);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,19 @@ public record Draft(
    */
   public boolean mirrors() {
     return fromCurrent && follows;
+  }
+
+  /**
+   * Whether it takes the collection's rows to say what a seal's lines do here. A plain delete does
+   * if the row may have a revision, which a draft that began empty would lose ({@code
+   * RebuildTest}).
+   */
+  public boolean needsRowsFor(Content seal) {
+    return seal.editCount() > 0
+        || (seal.deleteCount() > 0
+            && !fromCurrent
+            && trail != null
+            && trail.pieces().anyMatch(piece -> piece.content().mayHaveRevisions()));
   }
 
   /** Whether it still notes the collection's writes. */

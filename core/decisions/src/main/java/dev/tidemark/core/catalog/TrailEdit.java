@@ -4,6 +4,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -85,6 +86,9 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
         edit.follow(source, entry.segments());
       } else if (entry.byFilter()) {
         edit.convert(Transfer.Kind.REFILTERED, source, entry.pieces(), 0);
+        if (!edit.draft().fromCurrent()) {
+          keepRevisionsOf(entry);
+        }
       } else {
         run.addAll(entry.pieces());
         if (at + 1 < entries.size() && !entries.get(at + 1).byFilter()) {
@@ -96,6 +100,14 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       after = entry.through();
     }
     set(trail().carriedThrough(after, overlay));
+  }
+
+  /** Gives the draft the revisions of the rows that a delete by filter took from the collection. */
+  private void keepRevisionsOf(Trail.Entry delete) {
+    ShardSet shards =
+        delete.pieces().stream().map(Piece::shards).reduce(ShardSet.EMPTY, ShardSet::union);
+    List<Piece> rows = Piece.cutTo(shards, trail().rowsThrough(delete.through()));
+    edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), rows, 0);
   }
 
   /**
@@ -115,7 +127,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
             .allMatch(
                 segment ->
                     segment.origin() == Segment.Origin.SEAL
-                        && (sameRows || segment.content().editCount() == 0));
+                        && (sameRows || !draft.needsRowsFor(segment.content())));
   }
 
   /** Takes the draft back to its own rows. */

@@ -73,6 +73,7 @@ public final class ParkedSlice {
             had.rows().withLogged(null),
             indexes,
             had.editCount(),
+            had.settledRevisions(),
             had.largeRows(),
             had.summarizes());
     return new Piece(

@@ -183,11 +183,30 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
       return List.of();
     }
     Table placed = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
-    if (made.copy()) {
-      return List.of(placed);
-    }
     // The rows that the collection "had deleted" may be those of either moment.
-    return List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin));
+    return withRevisionsOfDeletes(
+        made.copy()
+            ? List.of(placed)
+            : List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin)));
+  }
+
+  /** A row that the collection has deleted since may bring along the revision that it had then. */
+  private List<Table> withRevisionsOfDeletes(List<Table> without) {
+    var tables = new LinkedHashSet<>(without);
+    Table collection = origin;
+    for (Entry entry : log) {
+      for (Line line : entry.own ? List.<Line>of() : entry.lines) {
+        collection = collection.after(List.of(line));
+        for (Map.Entry<String, Long> last : collection.revisions().entrySet()) {
+          if (!collection.rows().containsKey(last.getKey())
+              && (line.id().equals(last.getKey()) || entry.action instanceof Action.DeleteWhere)) {
+            List.copyOf(tables)
+                .forEach(it -> tables.add(it.withRevision(last.getKey(), last.getValue())));
+          }
+        }
+      }
+    }
+    return List.copyOf(tables);
   }
 
   boolean hasOwnWriteAfter(long change) {

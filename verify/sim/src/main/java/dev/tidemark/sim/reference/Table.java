@@ -176,6 +176,11 @@ public record Table(
         shards, fields, analyzers, rows, Maps.overlaid(tombstones, revisions), sources);
   }
 
+  Table withRevision(String id, long least) {
+    long revision = Math.max(least, revisions.getOrDefault(id, 0L));
+    return new Table(shards, fields, analyzers, rows, Maps.with(revisions, id, revision), sources);
+  }
+
   Table emptied() {
     return new Table(shards, fields, analyzers, Map.of(), Map.of(), Map.of());
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Transfer;
@@ -115,10 +116,11 @@ public final class Conversions {
     return switch (transfer.kind()) {
       case EDITION, COPY, FOLLOWED -> null;
       case CARRIED -> {
+        Draft draft = Objects.requireNonNull(collection.state().draft());
         boolean edits =
             run.stream()
                 .flatMap(seal -> seal.segments().stream())
-                .anyMatch(segment -> segment.content().editCount() > 0);
+                .anyMatch(segment -> draft.needsRowsFor(segment.content()));
         Trail trail = collection.state().trail().orElseThrow();
         yield new Job.Carry(
             Job.Carry.Kind.OUTCOMES,
