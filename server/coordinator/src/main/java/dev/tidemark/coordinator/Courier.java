@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import java.util.function.Consumer;
 import dev.tidemark.wire.Urgency;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +18,12 @@ import org.slf4j.LoggerFactory;
 final class Courier implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
 
-  private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("courier").factory());
+  private final ExecutorService thread;
   private List<Runnable> bag = new ArrayList<>();
 
-  Courier() {
+  /** {@code died} is told of an error that has lost errands, for which the planner would wait. */
+ Courier(Consumer<Throwable> died) {
+ thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("courier").uncaughtExceptionHandler((_, error) -> died.accept(error)).factory());
     thread.execute(Urgency::claim);
   }
 

@@ -59,7 +59,7 @@ final class PlannerLoop implements AutoCloseable {
   private final PlannerSettings settings;
   private final Surroundings around;
   private final Advisers advisers;
-  private final Courier courier = new Courier();
+  private final Courier courier;
   private final Thread thread;
   private @Nullable PlannerTerm running;
   private long restUntilMs;
@@ -74,6 +74,7 @@ final class PlannerLoop implements AutoCloseable {
     this.settings = settings;
     this.around = around;
     advisers = new Advisers(inbox::wake);
+ courier = new Courier(died);
     thread =
         Thread.ofPlatform()
             .daemon()

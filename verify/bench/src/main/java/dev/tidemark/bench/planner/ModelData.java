@@ -34,7 +34,7 @@ final class ModelData {
   static final int ROW_BYTES = 150;
 
   /** A seal of up to this length rides in the log. */
-  private static final long LOGGED_BYTES = 64 << 10;
+  private static final long LOGGED_BYTES = 128 << 10;
 
   private final Catalog catalog;
 
