@@ -1,12 +1,12 @@
 package dev.tidemark.coordinator;
 
-import java.util.function.Consumer;
 import dev.tidemark.wire.Urgency;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +22,14 @@ final class Courier implements Executor, AutoCloseable {
   private List<Runnable> bag = new ArrayList<>();
 
   /** {@code died} is told of an error that has lost errands, for which the planner would wait. */
- Courier(Consumer<Throwable> died) {
- thread = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("courier").uncaughtExceptionHandler((_, error) -> died.accept(error)).factory());
+  Courier(Consumer<Throwable> died) {
+    thread =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform()
+                .daemon()
+                .name("courier")
+                .uncaughtExceptionHandler((_, error) -> died.accept(error))
+                .factory());
     thread.execute(Urgency::claim);
   }
 

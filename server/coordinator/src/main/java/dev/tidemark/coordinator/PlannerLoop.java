@@ -74,7 +74,7 @@ final class PlannerLoop implements AutoCloseable {
     this.settings = settings;
     this.around = around;
     advisers = new Advisers(inbox::wake);
- courier = new Courier(died);
+    courier = new Courier(died);
     thread =
         Thread.ofPlatform()
             .daemon()
@@ -120,7 +120,7 @@ final class PlannerLoop implements AutoCloseable {
         while (taken < burst.size()) {
           planner.handle(burst.get(taken++));
         }
-        planner.advance(around.nowMs());
+        planner.advance(around.nowMs(), inbox.size() > 0);
       }
     } catch (RuntimeException | AssertionError e) {
       LOG.error("The planner failed, and starts again from the committed catalog", e);

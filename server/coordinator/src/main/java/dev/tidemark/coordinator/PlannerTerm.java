@@ -161,11 +161,11 @@ final class PlannerTerm {
     }
   }
 
-  void advance(long nowMs) {
+  void advance(long nowMs, boolean behind) {
     for (int left = answered.size(); left > 0; left--) {
       answered.remove().conclude();
     }
-    leader.advance(nowMs);
+    leader.advance(nowMs, behind);
   }
 
   /** Sends the unanswered calls to the next planner, by way of their callers. */

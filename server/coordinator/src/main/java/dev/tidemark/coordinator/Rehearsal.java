@@ -54,7 +54,7 @@ final class Rehearsal implements Planner.Io {
       if (turn == TURNS / 2) {
         catalog.collections().forEach(this::sealAgain);
       }
-      planner.advance(turn * Timing.TICK_MS);
+      planner.advance(turn * Timing.TICK_MS, false);
       for (int left = replies.size(); left > 0; left--) {
         replies.remove().run();
       }

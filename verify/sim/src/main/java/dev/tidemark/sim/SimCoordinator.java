@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The shell around the production planner. */
 final class SimCoordinator extends SimProcess {
   private static final double SLOW_ADVICE = 0.05;
+  private static final int BEHIND_EVERY = 5;
 
   private final Set<String> connected = new LinkedHashSet<>();
 
@@ -31,6 +32,8 @@ final class SimCoordinator extends SimProcess {
 
   /** Counts planners, so that the outcome of a discarded one's append is ignored. */
   private long generation;
+
+  private long turns;
 
   SimCoordinator(Simulation sim, String name) {
     super(sim, name);
@@ -54,7 +57,12 @@ final class SimCoordinator extends SimProcess {
 
   @Override
   void advance() {
-    tell(leader -> leader.advance(nowMs()));
+    // In some turns it is told that it is behind, and another then follows.
+    boolean behind = planner != null && ++turns % BEHIND_EVERY == 0;
+    if (behind) {
+      after(1, () -> {});
+    }
+    tell(leader -> leader.advance(nowMs(), behind));
     if (planner != null) {
       planner.checkInvariants();
     }

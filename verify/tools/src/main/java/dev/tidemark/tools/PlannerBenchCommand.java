@@ -64,6 +64,7 @@ final class PlannerBenchCommand implements Callable<Integer> {
         %d seals saved, %d refused, %d jobs; %.1f%% full at the end
         a turn: p99 %.2f ms, longest %.1f ms (%.1f ms of CPU)
         a seal's wait: p99 %.2f ms, longest %.1f ms
+        until it is current: p50 %.1f ms, p99 %.1f ms
         CPU for each seal: %.0f us
         the failed node's copies: %s"""
         .formatted(
@@ -76,6 +77,8 @@ final class PlannerBenchCommand implements Callable<Integer> {
             result.turnCpuMaxMs(),
             result.queueP99Ms(),
             result.queueMaxMs(),
+            result.currentP50Ms(),
+            result.currentP99Ms(),
             result.sealCpuUs(),
             result.repairMs() == null
                 ? "not replaced by the end"

@@ -133,12 +133,17 @@ public final class Planner {
     state.output().committed();
   }
 
-  /** To be called after each burst of events, and at least every {@link Timing#TICK_MS}. */
-  public void advance(long nowMs) {
+  /**
+   * To be called after each burst of events, and at least every {@link Timing#TICK_MS}.
+   *
+   * @param behind whether more events wait, so that another turn follows at once
+   */
+  public void advance(long nowMs, boolean behind) {
     state.pass(Math.clamp(nowMs - shellTime, 0, MAX_STRIDE_MS));
     shellTime = nowMs;
     advanced.clear();
     drafts.advance();
+    state.agenda().pace(state.now(), behind);
     advanceCollections();
     boolean ticks = hasPassed(Timing.TICK_MS);
     if (ticks) {

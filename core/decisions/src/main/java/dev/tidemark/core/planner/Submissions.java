@@ -55,7 +55,7 @@ record Submissions(PlannerState planner, Trails trails) {
     trails.saving(runtime, call);
     runtime.replicas().record(saved);
     trails.saved(runtime, call, saved.sources());
-    runtime.replicas().wake();
+    runtime.saved(call.change());
     return new Call.Saved(runtime.state().counters().change(), false);
   }
 

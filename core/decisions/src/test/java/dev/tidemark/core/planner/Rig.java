@@ -50,6 +50,10 @@ final class Rig implements Planner.Io {
   boolean logStalls;
   int reportsPerTurn = Integer.MAX_VALUE;
   boolean advisersStall;
+
+  /** Whether the planner is told that more events wait. */
+  boolean behind;
+
   boolean checks = true;
   long now;
 
@@ -217,7 +221,7 @@ final class Rig implements Planner.Io {
       FromPeer.Report report = node.report();
       planner.receive(node.id, report);
     }
-    planner.advance(now);
+    planner.advance(now, behind);
     if (checks) {
       planner.checkInvariants();
     }

@@ -45,6 +45,7 @@ final class ModelCluster implements Planner.Io, AutoCloseable {
   final Catalog catalog = new Catalog();
   final ModelData data = new ModelData(catalog);
   final Map<String, ModelNode> nodes = new LinkedHashMap<>();
+  final PromotionTimes promotions = new PromotionTimes(catalog);
   final PromotingThread planner;
   final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
 
@@ -125,6 +126,7 @@ final class ModelCluster implements Planner.Io, AutoCloseable {
         COMMIT_MS,
         () -> {
           catalog.apply(batch);
+          batch.records().forEach(promotions::committed);
           planner.tell(Planner::committed);
         });
   }

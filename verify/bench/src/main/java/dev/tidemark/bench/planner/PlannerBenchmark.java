@@ -52,6 +52,8 @@ public final class PlannerBenchmark {
    * @param turnCpuMaxMs the longest turn in CPU time, which leaves out collectors and other
    *     programs
    * @param queueP99Ms from a seal's arrival until its turn began
+   * @param currentP99Ms from its arrival until the log had made it current. The modelled hops and
+   *     commit take 3 ms of that.
    * @param sealCpuUs all the thread's CPU time, divided by the seals that were saved
    * @param repairMs from when the failed node's copies were due to be replaced until all were, or
    *     null if they were not by the end
@@ -68,6 +70,8 @@ public final class PlannerBenchmark {
       double turnCpuMaxMs,
       double queueP99Ms,
       double queueMaxMs,
+      double currentP50Ms,
+      double currentP99Ms,
       double sealCpuUs,
       @Nullable Long repairMs) {}
 
@@ -97,6 +101,7 @@ public final class PlannerBenchmark {
       cluster.every(1_000_000, this::scrapeAndRebuild);
       Thread.sleep(warmUp);
       cluster.planner.read();
+      cluster.promotions.read();
       saved.set(0);
       refused.set(0);
       long jobsBefore = cluster.read(() -> cluster.jobs);
@@ -105,6 +110,7 @@ public final class PlannerBenchmark {
       Long repairMs = failNode(endMs);
       Thread.sleep(Math.max(0, endMs - PromotingThread.nowMs()));
       PromotingThread.Reading reading = cluster.planner.read();
+      Histogram promotions = cluster.promotions.read();
       return new Result(
           size,
           seed,
@@ -117,6 +123,8 @@ public final class PlannerBenchmark {
           ms(reading.turnsCpu(), 100),
           ms(reading.sealWaits(), 99),
           ms(reading.sealWaits(), 100),
+          ms(promotions, 50),
+          ms(promotions, 99),
           reading.cpuNanos() / 1e3 / Math.max(1, saved.get()),
           repairMs);
     }
@@ -221,12 +229,16 @@ public final class PlannerBenchmark {
       shards = shards.union(ShardSet.of(random.nextInt(spec.shards())));
     }
     var seal = new Change.Seal(List.of(cluster.data.segment(spec, shards, rows, true)));
+    long sentAt = System.nanoTime();
     cluster
         .planner
         .call(Call.Submit.of(spec, List.of(), seal, false))
         .whenCompleteAsync(
-            (_, why) -> {
+            (answer, why) -> {
               (why == null ? saved : refused).incrementAndGet();
+              if (why == null) {
+                cluster.promotions.saved(name, answer.change(), sentAt);
+              }
               cluster.data.replace(name, why == null ? rows : 0, random);
             },
             cluster.thread);

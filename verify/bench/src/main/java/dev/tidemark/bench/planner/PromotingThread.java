@@ -23,6 +23,7 @@ import org.HdrHistogram.Recorder;
 /** Runs a planner as a coordinator does, a burst of events to a turn, and times every turn. */
 final class PromotingThread implements AutoCloseable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final int BURST = 1_024;
 
   /** What was measured since the last reading. The histograms are in nanoseconds. */
@@ -101,7 +102,7 @@ final class PromotingThread implements AutoCloseable {
       }
       event.action().accept(planner);
     }
-    planner.advance(nowMs());
+    planner.advance(nowMs(), !events.isEmpty());
     turns.recordValue(System.nanoTime() - start);
     turnsCpu.recordValue(THREADS.getCurrentThreadCpuTime() - startCpu);
   }

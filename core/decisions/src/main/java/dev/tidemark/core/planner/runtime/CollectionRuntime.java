@@ -17,6 +17,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -94,6 +95,21 @@ public record CollectionRuntime(
   }
 
   /**
+   * Takes in a change that was just saved. A seal that is in the log has nothing to load ahead, so
+   * behind a next it waits for the pass that promotes that one.
+   */
+  public void saved(Change change) {
+    if (!(change instanceof Change.Seal seal)) {
+      replicas.wake();
+    } else if (state().next() == null
+        || seal.segments().stream().anyMatch(it -> it.loggedBytes() == 0)) {
+      replicas.wakeAtItsPace();
+    } else {
+      replicas.wakeAtNextTick();
+    }
+  }
+
+  /**
    * Takes in a node's report, which is null if it holds nothing of the collection.
    *
    * <p>A pass looks at every replica, and a hot collection has a hundred. With a pass for each
@@ -116,9 +132,10 @@ public record CollectionRuntime(
         || !(last.troubles().isEmpty() && holding.troubles().isEmpty())
         || !replica.isEntry()
         || !routable.equals(replica.shardsWhere(ReplicaState::isRoutable))
-        || promotion.isCompletedBy(replica)
         || (!holding.stagedReady().isEmpty() && promotion.isUnblockedBy(holding))) {
       replicas.wake();
+    } else if (promotion.isCompletedBy(replica)) {
+      replicas.wakeAtItsPace();
     } else if (!holding.countsAs(last) || !replicas.placement().moving().isEmpty()) {
       replicas.wakeAtNextTick();
     }

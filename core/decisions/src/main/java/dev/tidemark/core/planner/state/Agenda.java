@@ -1,7 +1,9 @@
 package dev.tidemark.core.planner.state;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +15,54 @@ public final class Agenda {
   /** So many of a tick's collections go into one turn, so that no seal waits behind them all. */
   private static final int TICKED_PER_TURN = 8;
 
+  /** A pass takes about a tenth of the time that this allows for it. */
+  private static final int REPLICAS_PER_MS = 4;
+
+  /**
+   * No collection has more passes in one turn, so every turn ends. Collections that woke each other
+   * over one node's room once kept the thread for good (AgendaTest).
+   */
+  private static final int MAX_PASSES = 8;
+
   private final Deque<ReplicaSet> due = new ArrayDeque<>();
+  private final List<ReplicaSet> paced = new ArrayList<>();
   private final Deque<ReplicaSet> ticked = new ArrayDeque<>();
   private final Deque<ReplicaSet> nextTick = new ArrayDeque<>();
 
+  private long turns;
+
   void add(ReplicaSet collection) {
-    if (!collection.awake) {
+    if (collection.passedInTurn == turns && collection.passes >= MAX_PASSES) {
+      addAtNextTick(collection);
+    } else if (!collection.awake) {
       collection.awake = true;
+      collection.paced = false;
       due.add(collection);
     }
+  }
+
+  void addPaced(ReplicaSet collection) {
+    if (!collection.awake && !collection.paced) {
+      collection.paced = true;
+      paced.add(collection);
+    }
+  }
+
+  /**
+   * Makes the collections due whose seals can go on. While other events wait for the thread, each
+   * has only its share of it, and its seals share fewer versions. A few hot collections with dozens
+   * of replicas would otherwise fill the thread, and delay everyone's seals (PacingTest).
+   */
+  public void pace(long now, boolean behind) {
+    paced.removeIf(
+        collection -> {
+          if (collection.paced
+              && (!behind
+                  || now - collection.passedAt >= collection.replicas().size() / REPLICAS_PER_MS)) {
+            add(collection);
+          }
+          return !collection.paced;
+        });
   }
 
   void addAtNextTick(ReplicaSet collection) {
@@ -34,6 +75,7 @@ public final class Agenda {
   /** Every collection that waits for a look, now or by the next tick. */
   public void forEach(Consumer<ReplicaSet> action) {
     due.forEach(action);
+    paced.forEach(action);
     ticked.forEach(action);
     nextTick.forEach(action);
   }
@@ -47,6 +89,7 @@ public final class Agenda {
 
   /** To be called once in each turn. */
   public void turn() {
+    turns++;
     takeTicked(Math.min(ticked.size(), TICKED_PER_TURN));
   }
 
@@ -62,6 +105,9 @@ public final class Agenda {
     ReplicaSet collection = due.poll();
     if (collection != null) {
       collection.awake = false;
+      collection.passes = collection.passedInTurn == turns ? collection.passes + 1 : 1;
+      collection.passedInTurn = turns;
+      collection.passedAt = collection.now();
     }
     return collection;
   }

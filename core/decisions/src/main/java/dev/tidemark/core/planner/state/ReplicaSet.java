@@ -37,10 +37,20 @@ public final class ReplicaSet {
 
   private boolean dropped;
 
-  /** Whether the {@link Agenda} has it for this turn, and for the next tick. */
+  /**
+   * Whether the {@link Agenda} has it for this turn, for when its pace allows, and for the next
+   * tick.
+   */
   boolean awake;
 
+  boolean paced;
   boolean awakeAtNextTick;
+
+  /** When its last pass was, in which turn, and how many that turn has had. */
+  long passedAt;
+
+  long passedInTurn;
+  int passes;
   private long touchedAt;
 
   /**
@@ -212,13 +222,18 @@ public final class ReplicaSet {
     return planner.now();
   }
 
-  /** Whether a pass is due in this turn. */
+  /** Whether a pass is due in this turn, or as soon as its pace allows. */
   public boolean isAwake() {
-    return awake;
+    return awake || paced;
   }
 
   public void wake() {
     planner.agenda().add(this);
+  }
+
+  /** For the steps of a seal, which come as often as anyone likes. See {@link Agenda#pace}. */
+  public void wakeAtItsPace() {
+    planner.agenda().addPaced(this);
   }
 
   /** For a step that waits on time rather than on an event. */
