@@ -68,7 +68,7 @@ Its first rules were too strict in some places where the docs were silent. None 
 
 - A swap of a file that a waiting compaction replaces may be acknowledged.
 - A draft that can no longer be published may stop following, or leave out a compaction or a definition.
-- A copy that follows may take a source's position in order of arrival.
+- A row that the collection deleted beside a draft may or may not bring its revision along. The simulator's rows do not, so `RebuildTest` requires it.
 - A setting that was changed and changed back counts as unchanged.
 - A create may get 404 if what it made has gone before it was served, and a repeated setting 409 if its collection has been created again.
 - In the simulator, a rollback's 409 is repeated until it succeeds, since damaged reads make a checkpoint look lost.

@@ -37,4 +37,4 @@ A `Redefined` record of formats 1 and 2 changed the versions that existed, and i
 
 Cursors of format 2 carry the type of each sort key. Only a publish or a rollback changes a type, so one of format 1 is taken by a collection that has had neither, and gets 410 from any other.
 
-A patch that would take a row past 1 MiB is ignored, by the one class that nodes and compactions share. That holds for such a patch that 0.3.0 saved and has not compacted, too. Marking the new ones would have taken a new format of objects, for rows that could not be written back.
+A patch that would take a row past 1 MiB is ignored, by the one class that nodes and compactions share. At first that held for a patch that 0.3.0 had saved and not compacted, too, which undid an acknowledged write. Now a patch says that it is bounded, in a value of its step's flag that 0.3.0 reads as no flag, so the format keeps its number. A compaction by 0.3.0's library drops the flag, and is refused. Noting each collection's last seal at the upgrade was rejected by reasoning, since rows keep their seal numbers through drafts and publishes that count otherwise.

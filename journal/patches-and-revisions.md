@@ -70,6 +70,18 @@ Model rows gained patches and revisions. The checker applies each write to the r
 
 Seeds 0 to 2,799 of `tidemark simulate --patches` had no wrong answer. Seed 2494 missed promise 5, with shards moving to and fro between two nodes while a third lacked room. Two mutants are caught within three seeds. A third, which never tells jobs that there are edits, **passed 1,000 seeds**. It needs a compaction of two writes of an id that leaves out a revised one between them, which random runs seem not to reach.
 
+## Room for a patch of large rows
+
+A patch was given room by its collection's average row. On a node of 32 MiB with 40 rows of 450 KB among 20,000 tiny ones, a patch of the 40 was acknowledged, although their copies could never fit. The catalog knows no ids, so only a bound can help.
+
+| option | why not |
+| --- | --- |
+| The largest row for every patch. | One row of 1 MiB would ask 2 GiB for a batch of 1,000. |
+| The sizes' variance. | Its bound grows with the root of the collection's rows. |
+| **Each segment counts its rows of 8 KiB or more by powers of two, and a batch is taken to meet the largest.** | Chosen. Usual collections have no such rows, and neither store nor pay anything. |
+
+The first two were only reasoned about. That patch now gets `no_room`, and is served in batches of five. Smaller rows, and those in segments of 0.3.0, still count by their average, so a batch that picks the largest of them on a nearly full node can still be `blocked` until there is more room.
+
 ## Not charged
 
 A patched row is on each node twice until a compaction settles it, and the ledger knows only the stored one. Objects of over 64 KiB are mapped from an unlinked file, and rows are built 2 MiB at a time, so no patch can fill a node's heap.

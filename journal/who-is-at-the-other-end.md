@@ -35,4 +35,4 @@ A backup now records its cluster. A restored cluster has a new number and must b
 
 With another cluster's node at a reused address, 0 of 589 answers were wrong. Twelve pauses of 25 s each ended with every process back at the first check, 3 s after waking.
 
-An earlier run of those pauses failed in its second round: the only coordinator stepped down, as Ratis does after a pause, and did not lead again in 130 s. The machine was out of memory during that run, and the log shows the process waking 9 s before the script resumed it. We did not find the cause.
+An earlier run of those pauses failed in its second round: the only coordinator stepped down, as Ratis does after a pause, and did not lead again in 130 s. The machine was out of memory during that run, and the log shows the process waking 9 s before the script resumed it. [A later trial](staying-in-office.md#a-lone-coordinator) found the likely cause, and a lone member no longer steps down.
