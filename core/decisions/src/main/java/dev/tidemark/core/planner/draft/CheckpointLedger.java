@@ -75,9 +75,14 @@ final class CheckpointLedger {
     return bytes;
   }
 
+  /** Those that have any checkpoint. */
+  List<String> collections() {
+    return List.copyOf(accounts.keySet());
+  }
+
   /** Frees the accounts of collections that have been dropped, and maybe created again. */
   void forgetDropped() {
-    for (String name : List.copyOf(accounts.keySet())) {
+    for (String name : collections()) {
       catalog
           .collection(name)
           .ifPresentOrElse(

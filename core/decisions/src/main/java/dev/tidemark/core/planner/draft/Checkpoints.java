@@ -115,7 +115,8 @@ public final class Checkpoints {
   /** To be called as each upload epoch begins. */
   public void expire() {
     ledger.forgetDropped();
-    for (CollectionRuntime runtime : runtimes.all()) {
+    for (String name : ledger.collections()) {
+      CollectionRuntime runtime = runtimes.get(name);
       for (Checkpoint each : runtime.state().checkpoints()) {
         if (each.expires() && each.expiresAt() <= planner.catalog().uploadEpoch()) {
           drop(runtime, each);
