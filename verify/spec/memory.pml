@@ -9,6 +9,9 @@
  * end. When no step is left, it asserts that every acknowledged write is served, every replacement
  * has passed, all waste and superseded data is freed, and a delete would still be taken.
  *
+ * It leaves out moves, budgets that shrink, stalled loads, patches, and the share of free room that
+ * replacements leave to seals. Seals here never wait, and a replacement that grows may be dropped.
+ *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
  */
 
