@@ -156,8 +156,8 @@ class AllocatorTest {
   void roomThatIsBeingClearedIsNotFilledAgainForBalance() {
     rig.addNodes(4, 1_000 * MB);
     rig.create("whole", 1, 1);
-    IntStream.range(0, 70).forEach(_ -> rig.write("whole", 10 * MB));
-    IntStream.range(0, 24).forEach(i -> collection("shop" + i, 1, 90));
+    IntStream.range(0, 90).forEach(_ -> rig.write("whole", 10 * MB));
+    IntStream.range(0, 18).forEach(i -> collection("shop" + i, 1, 100));
     rig.pass(5_000);
     rig.nodes.get("n4").loadsBefore = 0;
     rig.call(new Call.SetCopies("whole", 2));

@@ -150,4 +150,6 @@ class HeatCopiesTest {
 
     assertThat(rig.state("shop").waiting()).isEmpty();
   }
+
+
 }

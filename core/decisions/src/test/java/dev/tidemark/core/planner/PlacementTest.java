@@ -307,4 +307,22 @@ class PlacementTest {
 
     assertThat(rig.state("shop").placement().moving()).isEmpty();
   }
+
+  @Test
+  void aMoveWhoseRoomHasGoneGoesBackAlthoughItsOldNodeIsTooFull() {
+    rig.addNodes(2, 1_000 * MB);
+    collection("shop", 100, 2, 400);
+    rig.restart("n1", 412 * MB);
+    rig.advisersStall = true;
+    rig.addNodes(1, 1_000 * MB);
+    rig.nodes.get("n3").loadsBefore = 0;
+    rig.advisersStall = false;
+    rig.pass(1_000);
+    assertThat(rig.state("shop").placement().moving()).extracting(Copy::node).contains("n1");
+
+    rig.restart("n3", MB);
+    rig.pass(10_000);
+
+    assertThat(serving("shop")).hasSize(2).allMatch(copy -> copy.shards().size() == 100);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.stream.IntStream;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,10 +37,9 @@ class ReservationsTest {
   void aCopyIsNotGivenUpForRoomThatItsOwnCollectionWillFree() {
     beginRewrite(2);
     rig.restart("n2", 700 * MB);
+    long revision = rig.log.revision();
     rig.pass(10_000);
-    assertThat(rig.state("shop").placement().serving())
-        .hasSize(2)
-        .allMatch(copy -> copy.shards().size() == 60);
+    assertThat(rig.log.revision()).isEqualTo(revision);
   }
 
   @Test
@@ -63,5 +63,30 @@ class ReservationsTest {
     }
 
     assertThat(node.assigned.get("shop").staged().getFirst().objects()).contains(index.object());
+  }
+
+  @Test
+  void aCopyForHeatIsNotEvictedForAReplacementThatStillWaitsElsewhere() {
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("hot", 1, 1);
+    IntStream.range(0, 15).forEach(_ -> rig.write("hot", 10 * MB));
+    rig.create("other", 1, 1);
+    IntStream.range(0, 75).forEach(_ -> rig.write("other", 10 * MB));
+    rig.nodes.get("n1").heat = Map.of("hot", 3_000_000L);
+    rig.report(rig.nodes.get("n1"));
+    rig.addNodes(1, 200 * MB);
+    rig.pass(1_000);
+
+    Piece input = rig.state("hot").current().pieces().getFirst();
+    var grown =
+        new Change.Compact(
+            List.of(new Change.Input(input.id(), input.shards())),
+            List.of(rig.content("hot", input.shards(), 100, 60 * MB)),
+            false);
+    rig.call(new Call.Submit("hot", rig.state("hot").spec().id(), List.of(), grown, true));
+    rig.pass(500);
+
+    assertThat(rig.state("hot").waiting()).hasSize(1);
+    assertThat(rig.status("hot").placement()).hasSize(2).allMatch(copy -> copy.readable() > 0);
   }
 }

@@ -118,10 +118,11 @@ public final class Ledger {
    * How many bytes must be freed before a claim may load, or 0. A replacement leaves room for the
    * first claim ahead of it, so that small steps cannot starve a large one. It also leaves fresh
    * seals two steps, or half of a smaller room. Only one that needs most of the rest may take the
-   * seals' part too, once it is alone and little waits to be freed.
+   * seals' part too, once it is alone and little waits to be freed. Any other optional claim
+   * leaves them half a step.
    */
   long delay(Claim claim, long waitingSince) {
-    long leftToOthers = 0;
+    long leftToOthers = claim.kind() == Claim.Kind.OPTIONAL ? step() / 2 : 0;
     if (claim.queues()) {
       long turning = Math.max(0, capacity() - total.steady());
       long forSeals = Math.min(turning / 2, 2 * step());
@@ -133,7 +134,7 @@ public final class Ledger {
   }
 
   /** What could be loaded at this moment. */
-  long free() {
+  private long free() {
     return capacity() - total.held();
   }
 

@@ -78,7 +78,7 @@ public final class ReplicaAdmission {
       return false;
     }
     collection.wakeAtNextTick();
-    return collection.isDraft() || KeptShards.isDispensable(replica);
+    return collection.isDraft() || KeptShards.isDispensable(replica, List.of());
   }
 
   private boolean admit(

@@ -43,6 +43,14 @@ public final class Reservations {
   /** Its load stalled, so it gave its room back for a while. */
   private record Backoff(long until) implements Ticket {}
 
+  /**
+   * What a change asks of each node that it touches.
+   *
+   * @param inTheWay the copies for heat that it does not fit beside. They are evicted only once it
+   *     has its room, or each pass would admit and evict them again ({@code ReservationsTest}).
+   */
+  private record Ask(Map<ReplicaState, Claim> claims, List<ReplicaState> inTheWay) {}
+
   private final ReplicaSet collection;
   private final Ledgers ledgers;
   private final Footprint footprint;
@@ -80,7 +88,8 @@ public final class Reservations {
       if (mended == null && queued.intersects(shardsOf(change)) && queues(change)) {
         continue;
       }
-      Map<ReplicaState, Claim> claims = claimOrEvict(change);
+      Ask ask = ask(change);
+      Map<ReplicaState, Claim> claims = ask.claims();
       Ledger.Line line = mended == null ? lineOf(change, claims) : Ledger.Line.DELETES;
       if (line != Ledger.Line.DELETES) {
         claims.replaceAll((_, claim) -> claim.stoppingAt(line));
@@ -99,7 +108,7 @@ public final class Reservations {
       } else {
         // No version loads until all its lost indexes are replaced, so they cannot go a few at a
         // time. The node never loaded the lost one, so its room is really free.
-        grant(change, claims, mended);
+        grant(change, ask, mended);
       }
     }
     return unfit;
@@ -118,11 +127,11 @@ public final class Reservations {
       if (!collection.state().mayLoad(seal) || isResting(seal)) {
         return;
       }
-      Map<ReplicaState, Claim> claims = claimOrEvict(seal);
-      if (awaitRoom(seal, claims) > 0 || awaitsTurn(seal, claims)) {
+      Ask ask = ask(seal);
+      if (awaitRoom(seal, ask.claims()) > 0 || awaitsTurn(seal, ask.claims())) {
         return;
       }
-      grant(seal, claims, null);
+      grant(seal, ask, null);
     }
   }
 
@@ -166,15 +175,13 @@ public final class Reservations {
     return shards;
   }
 
-  /**
-   * What a change asks of each node that it touches. A copy for heat holds up no change: where one
-   * does not fit beside it, the copy is evicted.
-   */
-  private Map<ReplicaState, Claim> claimOrEvict(Waiting change) {
+  /** A copy for heat holds up no change. */
+  private Ask ask(Waiting change) {
     Claim.Kind kind = change instanceof Waiting.Seal ? Claim.Kind.KEPT : Claim.Kind.PASSING;
     boolean queues = queues(change);
     KeptShards kept = KeptShards.of(collection);
     var claims = new LinkedHashMap<ReplicaState, Claim>();
+    var inTheWay = new ArrayList<ReplicaState>();
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = replica.activeShards();
       List<StoredObject> objects = change.objectsFor(shards);
@@ -194,14 +201,13 @@ public final class Reservations {
         claims.put(replica, claim);
       } else if (fitsBesideOthers(replica, claim)) {
         claims.put(replica, claim.asOptional());
-      } else if (KeptShards.isDispensable(replica)) {
-        replica.setActive(List.of());
-        collection.wakeAtNextTick();
+      } else if (KeptShards.isDispensable(replica, inTheWay)) {
+        inTheWay.add(replica);
       } else {
         claims.put(replica, claim);
       }
     }
-    return claims;
+    return new Ask(claims, inTheWay);
   }
 
   private @Nullable StoredObject lostIndex(Waiting change, Set<StoredObject> lost) {
@@ -223,8 +229,8 @@ public final class Reservations {
    */
   private boolean fitsBesideOthers(ReplicaState extra, Claim claim) {
     Ledger ledger = ledgers.of(extra.node());
-    return ledger.lack(claim.asOptional()) == 0
-        && (claim.queues() || claim.load() + ledger.step() / 2 <= ledger.free());
+    Claim optional = claim.asOptional();
+    return ledger.lack(optional) == 0 && (claim.queues() || ledger.delay(optional, 0) == 0);
   }
 
   /** Waits on each node that lacks the room for good, and returns the most that one lacks. */
@@ -282,10 +288,13 @@ public final class Reservations {
     collection.wakeAtNextTick();
   }
 
-  private void grant(
-      Waiting change, Map<ReplicaState, Claim> claims, @Nullable StoredObject inRoomOf) {
+  private void grant(Waiting change, Ask ask, @Nullable StoredObject inRoomOf) {
+    for (ReplicaState extra : ask.inTheWay()) {
+      extra.setActive(List.of());
+      collection.wakeAtNextTick();
+    }
     tickets.put(change.number(), new Reserved(change, inRoomOf));
-    claims.forEach(
+    ask.claims().forEach(
         (replica, claim) -> {
           replica.held().stage(change, replica.activeShards());
           ledgers.of(replica.node()).add(replica, shareOf(claim, change));
@@ -327,17 +336,7 @@ public final class Reservations {
   @SuppressWarnings("ReferenceEquality") // A backlog merge puts another change under the number.
   public boolean isReserved(Waiting change) {
     return tickets.get(change.number()) instanceof Reserved reserved
-        && (reserved.change() == change || isMended(reserved.change(), change));
-  }
-
-  /**
-   * A seal keeps its room while its lost indexes are replaced. Each would otherwise start its whole
-   * load afresh ({@code ReservationsTest}).
-   */
-  private static boolean isMended(Waiting before, Waiting now) {
-    return !before.added().isEmpty()
-        && !now.added().isEmpty()
-        && before.added().getFirst().id() == now.added().getFirst().id();
+        && reserved.change() == change;
   }
 
   /** The lost index whose room a swap was given, if it was. */

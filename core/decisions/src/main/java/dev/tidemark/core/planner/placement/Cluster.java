@@ -108,7 +108,8 @@ final class Cluster {
     int largeEnough = 0;
     for (NodePlan node : nodes().stream().filter(this::takesCopies).toList()) {
       Briefing.NodeView view = node.view();
-      room += Math.max(0, view.line() - view.step() - view.kept() + node.total().leaving());
+      long needed = view.kept() - node.total().leaving() - node.surplus();
+      room += Math.max(0, view.line() - view.step() - needed);
       largeEnough += largestShard <= view.line() ? 1 : 0;
     }
     return largeEnough >= collection.copies()

@@ -56,9 +56,7 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     for (Copy copy : before.leaving()) {
       after = isReleased(runtime, copy) ? after.remove(copy) : after;
     }
-    var inSync = new HashSet<>(collection.inSync());
     List<Copy> routable = collection.routable();
-    ShardSet served = Copy.shardsOf(before.serving().stream().filter(inSync::contains).toList());
     // A slow follower of a busy collection is always a moment behind, old copy and new alike.
     Coverage ready = Coverage.of(before.serving().stream().filter(routable::contains).toList());
     Coverage awaited =
@@ -67,10 +65,10 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     for (Copy copy : before.moving()) {
       NodeState node = collection.of(copy).node();
       boolean useless = !routable.contains(copy) && (node.isLive() || isLost(node));
-      if (isReplaced(collection, copy, served, ready, useless ? new Coverage() : awaited)) {
+      if (isReplaced(collection, copy, ready, useless ? new Coverage() : awaited)) {
         after = after.leave(copy);
       } else if (ledgers.of(node).stuckMs() >= Allocator.STUCK_MS) {
-        after = cutDown(after, copy, inSync);
+        after = cutDown(after, copy, Set.copyOf(collection.inSync()));
       }
     }
     if (!after.equals(before)) {
@@ -124,12 +122,12 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
 
   /** Whether as many serving copies of its shards are ready as can be waited for. */
   private static boolean isReplaced(
-      ReplicaSet collection, Copy moving, ShardSet served, Coverage ready, Coverage awaited) {
+      ReplicaSet collection, Copy moving, Coverage ready, Coverage awaited) {
     ReplicaState replica = collection.of(moving);
     if (replica.node().isLive() && !replica.active().contains(moving)) {
       return true; // It has no room, and would only compete for some with the copies that stay.
     }
-    return served.containsAll(moving.shards())
+    return ready.atLeast(1).containsAll(moving.shards())
         && IntStream.rangeClosed(2, collection.state().spec().copies())
             .allMatch(
                 count ->

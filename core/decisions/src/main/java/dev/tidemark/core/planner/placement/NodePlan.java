@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.core.planner.state.NodeState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,6 +133,16 @@ final class NodePlan {
   /** How far it is past what is comfortable. It is negative if there is that much to spare. */
   long inHeadroom() {
     return planned() - view.comfortable();
+  }
+
+  /** The bytes of extra shards beside ones that were asked for, which are kept until dropped. */
+  long surplus() {
+    long bytes = 0;
+    for (CollectionPlan each : loads.keySet()) {
+      ShardSet asked = each.askedOn(this);
+      bytes += asked.isEmpty() ? 0 : each.saved(each.servedOn(this)) - each.saved(asked);
+    }
+    return bytes;
   }
 
   /** Whether it is loading as many new copies as it may. */

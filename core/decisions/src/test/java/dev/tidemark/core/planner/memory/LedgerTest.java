@@ -158,4 +158,11 @@ class LedgerTest {
     ledger.refused();
     assertThat(ledger.lack(split)).isZero();
   }
+
+  @Test
+  void anOptionalClaimLeavesSealsTheLastHalfStep() {
+    hold(800, 185, 100);
+    assertThat(ledger.delay(rows(Claim.Kind.KEPT, 10), 1)).isZero();
+    assertThat(ledger.delay(rows(Claim.Kind.KEPT, 10).asOptional(), 1)).isEqualTo(5);
+  }
 }
