@@ -312,7 +312,7 @@ class PlacementTest {
   void aMoveWhoseRoomHasGoneGoesBackAlthoughItsOldNodeIsTooFull() {
     rig.addNodes(2, 1_000 * MB);
     collection("shop", 100, 2, 400);
-    rig.restart("n1", 412 * MB);
+    rig.restart("n1", 420 * MB);
     rig.advisersStall = true;
     rig.addNodes(1, 1_000 * MB);
     rig.nodes.get("n3").loadsBefore = 0;

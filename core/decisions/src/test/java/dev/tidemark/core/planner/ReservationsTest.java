@@ -71,12 +71,14 @@ class ReservationsTest {
     rig.create("hot", 1, 1);
     IntStream.range(0, 15).forEach(_ -> rig.write("hot", 10 * MB));
     rig.create("other", 1, 1);
-    IntStream.range(0, 75).forEach(_ -> rig.write("other", 10 * MB));
+    IntStream.range(0, 70).forEach(_ -> rig.write("other", 10 * MB));
     rig.nodes.get("n1").heat = Map.of("hot", 3_000_000L);
     rig.report(rig.nodes.get("n1"));
     rig.addNodes(1, 200 * MB);
     rig.pass(1_000);
 
+    rig.nodes.get("n1").loadsBefore = rig.state("other").current().number() + 1;
+    rig.rewrite("other");
     Piece input = rig.state("hot").current().pieces().getFirst();
     var grown =
         new Change.Compact(
