@@ -83,7 +83,8 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     boolean routedTo =
         replica.held().slices().stream()
             .map(slice -> new Copy(copy.node(), slice.id().shards()))
-            // A route from before the shards changed names copies that the placement no longer has.
+            // A route from before the shards changed names copies that the placement no longer has
+            // (PublishedCopiesTest).
             .anyMatch(
                 held ->
                     held.equals(copy) || (!replica.isEntry() && !placement.all().contains(held)));

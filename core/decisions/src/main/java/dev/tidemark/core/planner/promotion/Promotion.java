@@ -130,11 +130,13 @@ public final class Promotion {
       return;
     }
     long now = collection.now();
+    // A publish finds its rows loaded only where its draft had room. Elsewhere they take long.
+    boolean switches = collection.state().opening() != null;
     for (ReplicaState replica : collection.replicas()) {
       var keepingUp = new ArrayList<Copy>(1);
       for (Copy copy : replica.active()) {
         // One that was evicted or placed since has all of next's load ahead (PromotionTest).
-        if (replica.hasFollowed(next.version()) && keepsUp(replica, copy)) {
+        if (!switches && replica.hasFollowed(next.version()) && keepsUp(replica, copy)) {
           keepingUp.add(copy);
         }
       }
