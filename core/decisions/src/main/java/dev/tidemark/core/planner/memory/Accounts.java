@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.memory;
 
+import java.util.Collection;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -15,7 +16,13 @@ import java.util.function.BiConsumer;
 public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
 
   public void book() {
+    book(collection.replicas());
+  }
+
+  /** Books only some replicas. The next pass does the rest. */
+  public void book(Collection<ReplicaState> replicas) {
     forEachShare(
+        replicas,
         (replica, share) ->
             ledgers
                 .of(replica.node())
@@ -43,12 +50,12 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
     ledgers.of(replica.node()).book(replica, Share.NONE, 0);
   }
 
-  private void forEachShare(BiConsumer<ReplicaState, Share> action) {
+  private void forEachShare(Collection<ReplicaState> replicas, BiConsumer<ReplicaState, Share> action) {
     Footprint footprint = reservations.footprint();
     List<Waiting> replacements = reservations.reservedReplacements();
     List<Waiting.Seal> ahead = reservations.reservedSeals();
     KeptShards keptShards = KeptShards.of(collection);
-    for (ReplicaState replica : collection.replicas()) {
+    for (ReplicaState replica : replicas) {
       ShardSet active = replica.activeShards();
       ShardSet kept = keptShards.on(replica);
       long patched = Footprint.patched(replica);
@@ -79,6 +86,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
   public void checkInvariants() {
     reservations.footprint().checkInvariants();
     forEachShare(
+        collection.replicas(),
         (replica, share) -> {
           replica.held().checkInvariants();
           Ledger ledger = ledgers.of(replica.node());

@@ -110,7 +110,7 @@ public final class ReplicaAdmission {
     replica.setActive(Stream.concat(replica.active().stream(), Stream.of(copy)).toList());
     replica.hold(copy);
     reservations.staged().forEach(change -> replica.held().stage(change, replica.activeShards()));
-    accounts.book();
+    accounts.book(List.of(replica));
     return true;
   }
 

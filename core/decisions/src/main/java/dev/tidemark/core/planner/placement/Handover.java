@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import java.util.Collection;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Coverage;
@@ -27,7 +28,8 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
    */
   void begin(CollectionRuntime runtime, List<Copy> assignments) {
     ReplicaSet collection = runtime.replicas();
-    assignments.forEach(copy -> collection.on(planner.node(copy.node())));
+    List<ReplicaState> changed =
+        assignments.stream().map(copy -> collection.on(planner.node(copy.node()))).toList();
     Placement after = collection.placement().assign(assignments);
     ShardSet stillServed =
         Copy.shardsOf(collection.routable().stream().filter(after.serving()::contains).toList());
@@ -38,7 +40,7 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
         after = after.leave(copy);
       }
     }
-    place(runtime, after);
+    place(runtime, after, changed);
   }
 
   /** Takes the collection's moves a step further. */
@@ -143,8 +145,13 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
   }
 
   private static void place(CollectionRuntime runtime, Placement placement) {
+    place(runtime, placement, runtime.replicas().replicas());
+  }
+
+  private static void place(
+      CollectionRuntime runtime, Placement placement, Collection<ReplicaState> changed) {
     runtime.replicas().record(new CatalogRecord.Placed(runtime.name(), placement));
-    runtime.accounts().book();
+    runtime.accounts().book(changed);
     runtime.replicas().wake();
   }
 }
