@@ -150,6 +150,4 @@ class HeatCopiesTest {
 
     assertThat(rig.state("shop").waiting()).isEmpty();
   }
-
-
 }

@@ -22,7 +22,10 @@ class PublishedCopiesTest {
   }
 
   private void guarded(Call<?> call) {
-    rig.offer(new Call.Guarded<>(call, "key" + ++calls, rig.log.token()), _ -> {}, why -> fail(why.getMessage()));
+    rig.offer(
+        new Call.Guarded<>(call, "key" + ++calls, rig.log.token()),
+        _ -> {},
+        why -> fail(why.getMessage()));
     rig.pass(Timing.TICK_MS);
   }
 

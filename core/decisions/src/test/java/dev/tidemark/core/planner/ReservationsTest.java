@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.stream.IntStream;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidemark.core.protocol.*;
 import dev.tidemark.model.*;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What becomes of a change or a copy that has its room, or waits for it. */

@@ -1,12 +1,12 @@
 package dev.tidemark.core.planner.memory;
 
-import java.util.Collection;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.ShardSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -50,7 +50,8 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
     ledgers.of(replica.node()).book(replica, Share.NONE, 0);
   }
 
-  private void forEachShare(Collection<ReplicaState> replicas, BiConsumer<ReplicaState, Share> action) {
+  private void forEachShare(
+      Collection<ReplicaState> replicas, BiConsumer<ReplicaState, Share> action) {
     Footprint footprint = reservations.footprint();
     List<Waiting> replacements = reservations.reservedReplacements();
     List<Waiting.Seal> ahead = reservations.reservedSeals();

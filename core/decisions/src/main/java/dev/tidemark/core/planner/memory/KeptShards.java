@@ -29,7 +29,9 @@ record KeptShards(ReplicaSet collection, ShardSet covered) {
   /** Whether searches can do without a replica and {@code also}, as others are in sync. */
   static boolean isDispensable(ReplicaState replica, List<ReplicaState> also) {
     List<Copy> others =
-        replica.collection().routable().stream().filter(copy -> !replica.owns(copy) && also.stream().noneMatch(it -> it.owns(copy))).toList();
+        replica.collection().routable().stream()
+            .filter(copy -> !replica.owns(copy) && also.stream().noneMatch(it -> it.owns(copy)))
+            .toList();
     return Copy.shardsOf(others).containsAll(replica.activeShards());
   }
 

@@ -118,8 +118,8 @@ public final class Ledger {
    * How many bytes must be freed before a claim may load, or 0. A replacement leaves room for the
    * first claim ahead of it, so that small steps cannot starve a large one. It also leaves fresh
    * seals two steps, or half of a smaller room. Only one that needs most of the rest may take the
-   * seals' part too, once it is alone and little waits to be freed. Any other optional claim
-   * leaves them half a step.
+   * seals' part too, once it is alone and little waits to be freed. Any other optional claim leaves
+   * them half a step.
    */
   long delay(Claim claim, long waitingSince) {
     long leftToOthers = claim.kind() == Claim.Kind.OPTIONAL ? step() / 2 : 0;

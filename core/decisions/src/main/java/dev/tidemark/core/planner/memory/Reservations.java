@@ -294,11 +294,12 @@ public final class Reservations {
       collection.wakeAtNextTick();
     }
     tickets.put(change.number(), new Reserved(change, inRoomOf));
-    ask.claims().forEach(
-        (replica, claim) -> {
-          replica.held().stage(change, replica.activeShards());
-          ledgers.of(replica.node()).add(replica, shareOf(claim, change));
-        });
+    ask.claims()
+        .forEach(
+            (replica, claim) -> {
+              replica.held().stage(change, replica.activeShards());
+              ledgers.of(replica.node()).add(replica, shareOf(claim, change));
+            });
   }
 
   private static Share shareOf(Claim claim, Waiting change) {
@@ -336,7 +337,17 @@ public final class Reservations {
   @SuppressWarnings("ReferenceEquality") // A backlog merge puts another change under the number.
   public boolean isReserved(Waiting change) {
     return tickets.get(change.number()) instanceof Reserved reserved
-        && reserved.change() == change;
+        && (reserved.change() == change || isMended(reserved.change(), change));
+  }
+
+  /**
+   * A seal keeps its room while its lost indexes are replaced. Each would otherwise start its whole
+   * load afresh ({@code ReservationsTest}).
+   */
+  private static boolean isMended(Waiting before, Waiting now) {
+    return !before.added().isEmpty()
+        && !now.added().isEmpty()
+        && before.added().getFirst().id() == now.added().getFirst().id();
   }
 
   /** The lost index whose room a swap was given, if it was. */

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.placement;
 
-import java.util.Collection;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Coverage;
@@ -15,7 +14,7 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ShardSet;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.model.ShardSet;
 import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.model.ShardSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
