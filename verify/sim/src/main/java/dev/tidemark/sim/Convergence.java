@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -56,10 +57,14 @@ final class Convergence {
             searches.stream()
                 .filter(search -> search.answer == null)
                 // A draft that a late call made is discarded, even while these searches run.
-                .filter(search -> sim.log.catalog.collection(search.collection).isPresent())
+                .filter(search -> !isDiscardedDraft(search.collection))
                 .map(s -> s.entry + " to answer for " + s.collection + ": " + s.refusal)
                 .findFirst()
                 .orElse(null));
+  }
+
+  private boolean isDiscardedDraft(String name) {
+    return DraftName.isDraft(name) && sim.log.catalog.collection(name).isEmpty();
   }
 
   /** Promise 5 assumes enough capacity, and a late call can start a drain after the healing. */
