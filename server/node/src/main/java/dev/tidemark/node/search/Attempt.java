@@ -15,6 +15,9 @@ import java.lang.management.ThreadMXBean;
 final class Attempt implements Deadline {
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
+  /** A search that waits for a disk uses no CPU time, and must not keep a loop for that long. */
+  static final int CLOCK_OVER_CPU = 10;
+
   final HeapAllowance heap;
   private final long deadlineNanos;
   private final long turnNanos;
@@ -30,7 +33,14 @@ final class Attempt implements Deadline {
     this(deadlineNanos, Long.MAX_VALUE, heap);
   }
 
-  Attempt(long deadlineNanos, long turnNanos, HeapAllowance heap) {
+  /** One turn on an event loop. */
+  static Attempt ofTurn(long deadlineNanos, long turnNanos, HeapAllowance heap) {
+    long nowNanos = System.nanoTime();
+    long longest = Math.min(CLOCK_OVER_CPU * turnNanos, deadlineNanos - nowNanos);
+    return new Attempt(nowNanos + longest, turnNanos, heap);
+  }
+
+  private Attempt(long deadlineNanos, long turnNanos, HeapAllowance heap) {
     this.deadlineNanos = deadlineNanos;
     this.turnNanos = turnNanos;
     this.heap = heap;

@@ -58,7 +58,8 @@ public final class SearchThreads implements AutoCloseable {
     LoopTime loop = light ? LoopTime.available(startNanos) : null;
     if (loop != null) {
       try {
-        var turn = new Attempt(deadlineNanos, LoopTime.TURN_NANOS, new HeapAllowance(allowedBytes));
+        var turn =
+            Attempt.ofTurn(deadlineNanos, LoopTime.TURN_NANOS, new HeapAllowance(allowedBytes));
         return CompletableFuture.completedFuture(search.apply(turn));
       } catch (HeapAllowance.Exceeded _) {
         return runLarge(collection, usualMicros, deadlineNanos, search);

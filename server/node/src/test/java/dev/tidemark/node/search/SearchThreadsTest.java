@@ -16,9 +16,9 @@ class SearchThreadsTest {
 
   @Test
   void aTurnEndsWithItsCpuTimeAndNotWhileItsThreadWaits() throws InterruptedException {
-    long turnNanos = TimeUnit.MILLISECONDS.toNanos(200);
+    long turnNanos = TimeUnit.MILLISECONDS.toNanos(500);
     long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
-    var attempt = new Attempt(deadlineNanos, turnNanos, HeapAllowance.unlimited());
+    var attempt = Attempt.ofTurn(deadlineNanos, turnNanos, HeapAllowance.unlimited());
 
     TimeUnit.NANOSECONDS.sleep(2 * turnNanos);
     assertThat(attempt.hasPassed()).isFalse();
@@ -30,9 +30,19 @@ class SearchThreadsTest {
   }
 
   @Test
+  void aTurnThatOnlyWaitsEndsToo() throws InterruptedException {
+    long turnNanos = TimeUnit.MILLISECONDS.toNanos(20);
+    long deadlineNanos = System.nanoTime() + TimeUnit.HOURS.toNanos(1);
+    var attempt = Attempt.ofTurn(deadlineNanos, turnNanos, HeapAllowance.unlimited());
+
+    TimeUnit.NANOSECONDS.sleep((Attempt.CLOCK_OVER_CPU + 1) * turnNanos);
+    assertThat(attempt.hasPassed()).isTrue();
+  }
+
+  @Test
   void aTurnEndsWithItsSearchsDeadline() {
     long turnNanos = TimeUnit.HOURS.toNanos(1);
-    var attempt = new Attempt(System.nanoTime() - 1, turnNanos, HeapAllowance.unlimited());
+    var attempt = Attempt.ofTurn(System.nanoTime() - 1, turnNanos, HeapAllowance.unlimited());
     assertThat(attempt.hasPassed()).isTrue();
   }
 
