@@ -40,3 +40,32 @@ We traced the longest turns by sampling the thread's stack once a turn had run f
 The aim was 100 µs, and we expected the square to be most of the gap. It was about a third. Counted afterwards, a seal brings 3.8 passes over 25 replicas in all, and 21 commands, heartbeats and compactions included. No method has a tenth of the time. The profile is that of first touches of cold objects: a map lookup for a ledger costs more than the sums in it. With 4,000 seals a second, which saturates the thread, a seal costs 262 µs.
 
 Getting much lower needs fewer objects for each replica, or fewer messages: a replica is told three times for each seal, to hold, to admit and to let go. Each offer also repeats the whole list of copies.
+
+## A second round: throughput, and a freeze
+
+At full size the thread was the bottleneck: 3,200 writes a second had a p99 of 313 ms. We profiled it with async-profiler, in `bench planner` and in a real coordinator, on virtual machines of 8 AMD EPYC cores. Each figure below is one short run, with two to four side by side, and like runs differed by up to 12%.
+
+**The benchmark had left out over a quarter.** In a real coordinator 21% of the thread encoded batches and entered Ratis, and 6% woke event loops, with only 12 nodes. It also ran under G1, and a coordinator under ZGC, which cost it 8% more, or 19% with the coordinator's limit on inlining. It now runs with a coordinator's flags, so its figures are higher than those above.
+
+**The floor.** Counted at 400 seals a second, a seal makes one version of 8 replicas on average, with 20 assignments and 21 reports. The thread sleeps and wakes about eight times for it, and the kernel's part of that was 15 to 18% of 590 µs. That alone is the aim of 100 µs. The rest is cache misses: a thread that has slept finds nothing of a collection in its cache.
+
+| change | gain alone | kept |
+| --- | --- | --- |
+| A `Courier` thread encodes and sends | It takes that 27% off the thread. `bench planner` does not see it. On one crowded machine, freshness was no different within the noise: 16 and 31 ms at p50, against 20 and 29. | yes |
+| A replica has its routes and messages as fields, where five hash maps had them | Sending went from 11% of the thread to 4% at 1,000 nodes. But the whole was 477 µs a seal against 484, which is nothing. | yes, as it is no more code |
+| The same for its share of the ledger | The ledger's look-ups, 6% at 1,000 nodes, left the profile. Not timed alone. | yes |
+| A logged seal behind a next gets no pass of its own | Not timed alone | yes |
+| **While the thread is behind, a collection has a pass at most once for every four replicas' millisecond** | At 3,200 a second, p99 until current went from 354 ms to 141. | yes |
+| Huge pages, under G1 | 608 µs to 592 | no |
+| A young collection every 30 s, not 3 | 477 µs to 436 | no: every coordinator would keep ten times the garbage |
+| The JVM's usual inlining | 421 µs to 419 at 1,600 a second | no |
+
+With all but the courier, at 2,400 a second and 80% fill, a seal was current after 5.3 ms at p50 and 45 at p99. Before, it was 45 and 761.
+
+**Wrong guess: that CPU for each seal would fall with each saving.** It hardly moved. A hot collection makes a version for every seal as long as the thread has time, so a quicker thread makes more versions, and a slower one lets seals share them. It is a poor measure past a few hundred seals a second, and the benchmark now also times each seal until it is current.
+
+That elasticity is also why a share helps. Without one, seals share versions only once turns have grown long, and then every seal of every collection waits for about four long turns. With one, turns stay short and only the dear collections wait, once. It applies only while other events wait, so it needs no timer and costs an idle cell nothing.
+
+**A freeze that nothing else had found.** At 3,200 a second, three of four runs never ended, the one of the earlier code among them. The thread stayed in one turn for minutes, with half a million events behind it. In each pass `ReplicaAdmission` made a copy for heat active, `Reservations` evicted it again for a queued compaction, and the ledger saw room come free and woke the same collection. The clock stands still within a turn, so no timer could end it. Now no collection has more than eight passes in a turn, whatever wakes it (`AgendaTest`).
+
+**What we did not build.** A pass still visits every replica, although a small seal changes about half. Counting each replica's objects in a map of its own is 18% of the thread. Mending both might gain a third, and leave it three times over the aim. Reaching it needs fewer messages for each version, or a thread that never sleeps.
