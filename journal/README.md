@@ -19,7 +19,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A higher claim takes room anywhere in the cluster](room-anywhere.md) †: why full clusters stalled with memory to spare, and when pins end. See [One memory rule](one-memory-rule.md).
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
 - [Advisers: choices leave the promoting thread](advisers.md): placement and compaction are chosen on other threads.
-- [Making a step cost what it changes](what-a-step-costs.md): shared pieces, views for status, and a target that was missed.
+- [Making a step cost what it changes](what-a-step-costs.md): shared pieces, a share of the thread for each collection, a freeze, and a target that was missed.
 - [The planner runs ahead of the log](speculative-planner.md) †: decide at once, and hold the outputs until the commit.
 - [A reserve in two halves](reserve.md) †: room that lets a full node compact and delete. See [One memory rule](one-memory-rule.md).
 - [Pinned cursors yield to changes that wait for room](cursors-and-room.md) †: when a pin ends early. See [Pinned versions go to the disk](pins-on-disk.md).

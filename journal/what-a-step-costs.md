@@ -47,15 +47,15 @@ At full size the thread was the bottleneck: 3,200 writes a second had a p99 of 3
 
 **The benchmark had left out over a quarter.** In a real coordinator 21% of the thread encoded batches and entered Ratis, and 6% woke event loops, with only 12 nodes. It also ran under G1, and a coordinator under ZGC, which cost it 8% more, or 19% with the coordinator's limit on inlining. It now runs with a coordinator's flags, so its figures are higher than those above.
 
-**The floor.** Counted at 400 seals a second, a seal makes one version of 8 replicas on average, with 20 assignments and 21 reports. The thread sleeps and wakes about eight times for it, and the kernel's part of that was 15 to 18% of 590 µs. That alone is the aim of 100 µs. The rest is cache misses: a thread that has slept finds nothing of a collection in its cache.
+**The floor.** Counted at 400 seals a second, a seal makes one version of 8 replicas on average, with 20 assignments and 21 reports. Between those the thread sleeps, and the kernel's part in sleeping, waking and waking others was 14 to 18% of its 590 µs or more. That alone is the aim of 100 µs. We take most of the rest for cache misses, since first touches lead the profile, but these machines cannot count them.
 
 | change | gain alone | kept |
 | --- | --- | --- |
 | A `Courier` thread encodes and sends | It takes that 27% off the thread. `bench planner` does not see it. On one crowded machine, freshness was no different within the noise: 16 and 31 ms at p50, against 20 and 29. | yes |
-| A replica has its routes and messages as fields, where five hash maps had them | Sending went from 11% of the thread to 4% at 1,000 nodes. But the whole was 477 µs a seal against 484, which is nothing. | yes, as it is no more code |
+| A replica has its routes and messages as fields, where four hash maps had them | Sending went from 11% of the thread to 4% at 1,000 nodes. But the whole was 477 µs a seal against 484, which is nothing. | yes, as it is no more code |
 | The same for its share of the ledger | The ledger's look-ups, 6% at 1,000 nodes, left the profile. Not timed alone. | yes |
 | A logged seal behind a next gets no pass of its own | Not timed alone | yes |
-| **While the thread is behind, a collection has a pass at most once for every four replicas' millisecond** | At 3,200 a second, p99 until current went from 354 ms to 141. | yes |
+| **While the thread is behind, a collection's passes are a quarter of a millisecond apart for each of its replicas** | At 3,200 a second, p99 until current went from 354 ms to 141. | yes |
 | Huge pages, under G1 | 608 µs to 592 | no |
 | A young collection every 30 s, not 3 | 477 µs to 436 | no: every coordinator would keep ten times the garbage |
 | The JVM's usual inlining | 421 µs to 419 at 1,600 a second | no |
@@ -68,4 +68,4 @@ That elasticity is also why a share helps. Without one, seals share versions onl
 
 **A freeze that nothing else had found.** At 3,200 a second, three of four runs never ended, the one of the earlier code among them. The thread stayed in one turn for minutes, with half a million events behind it. In each pass `ReplicaAdmission` made a copy for heat active, `Reservations` evicted it again for a queued compaction, and the ledger saw room come free and woke the same collection. The clock stands still within a turn, so no timer could end it. Now no collection has more than eight passes in a turn, whatever wakes it (`AgendaTest`).
 
-**What we did not build.** A pass still visits every replica, although a small seal changes about half. Counting each replica's objects in a map of its own is 18% of the thread. Mending both might gain a third, and leave it three times over the aim. Reaching it needs fewer messages for each version, or a thread that never sleeps.
+**What we did not build.** A pass still visits every replica, although a small seal often changes only some. Counting each replica's objects in a map of its own is 18% of the thread. Mending both might gain a third, and leave it three times over the aim. Reaching it needs fewer messages for each version, or a thread that never sleeps.
