@@ -1,3 +1,4 @@
+> Partly overtaken by [Searching twice](searching-twice.md): why searches go unanswered.
 > Partly overtaken by [A search waits for memory](waiting-for-memory.md): what the flags cost a warm node.
 
 # Eight times box load: where the cores go

@@ -1,3 +1,4 @@
+> Partly overtaken by [Searching twice](searching-twice.md): a search's turn is 5 ms of CPU time.
 > Partly overtaken by [Eight times box load](eight-times-box-load.md): nodes now inline less.
 > Partly overtaken by [Where a flood waits](overload.md) and [Shared limits, slow nodes and large pages](shares-and-slow-nodes.md): where searches wait, and when they are hedged.
 

@@ -1,3 +1,4 @@
+> Partly overtaken by [Searching twice](searching-twice.md): the limit is now 128 KB.
 > Partly overtaken by [Emptying the log of 12,000 collections](emptying-the-log.md) and [The path of a small seal](the-path-of-a-small-seal.md): the bound, the store writes and the figures.
 
 # Small seals in the log
