@@ -190,15 +190,17 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
             : List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin)));
   }
 
-  /** A row that the collection has deleted since may bring along the revision that it had then. */
+  /** A row that was deleted in the collection, and that it has written since, may keep the revision that it had then. */
   private List<Table> withRevisionsOfDeletes(List<Table> without) {
     var tables = new LinkedHashSet<>(without);
     Table collection = origin;
     for (Entry entry : log) {
       for (Line line : entry.own ? List.<Line>of() : entry.lines) {
+        Table before = collection;
         collection = collection.after(List.of(line));
-        for (Map.Entry<String, Long> last : collection.revisions().entrySet()) {
-          if (!collection.rows().containsKey(last.getKey())
+        Table deleted = line.kind() == Line.Kind.DELETE ? collection : before;
+        for (Map.Entry<String, Long> last : deleted.revisions().entrySet()) {
+          if (!deleted.rows().containsKey(last.getKey())
               && (line.id().equals(last.getKey()) || entry.action instanceof Action.DeleteWhere)) {
             List.copyOf(tables)
                 .forEach(it -> tables.add(it.withRevision(last.getKey(), last.getValue())));

@@ -93,7 +93,8 @@ final class Reference {
     boolean anotherDraft = saved.drafts().containsKey(request.draft());
     for (Event first : anotherDraft ? List.<Event>of() : earlier.reversed()) {
       if (first.action().equals(request.action())) {
-        return first.change() == event.change() ? only(DONE) : List.of();
+        // A call that its caller gave up may have taken effect, as a change that nobody was told.
+        return first.change() == event.change() || first.reply().code() != DONE ? only(DONE) : List.of();
       }
     }
     var outcomes = new ArrayList<Outcome>();
