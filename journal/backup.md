@@ -14,7 +14,9 @@ Compaction deletes a segment soon after its successor is current, and a backup m
 
 No change spans two collections, so the last loses nothing that Tidemark promises. Each pass copies only what was written during the one before, so it converges if copying is faster than rewriting, and it gives up after 100 passes. An object that is gone while a later image still uses it was lost, not deleted, and fails the backup at once.
 
-Receipts come from the first image. One from a later image could name a seal that its collection's copy lacks, and a writer's retry would then be acknowledged and dropped.
+Receipts come from the oldest image that is used. One from a later image could name a seal that its collection's copy lacks, and a writer's retry would then be acknowledged and dropped.
+
+[The model](a-model-of-every-call.md) found the other side of that, on real processes. A collection that was taken again had a write without its receipt, and after the restore its repeat was saved a second time. A receipt is a hash, and does not say whose it is. So a backup now starts again from a whole image, for up to ten passes and as many bytes again as the first had, and only then takes collections alone. Past that, a key that was used while the backup ran may still be forgotten. Those from before it never are.
 
 ## Numbers must still only rise
 

@@ -48,3 +48,5 @@ In 23,000 seeds of the model and 12,000 of `simulate`, nine failed.
 | 4 | An opaque draft's version may end at any of the seals that one carry gives it. The history knew only the last. | the checker |
 | 3 | The last searches waited for a draft that the run itself had just discarded. | the checker |
 | 1 | A node counted as heard while only a deposed planner heard it. | the checker |
+
+With those mended, 5 of 51,500 further seeds failed, all by the model's fault: it knew no change for a call that its caller had given up, allowed no partly filled copy, and lacked two rare outcomes. Real processes found one more such outcome, and [a key that a backup forgot](backup.md).

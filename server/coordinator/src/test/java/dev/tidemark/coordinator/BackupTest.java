@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.core.catalog.Catalog;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,7 +32,15 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupTest {
   private static final long NOON = 1_800_000_000_000L;
 
+  private record Sealed(String collection, long key, long change) {
+    boolean isIn(Catalog catalog) {
+      return catalog.collection(collection).orElseThrow().counters().seal() >= change;
+    }
+  }
+
   @TempDir Path dir;
+  private final List<Sealed> seals = new ArrayList<>();
+  private final AtomicInteger images = new AtomicInteger();
   private final AtomicInteger copied = new AtomicInteger();
   private Shop shop;
   private Path backup;
@@ -79,41 +89,62 @@ class BackupTest {
     assertThat(restored.waiting()).extracting(Waiting::number).containsExactly(3L, 5L);
   }
 
+  /** After each of its first images, both collections get a seal, and one is compacted. */
+  private LiveCatalog busyFor(int rounds) {
+    return new LiveCatalog() {
+      @Override
+      public CatalogImage image() {
+        CatalogImage image = shop.image();
+        try {
+          if (images.incrementAndGet() <= rounds) {
+            for (String name : List.of("busy", "quiet")) {
+              shop.seal(name);
+              long key = -1L - seals.size();
+              seals.add(new Sealed(name, key, shop.state(name).counters().seal()));
+              shop.apply(new CatalogRecord.Called(key, List.of(), 0));
+            }
+            shop.compact("busy");
+          }
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+        return image;
+      }
+
+      @Override
+      public long group() {
+        return shop.group();
+      }
+
+      @Override
+      public void restore(CatalogImage image, long base) {
+        throw new AssertionError();
+      }
+    };
+  }
+
   @Test
-  void aCollectionThatIsCompactedUnderItIsTakenAgainAlone() throws IOException {
-    var images = new AtomicInteger();
-    Manifest manifest =
-        take(
-            new LiveCatalog() {
-              @Override
-              public CatalogImage image() {
-                CatalogImage image = shop.image();
-                try {
-                  if (images.incrementAndGet() <= 3) {
-                    shop.seal("busy");
-                    shop.compact("busy");
-                  }
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-                return image;
-              }
+  void aWriteThatCameWhileItWasTakenKeepsItsKey() throws IOException {
+    var kept = new Catalog(take(busyFor(1)).catalog());
 
-              @Override
-              public long group() {
-                return shop.group();
-              }
+    assertThat(seals)
+        .hasSize(2)
+        .allMatch(seal -> seal.isIn(kept) && kept.receipts().find(seal.key).isPresent());
+  }
 
-              @Override
-              public void restore(CatalogImage image, long base) {
-                throw new AssertionError();
-              }
-            });
+  @Test
+  void aCollectionThatIsCompactedUnderItAgainAndAgainIsTakenAlone() throws IOException {
+    Manifest manifest = take(busyFor(20));
 
-    assertThat(images).hasValue(4);
+    assertThat(images).hasValue(21);
     assertThat(copied).hasValue(manifest.objects().size());
     assertThat(restore(cluster("new"), NOON).state("busy").current().pieces())
         .isEqualTo(shop.state("busy").current().pieces());
+    var kept = new Catalog(manifest.catalog());
+    assertThat(seals)
+        .filteredOn(seal -> !seal.isIn(kept))
+        .isNotEmpty()
+        .allMatch(seal -> kept.receipts().find(seal.key).isEmpty());
   }
 
   @Test

@@ -26,12 +26,14 @@ import java.util.stream.Collectors;
 /**
  * Copies a running cluster's catalog and objects to a directory, holding nothing up.
  *
- * <p>Compaction may delete an object before its turn comes. Its collection is then taken from a
- * newer image of the catalog, and only what is new is copied. No change spans two collections, so
- * each may come from another image, and a busy one does not send the others round again.
+ * <p>Compaction may delete an object before its turn comes. A newer image of the catalog is then
+ * taken, and only what is new is copied. It is taken whole while that is cheap, since its receipts do
+ * not say whose they are: without them, a write that the backup has would be saved again by its repeat.
+ * After that, a busy collection is taken again alone, so that it does not send the others round for ever.
  */
 public final class Backup {
   private static final int MAX_PASSES = 100;
+  private static final int MAX_WHOLE_PASSES = 10;
 
   private final ObjectStore store;
   private final BackupDirectory directory;
@@ -62,33 +64,18 @@ public final class Backup {
             to
                 + " holds the backup of another cluster, which this would erase. Restore it first, or back up to another directory");
       }
-      List<CollectionState> copied = new Backup(store, directory, progress).copy(catalog, first);
-      // The first image's receipts name only changes that every later image has too.
-      var manifest =
-          new Manifest(
-              new CatalogImage(
-                  first.position(),
-                  first.term(),
-                  first.uploadEpoch(),
-                  first.floor(),
-                  first.lastCollectionId(),
-                  first.revision(),
-                  List.of(),
-                  copied,
-                  first.receipts(),
-                  first.directory(),
-                  null,
-                  first.skippedEpochs()),
-              unixTimeMs,
-              cluster);
+      CatalogImage copied = new Backup(store, directory, progress).copy(catalog, first);
+      var manifest = new Manifest(copied, unixTimeMs, cluster);
       directory.commit(manifest);
       return manifest;
     }
   }
 
-  private List<CollectionState> copy(LiveCatalog catalog, CatalogImage first) throws IOException {
+  private CatalogImage copy(LiveCatalog catalog, CatalogImage first) throws IOException {
+    CatalogImage oldest = first;
     var copied = new ArrayList<CollectionState>();
-    List<CollectionState> left = first.collections().stream().map(Restore::essence).toList();
+    List<CollectionState> left = essences(first);
+    long spareBytes = missingBytes(left);
     for (int pass = 0; pass < MAX_PASSES; pass++) {
       Set<StoredObject> gone = Set.copyOf(Transfers.run(missing(left), this::fetch));
       var again = new HashSet<Long>();
@@ -100,18 +87,50 @@ public final class Backup {
         }
       }
       if (again.isEmpty()) {
-        return copied;
+        return imageOf(copied, oldest);
       }
-      left =
-          families(catalog.image().collections()).stream()
-              .filter(family -> again.contains(family.getFirst().spec().id()))
-              .flatMap(List::stream)
-              .map(Restore::essence)
-              .toList();
+      CatalogImage newer = catalog.image();
+      left = essences(newer);
+      spareBytes -= missingBytes(left);
+      if (spareBytes >= 0 && pass < MAX_WHOLE_PASSES) {
+        oldest = newer;
+        copied.clear();
+      } else {
+        left =
+            families(left).stream()
+                .filter(family -> again.contains(family.getFirst().spec().id()))
+                .flatMap(List::stream)
+                .toList();
+      }
       checkNoneIsLost(left, gone);
     }
     throw new IOException(
         "objects are replaced faster than they can be copied; use a faster disk or link");
+  }
+
+  /** The oldest image's receipts name only changes that every later image has too. */
+  private static CatalogImage imageOf(List<CollectionState> copied, CatalogImage oldest) {
+    return new CatalogImage(
+        oldest.position(),
+        oldest.term(),
+        oldest.uploadEpoch(),
+        oldest.floor(),
+        oldest.lastCollectionId(),
+        oldest.revision(),
+        List.of(),
+        copied,
+        oldest.receipts(),
+        oldest.directory(),
+        null,
+        oldest.skippedEpochs());
+  }
+
+  private static List<CollectionState> essences(CatalogImage image) {
+    return image.collections().stream().map(Restore::essence).toList();
+  }
+
+  private long missingBytes(List<CollectionState> collections) {
+    return missing(collections).stream().mapToLong(StoredObject::length).sum();
   }
 
   /** Each collection, and then its drafts. One from an older image would lack followed writes. */
