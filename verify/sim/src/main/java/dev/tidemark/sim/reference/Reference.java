@@ -198,7 +198,8 @@ final class Reference {
     }
     Draft draft = saved.drafts().get(request.draft());
     if (draft == null) {
-      return List.of(done(saved.changed(next, new Entry(false, edit, view.outcomeOf(lines), 0))));
+      var entry = new Entry(false, edit, view.outcomeOf(lines), 0);
+      return saved.changedEitherWay(next, entry).stream().map(Reference::done).toList();
     }
     var entry = new Entry(true, edit, lines, event.change());
     return (entry.isWrite() ? List.of(draft) : draft.adopting())

@@ -1,5 +1,6 @@
 package dev.tidemark.sim.reference;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +28,26 @@ record Saved(
   /** After a change to the collection itself, which every draft must then account for. */
   Saved changed(Table changed, Draft.Entry entry) {
     return telling(changed, draft -> draft.with(entry));
+  }
+
+  /**
+   * The same. A copy with no writes of its own may also take a delete by filter as the lines that it
+   * came to, and so spare a row that was written while its matches were sought.
+   */
+  List<Saved> changedEitherWay(Table changed, Draft.Entry entry) {
+    var ways = new ArrayList<>(List.of(changed(changed, entry)));
+    if (entry.action() instanceof Action.DeleteWhere(Line.Condition filter, Action.Position at)
+        && table.deletesOf(filter).size() != entry.lines().size()) {
+      var write = new Action.Write(table.deletesOf(filter), Action.Path.LOG, at);
+      var asLines = new Draft.Entry(false, write, entry.lines(), 0);
+      drafts.forEach(
+          (name, draft) -> {
+            if (draft.made().copy() && draft.log().stream().noneMatch(Draft.Entry::own)) {
+              List.copyOf(ways).forEach(way -> ways.add(way.withDraft(name, draft.with(asLines))));
+            }
+          });
+    }
+    return ways;
   }
 
   /** After a call that was acknowledged, and left the table as it was. */
