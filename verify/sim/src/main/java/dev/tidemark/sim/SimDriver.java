@@ -282,8 +282,7 @@ final class SimDriver {
 
     /** While reads are damaged, a checkpoint may seem lost. It is not, so that must not last. */
     private boolean blamesDamagedReads(TidemarkException why) {
-      return request.action() instanceof Action.Rollback
-          && why.code() == ErrorCode.CONFLICT;
+      return request.action() instanceof Action.Rollback && why.code() == ErrorCode.CONFLICT;
     }
 
     private void done(Object value) {

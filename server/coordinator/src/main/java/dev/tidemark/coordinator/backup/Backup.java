@@ -27,9 +27,10 @@ import java.util.stream.Collectors;
  * Copies a running cluster's catalog and objects to a directory, holding nothing up.
  *
  * <p>Compaction may delete an object before its turn comes. A newer image of the catalog is then
- * taken, and only what is new is copied. It is taken whole while that is cheap, since its receipts do
- * not say whose they are: without them, a write that the backup has would be saved again by its repeat.
- * After that, a busy collection is taken again alone, so that it does not send the others round for ever.
+ * taken, and only what is new is copied. It is taken whole while that is cheap, since its receipts
+ * do not say whose they are: without them, a write that the backup has would be saved again by its
+ * repeat. After that, a busy collection is taken again alone, so that it does not send the others
+ * round for ever.
  */
 public final class Backup {
   private static final int MAX_PASSES = 100;

@@ -190,7 +190,10 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
             : List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin)));
   }
 
-  /** A row that was deleted in the collection, and that it has written since, may keep the revision that it had then. */
+  /**
+   * A row that was deleted in the collection, and that it has written since, may keep the revision
+   * that it had then.
+   */
   private List<Table> withRevisionsOfDeletes(List<Table> without) {
     var tables = new LinkedHashSet<>(without);
     Table collection = origin;

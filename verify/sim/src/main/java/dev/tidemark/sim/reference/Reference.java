@@ -94,7 +94,9 @@ final class Reference {
     for (Event first : anotherDraft ? List.<Event>of() : earlier.reversed()) {
       if (first.action().equals(request.action())) {
         // A call that its caller gave up may have taken effect, as a change that nobody was told.
-        return first.change() == event.change() || first.reply().code() != DONE ? only(DONE) : List.of();
+        return first.change() == event.change() || first.reply().code() != DONE
+            ? only(DONE)
+            : List.of();
       }
     }
     var outcomes = new ArrayList<Outcome>();

@@ -31,8 +31,8 @@ record Saved(
   }
 
   /**
-   * The same. A copy with no writes of its own may also take a delete by filter as the lines that it
-   * came to, and so spare a row that was written while its matches were sought.
+   * The same. A copy with no writes of its own may also take a delete by filter as the lines that
+   * it came to, and so spare a row that was written while its matches were sought.
    */
   List<Saved> changedEitherWay(Table changed, Draft.Entry entry) {
     var ways = new ArrayList<>(List.of(changed(changed, entry)));
