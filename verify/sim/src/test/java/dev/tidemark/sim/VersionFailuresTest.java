@@ -383,4 +383,18 @@ class VersionFailuresTest extends Script {
     assertThat(sim.barrier.holding(entry.name, SHOP).admitting().version()).isEqualTo(first);
     settle();
   }
+
+  @Test
+  void aSealThatFillsMostOfANodeGoesOnLoadingWhileItsLostIndexesAreBuiltAgain() {
+    cluster(4, 8 * GB);
+    collection(SHOP, 16, 1, 0);
+    saved(write(SHOP, IntStream.range(0, 16), MB));
+    new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 96), 170 * MB);
+    long change = sim.state(SHOP).counters().seal();
+    sim.state(SHOP).waiting().stream()
+        .flatMap(waiting -> waiting.added().stream())
+        .forEach(segment -> sim.store.lose(segment.content().indexes().getFirst().object()));
+    served(SHOP, change, 40 * SECOND);
+    settle();
+  }
 }

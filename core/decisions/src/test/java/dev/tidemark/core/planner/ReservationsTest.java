@@ -43,29 +43,6 @@ class ReservationsTest {
   }
 
   @Test
-  void aSealKeepsItsRoomWhileItsLostIndexIsReplaced() {
-    rig.addNodes(1, 1_000 * MB);
-    FakeNode node = rig.nodes.get("n1");
-    var title = Field.of("title", FieldType.TEXT);
-    Map<String, IndexSettings> indexes = Map.of("title", new IndexSettings.Text("standard"));
-    rig.call(new Call.Create(new CollectionSpec("shop", 0, 60, 1, List.of(title), indexes), 0));
-    node.loadsBefore = rig.state("shop").current().number() + 1;
-    rig.write("shop", 1_000);
-    Change.Seal seal = rig.seal("shop", 10 * MB);
-    seal.segments().forEach(content -> node.lost.add(content.indexes().getFirst().object()));
-    rig.call(rig.submit("shop", seal));
-    Job.Rebuild job = new FakeWorker(rig).work(4_000, Job.Rebuild.class).getFirst();
-
-    Index index = rig.content("shop", ShardSet.of(0), 100, MB).indexes().getFirst();
-    rig.offer(rig.submit("shop", new Change.Swap(job.segment().id(), index)), _ -> {}, _ -> {});
-    while (rig.turn()) {
-      assertThat(node.assigned.get("shop").staged()).hasSize(1);
-    }
-
-    assertThat(node.assigned.get("shop").staged().getFirst().objects()).contains(index.object());
-  }
-
-  @Test
   void aCopyForHeatIsNotEvictedForAReplacementThatStillWaitsElsewhere() {
     rig.addNodes(1, 1_000 * MB);
     rig.create("hot", 1, 1);

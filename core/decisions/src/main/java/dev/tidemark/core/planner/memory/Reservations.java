@@ -342,7 +342,7 @@ public final class Reservations {
 
   /**
    * A seal keeps its room while its lost indexes are replaced. Each would otherwise start its whole
-   * load afresh ({@code ReservationsTest}).
+   * load afresh ({@code VersionFailuresTest}).
    */
   private static boolean isMended(Waiting before, Waiting now) {
     return !before.added().isEmpty()
