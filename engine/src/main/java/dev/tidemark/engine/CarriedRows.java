@@ -16,6 +16,7 @@ import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -94,8 +95,13 @@ public final class CarriedRows {
     build(deletes, outputs);
   }
 
-  /** The revisions of the collection's deleted rows, but for ids that the draft knows better. */
-  public void tombstones(List<Piece> rows, List<Piece> draftRows, SegmentBuilder.Outputs outputs)
+  /**
+   * The revisions of the collection's deleted rows, but for ids that the draft knows better. A row
+   * that was deleted after seal {@code after}, and is gone in the draft too, keeps the higher of
+   * the two.
+   */
+  public void tombstones(
+      List<Piece> rows, List<Piece> draftRows, long after, SegmentBuilder.Outputs outputs)
       throws IOException {
     ShardSet shards = RowMerge.shardsOf(rows);
     List<PieceRows> all = collection.open(rows, shards);
@@ -104,14 +110,29 @@ public final class CarriedRows {
     var plain = new ArrayList<>(all);
     plain.removeIf(each -> each.table().hasMarks());
     var found = new ArrayList<SealedRow>();
-    walk(shards, marked, plain, this::tombstone, (row, _) -> found.add(row));
+    var recent = new HashSet<String>();
+    walk(
+        shards,
+        marked,
+        plain,
+        walk -> {
+          SealedRow row = tombstone(walk);
+          if (row != null && walk.entries().getLast().seal() > after) {
+            recent.add(row.idText());
+          }
+          return row;
+        },
+        (row, _) -> found.add(row));
     List<PieceRows> own =
         found.isEmpty() ? List.of() : draft.open(draftRows, draftRules.spec().allShards());
     var ownParser = new RowParser(draftRules.spec());
     for (SealedRow row : found) {
       List<Entry> entries =
           IdWalk.entriesOf(ShardHash.shard(row.id(), draftRules.spec().shards()), row.id(), own);
-      if (entries.isEmpty() || !new RowHistory(entries, ownParser).mattersFrom(draftRules.age())) {
+      var history = new RowHistory(entries, ownParser);
+      boolean later =
+          recent.contains(row.idText()) && history.wasDeletedBelow(row.mark().revision());
+      if (later || !history.mattersFrom(draftRules.age())) {
         converter.accept(row, SegmentBuilder.rawBytes(row));
       }
     }

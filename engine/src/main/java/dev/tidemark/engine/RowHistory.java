@@ -123,6 +123,10 @@ final class RowHistory {
     return exists() || revisionCountsIn(epoch);
   }
 
+  boolean wasDeletedBelow(long otherRevision) {
+    return !exists() && revision < otherRevision;
+  }
+
   boolean exists() {
     return stored != null || made != null;
   }

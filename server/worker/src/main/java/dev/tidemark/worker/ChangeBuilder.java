@@ -149,7 +149,7 @@ final class ChangeBuilder implements AutoCloseable {
     switch (carry.kind()) {
       case OUTCOMES -> rows.outcomes(job.inputs(), carry.context(), carry.after(), outputs);
       case MATCHES -> rows.matches(job.inputs(), carry.context(), outputs);
-      case TOMBSTONES -> rows.tombstones(job.inputs(), carry.context(), outputs);
+      case TOMBSTONES -> rows.tombstones(job.inputs(), carry.context(), carry.after(), outputs);
     }
   }
 

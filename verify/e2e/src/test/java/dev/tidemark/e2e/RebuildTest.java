@@ -197,9 +197,9 @@ class RebuildTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, true"})
   void aRowThatIsDeletedBesideTheDraftKeepsItsRevision(boolean follow, boolean compacted) {
-    List<String> ids = List.of("plain", "own", "patched", "filtered");
+    List<String> ids = List.of("plain", "own", "patched", "filtered", "filtered-older");
     var rows = puts(1, "kept");
-    ids.forEach(id -> rows.put(id, 100, price(id.equals("filtered") ? 66 : 1)));
+    ids.forEach(id -> rows.put(id, 100, price(id.startsWith("filtered") ? 66 : 1)));
     client.write(NAME, rows);
     if (compacted) {
       cli.ok("compact", NAME, "--wait");
@@ -208,7 +208,7 @@ class RebuildTest {
     client.write(NAME, new Batch().delete("plain").delete("own"));
     client.delete(NAME, List.of(Filter.eq("price", 66)));
     client.write(NAME, new Batch().patch("patched", price(7)).delete("patched"));
-    client.write(DRAFT, puts(2, "kept", "own"));
+    client.write(DRAFT, puts(2, "kept", "own").put("filtered-older", 40, price(66)));
     admin.publish(NAME, "next", ANY_SHARE);
 
     var late = new Batch();

@@ -72,7 +72,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
             : new Trail.Overlay(old.beneath(), old.carried(), old.tombstones() || tombstones));
     if (tombstones) {
       List<Piece> rows = trail().rowsThrough(trail().start().through());
-      edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), rows, 0);
+      edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), rows, trail().start().through());
     }
   }
 
@@ -87,7 +87,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       } else if (entry.byFilter()) {
         edit.convert(Transfer.Kind.REFILTERED, source, entry.pieces(), 0);
         if (!edit.draft().fromCurrent()) {
-          keepRevisionsOf(entry);
+          keepRevisionsOf(entry, after);
         }
       } else {
         run.addAll(entry.pieces());
@@ -103,11 +103,11 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   }
 
   /** Gives the draft the revisions of the rows that a delete by filter took from the collection. */
-  private void keepRevisionsOf(Trail.Entry delete) {
+  private void keepRevisionsOf(Trail.Entry delete, long after) {
     ShardSet shards =
         delete.pieces().stream().map(Piece::shards).reduce(ShardSet.EMPTY, ShardSet::union);
     List<Piece> rows = Piece.cutTo(shards, trail().rowsThrough(delete.through()));
-    edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), rows, 0);
+    edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), rows, after);
   }
 
   /**

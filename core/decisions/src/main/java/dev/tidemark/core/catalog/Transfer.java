@@ -11,7 +11,8 @@ import java.util.List;
  * @param spec the definition that they were built for
  * @param shards for each segment, the shards for which its rows count
  * @param placedShards how many shards the placement had when it was saved
- * @param after of {@link Kind#CARRIED} seals: the collection's last seal before them
+ * @param after of {@link Kind#CARRIED} and {@link Kind#TOMBSTONES} seals: the collection's last
+ *     seal before the writes that they carry
  */
 public record Transfer(
     Kind kind,

@@ -108,7 +108,7 @@ public sealed interface Job {
    * What a {@link Convert} makes of inputs from a draft's trail.
    *
    * @param number the seal number that every row of its outputs gets
-   * @param after the collection's last seal before the inputs
+   * @param after the collection's last seal before the writes that are carried
    */
   record Carry(Kind kind, long number, long after, List<Piece> context) {
     /** What is kept, and what the context is. */
@@ -117,7 +117,10 @@ public sealed interface Job {
       OUTCOMES,
       /** A delete for each row of the context, which is the draft, that passes their filter. */
       MATCHES,
-      /** The revisions of deleted rows of which the context, which is the draft, knows nothing. */
+      /**
+       * The revisions of deleted rows of which the context, which is the draft, knows nothing, or
+       * that it has deleted too, if the collection did so since {@link #after}.
+       */
       TOMBSTONES
     }
   }

@@ -129,7 +129,8 @@ public final class Conversions {
             edits ? trail.rowsThrough(transfer.after()) : List.of());
       }
       case REFILTERED -> new Job.Carry(Job.Carry.Kind.MATCHES, number, 0, rowsBefore(number));
-      case TOMBSTONES -> new Job.Carry(Job.Carry.Kind.TOMBSTONES, number, 0, rowsBefore(number));
+      case TOMBSTONES ->
+          new Job.Carry(Job.Carry.Kind.TOMBSTONES, number, transfer.after(), rowsBefore(number));
     };
   }
 
