@@ -224,3 +224,11 @@ guard, drill, workload, mutant, seed or Spin model. Verdicts come from reading u
 | `ZonesTest` slows the store while zones are learnt. | Stricter: searches now meet the moves. The earlier form passes too. |
 | `PromotionTest` allows no wait for a lagging copy. Late calls are fenced. `OtherCellsTest` sends nothing for a caller who has hung up. | Stricter. |
 | The other mutants, `LedgerTest`, `WriteLaneTest` and `SealTest` follow the code. `PlannerBenchmark` became `bench planner`. | Each mutant must fail for the same reason. The test of shared listings moved to `ListingsTest`. |
+
+## A drop that its node repeated
+
+The model on real processes failed a drop whose only request got 404. The leader was killed after it
+had saved the drop, and the node asked the next one, which answered as to any repeat. The model
+allowed that only if the client had repeated the call. It now also does if the reply itself says that
+an earlier attempt dropped the collection. That is **looser** by this one reply. The collection must
+still be gone.
