@@ -325,4 +325,24 @@ class PlacementTest {
 
     assertThat(serving("shop")).hasSize(2).allMatch(copy -> copy.shards().size() == 100);
   }
+
+  @Test
+  void itGoesBackEvenIfItsOldNodeIsTheFullerOne() {
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("shop", 1, 1);
+    IntStream.range(0, 40).forEach(_ -> rig.write("shop", 10 * MB));
+    rig.restart("n1", 405 * MB);
+    rig.advisersStall = true;
+    rig.addNodes(1, 1_000 * MB);
+    rig.nodes.get("n2").loadsBefore = 0;
+    rig.advisersStall = false;
+    rig.pass(1_000);
+    assertThat(copiesOn("n2")).isOne();
+
+    rig.restart("n2", 409 * MB);
+    rig.pass(10_000);
+
+    assertThat(copiesOn("n1")).isOne();
+    assertThat(rig.state("shop").placement().moving()).isEmpty();
+  }
 }

@@ -128,13 +128,7 @@ final class MoveSearch {
     List<Copy> inSync = others.stream().filter(collection.view().inSync()::contains).toList();
     ShardSet onlyHere =
         CollectionPlan.shardsOn(from, collection.view().active()).minus(Copy.shardsOf(inSync));
-    // A move that has not worked out goes back instead.
-    ShardSet stillElsewhere =
-        collection.placement().moving().stream()
-            .filter(elsewhere.and(collection.view().active()::contains))
-            .map(copy -> copy.shards().minus(collection.servedOn(cluster.node(copy))))
-            .reduce(ShardSet.EMPTY, ShardSet::union);
-    return Copy.shardsOf(others).minus(onlyHere).minus(stillElsewhere);
+    return Copy.shardsOf(others).minus(onlyHere);
   }
 
   /** Tries all of the shards, and from either end the runs of the sizes that could be best. */
@@ -226,7 +220,8 @@ final class MoveSearch {
       ShardSet served = collection.servedOn(from);
       change.addNode(from, weigh(served.minus(move.shards())) - weigh(served));
     }
-    // Moves that each wait for the room that another holds end by going back, where that is free.
+    // Moves that each wait for the room that another holds end by going back, where that is free
+    // (PlacementTest).
     if (to != null
         && !(from != null && isCramped(from) && collection.heldOn(to).containsAll(move.shards()))) {
       ShardSet served = collection.servedOn(to);
