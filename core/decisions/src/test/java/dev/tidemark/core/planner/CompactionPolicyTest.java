@@ -367,4 +367,41 @@ class CompactionPolicyTest {
         .singleElement()
         .matches(job -> job.inputs().size() == 2 && job.context() != null);
   }
+
+  @Test
+  void sealsThatLackRoomAreMergedOnlyOnceCompactionHasDoneWhatItCan() {
+    start(1_000 * MB);
+    rig.nodes.get("n1").loadsBefore = rig.state("shop").current().number() + 1;
+    seal(9, ONE, MB);
+    IntStream.range(0, 10).forEach(_ -> rig.write("shop", 5 * MB));
+    rig.restart("n1", 660 * MB);
+
+    assertThat(worker.work(5_000, Job.class)).isNotEmpty().noneMatch(Job.Fold.class::isInstance);
+    for (int rounds = 0; worker.work(500, Job.Fold.class).isEmpty(); rounds++) {
+      assertThat(rounds).isLessThan(20);
+      worker.finish();
+    }
+  }
+
+  @Test
+  void aSegmentThatCannotBeSplitIsTriedOnlyOnceBesideOthersToo() {
+    start(10_000 * MB);
+    seal(1, ONE, 100 * MB);
+    hide(1, 99 * MB);
+    seal(1, ONE, 200 * KB);
+    rig.restart("n1", 1_000 * MB);
+    rig.pass(500);
+    Job.Compact job = worker.compactions(3_000).getFirst();
+    assertThat(job.inputs()).hasSize(2);
+
+    List<Content> same =
+        job.inputs().stream()
+            .map(it -> rig.content("shop", ONE, 1_000, it.content().rows().length()))
+            .toList();
+    List<Change.Input> inputs =
+        job.inputs().stream().map(it -> new Change.Input(it.id(), ONE)).toList();
+    rig.call(rig.submit("shop", new Change.Compact(inputs, same, false)));
+    worker.end(worker.running.getFirst(), null);
+    assertThat(worker.compactions(3_000)).isEmpty();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import java.util.Objects;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.memory.Shortage;
@@ -32,12 +33,19 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
    * The run to merge now, which may be empty.
    *
    * @param buildableBytes the most that a worker's heap can take
+   * @param compacts whether a job for the served segments runs or is about to
    */
-  List<Waiting.Seal> choose(BuildRules rules, long buildableBytes) {
+  List<Waiting.Seal> choose(BuildRules rules, long buildableBytes, boolean compacts) {
     List<Waiting.Seal> seals = Conversions.lastConvertedRun(collection);
     if (lacksRoom()) {
       // Seals need room only for their outcome, and later ones may replace the rows that don't fit.
-      return collection.state().next() == null ? firstRun(seals, buildableBytes) : List.of();
+      // It is the last resort: one at a time they might pass, with waste compacted between them.
+      boolean stuck =
+          !compacts
+              && collection.state().next() == null
+              && reservations.staged().isEmpty()
+              && Objects.requireNonNull(reservations.shortage()).waitedMs() >= AFTER_MS;
+      return stuck ? firstRun(seals, buildableBytes) : List.of();
     }
     if (seals.size() < BACKLOG) {
       return List.of();

@@ -307,8 +307,9 @@ public final class Compaction {
     }
     jobs.addAll(conversions.jobs(rules, running));
     if (running.stream().noneMatch(Job.Fold.class::isInstance)) {
+      boolean compacts = !running.isEmpty() || !proposed.isEmpty();
       List<Segment> inputs =
-          backlog.choose(rules, workers.buildableBytes()).stream()
+          backlog.choose(rules, workers.buildableBytes(), compacts).stream()
               .flatMap(seal -> seal.segments().stream())
               .toList();
       if (!inputs.isEmpty()) {

@@ -43,7 +43,7 @@ final class Surveyor {
   private long summaryRoom = Long.MIN_VALUE;
 
   /**
-   * The segments that were proposed for a rewrite by themselves, under the present limit. Whether
+   * The segments that were proposed for a split or to be cleaned alone, under the present limit. Whether
    * deletes can go or a segment can be split is only estimated, and a job that achieved nothing
    * would otherwise be repeated for ever.
    */
@@ -77,9 +77,10 @@ final class Surveyor {
         more = true;
       } else {
         jobs.add(job(now, run, policy.debt() >= Jobs.FAR_BEHIND));
-        Piece first = run.inputs().getFirst();
-        if (run.inputs().size() == 1 && (run.cleans() || policy.isOversize(first))) {
-          rewritten.put(Likeness.of(first), first.id());
+        for (Piece input : run.inputs()) {
+          if (policy.isOversize(input) || (run.cleans() && run.inputs().size() == 1)) {
+            rewritten.put(Likeness.of(input), input.id());
+          }
         }
         wantedBytes += tight ? run.freedBytes() : 0;
       }
