@@ -39,6 +39,7 @@ final class FakeNode {
   boolean silent;
   boolean warming;
   long patchedBytes;
+  long missingBytes;
   List<ReplicaReport.Waste> waste = List.of();
   List<String> workers = List.of();
   Map<String, Long> heat = Map.of();
@@ -109,7 +110,7 @@ final class FakeNode {
                     .filter(it -> Collections.disjoint(it.objects(), lost))
                     .map(Assignment.Staged::change)
                     .toList(),
-                0,
+                missingBytes,
                 0,
                 name.equals("shop") ? patchedBytes : 0,
                 0,

@@ -290,8 +290,9 @@ class PlacementTest {
     assertThat(serving("shop")).extracting(Copy::node).containsExactly("n1");
   }
 
-  @Test
-  void aMoveEndsAlthoughTheCopyThatStaysIsAlwaysAMomentBehind() {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1000000, 1"})
+  void aMoveEndsWhileTheCopyThatStaysIsAMomentBehindButNotADownload(long missing, int moving) {
     rig.addNodes(2, 1_000 * MB);
     collection("shop", 1, 2, 1);
     rig.addNodes(1, 1_000 * MB);
@@ -300,12 +301,13 @@ class PlacementTest {
     rig.pass(500);
 
     rig.nodes.get("n2").loadsBefore = rig.state("shop").current().number() + 1;
+    rig.nodes.get("n2").missingBytes = missing;
     rig.write("shop", 1_000);
     rig.nodes.get("n3").loadsBefore = Long.MAX_VALUE;
     rig.report(rig.nodes.get("n3"));
     rig.pass(Timing.TICK_MS);
 
-    assertThat(rig.state("shop").placement().moving()).isEmpty();
+    assertThat(rig.state("shop").placement().moving()).hasSize(moving);
   }
 
   @Test

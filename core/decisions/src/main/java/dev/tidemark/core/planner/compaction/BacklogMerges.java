@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.compaction;
 
-import java.util.Objects;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.memory.Shortage;
@@ -8,6 +7,7 @@ import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.BuildRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Chooses seals that still wait to be served, to be merged into one that enters whole. Unlike

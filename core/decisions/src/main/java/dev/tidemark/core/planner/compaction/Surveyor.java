@@ -43,9 +43,9 @@ final class Surveyor {
   private long summaryRoom = Long.MIN_VALUE;
 
   /**
-   * The segments that were proposed for a split or to be cleaned alone, under the present limit. Whether
-   * deletes can go or a segment can be split is only estimated, and a job that achieved nothing
-   * would otherwise be repeated for ever.
+   * The segments that were proposed for a split or to be cleaned alone, under the present limit.
+   * Whether deletes can go or a segment can be split is only estimated, and a job that achieved
+   * nothing would otherwise be repeated for ever.
    */
   private final Map<Likeness, Long> rewritten = new HashMap<>();
 

@@ -11,6 +11,7 @@ import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ShardSet;
@@ -59,7 +60,11 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     }
     List<Copy> routable = collection.routable();
     // A slow follower of a busy collection is always a moment behind, old copy and new alike.
-    Coverage ready = Coverage.of(before.serving().stream().filter(routable::contains).toList());
+    Coverage ready =
+        Coverage.of(
+            before.serving().stream()
+                .filter(copy -> routable.contains(copy) && !isFetching(collection.of(copy), copy))
+                .toList());
     Coverage awaited =
         Coverage.of(
             before.serving().stream().filter(copy -> !isLost(collection.of(copy).node())).toList());
@@ -75,6 +80,12 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     if (!after.equals(before)) {
       place(runtime, after);
     }
+  }
+
+  /** One that is behind by a download may be so for long. */
+  private static boolean isFetching(ReplicaState replica, Copy copy) {
+    ReplicaReport report = replica.report();
+    return !replica.isInSync(copy) && (report == null || report.missingBytes() > 0);
   }
 
   /** Whether no route uses a leaving copy any more. */
