@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Checker {
   private static final String ALLOWS = "the model allows ";
 
+  /** A few minutes' search. A history that needs more fails, since it may be a wrong one. */
+  private static final int MAX_VISITS = 100_000;
+
   /** One moment at which a call acts. */
   private record Step(Event event, Part part) {
     boolean changesNothing() {
@@ -104,7 +107,7 @@ final class Checker {
         .findFirst()
         .map(each -> new Failure(each, "every call must get one of the documented final replies"))
         .or(answers::contradiction)
-        .or(() -> checker.completesFrom(null) ? Optional.empty() : checker.blame());
+        .or(() -> checker.completesFrom(null) ? Optional.empty() : checker.verdict());
   }
 
   /** A read's {@code min_change} may be of a collection that is dropped before the search. */
@@ -178,10 +181,14 @@ final class Checker {
     if (known == null) {
       known =
           visit.taken.cardinality() == steps.size()
-              || choices(visit).stream().anyMatch(this::completes);
+              || (!hasGivenUp() && choices(visit).stream().anyMatch(this::completes));
       visited.put(visit, known);
     }
     return known;
+  }
+
+  private boolean hasGivenUp() {
+    return visited.size() >= MAX_VISITS || (restored != null && restored.hasGivenUp());
   }
 
   private List<Visit> choices(Visit visit) {
@@ -243,6 +250,11 @@ final class Checker {
     return event.reply() instanceof Answer answer && state.saved != null
         ? answers.differences(event, answer, state.saved)
         : List.of();
+  }
+
+  private Optional<Failure> verdict() {
+    String doubt = hasGivenUp() ? "undecided, as there were too many orders to try: " : "";
+    return blame().map(failure -> new Failure(failure.event(), doubt + failure.why()));
   }
 
   /** The call to blame is the first to end that no order has room for. */
