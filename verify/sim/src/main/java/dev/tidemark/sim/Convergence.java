@@ -46,6 +46,9 @@ final class Convergence {
         });
     var searches = new ArrayList<SimSearch>();
     for (CollectionState state : sim.log.catalog.collections()) {
+      if (DraftName.isStage(state.spec().name())) {
+        continue; // No user can name it, and it has only some of a checkpoint's rows.
+      }
       var newest = new Read.Current(null, state.counters().seal(), false);
       for (String entry : state.placement().entries()) {
         searches.add(new SimSearch(sim, sim.node(entry), state.spec().name(), newest).start());
