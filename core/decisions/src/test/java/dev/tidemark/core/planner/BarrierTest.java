@@ -3,7 +3,10 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.NodeInfo;
+import dev.tidemark.model.status.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,5 +60,25 @@ class BarrierTest {
     assertThat(other.versions("shop")).containsExactly(pinned, pinned + 1, pinned + 3);
     rig.pass(2_000);
     assertThat(other.versions("shop")).containsExactly(pinned + 3);
+  }
+
+  @Test
+  void anEntryThatReturnsAfterItsPinsExpiredStillAdmitsAtTheLatestRoute() {
+    rig.create("shop", 1, 1);
+    FakeNode gone = entry.assigned.containsKey("shop") ? entry : other;
+    FakeNode spare = gone.equals(entry) ? other : entry;
+    gone.silent = true;
+    spare.silent = true;
+    rig.pass(Timing.PIN_EXPIRY_MS + 2_000);
+
+    var back = new FakeNode(gone.id);
+    back.assigned.putAll(gone.assigned);
+    back.admitting.putAll(gone.admitting);
+    back.touchAll();
+    rig.nodes.put(back.id, back);
+    NodeInfo info = rig.log.node(back.id).orElseThrow().info();
+    rig.planner.receive(back.id, new FromPeer.Hello(info, 1, gone.session, false));
+    rig.pass(2_000);
+    assertThat(rig.status("shop").state()).isEqualTo(State.SETTLED);
   }
 }

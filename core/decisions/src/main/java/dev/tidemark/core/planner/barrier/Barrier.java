@@ -151,6 +151,14 @@ public final class Barrier {
     return latest;
   }
 
+  /**
+   * The latest route is known even while nobody pins it. An entry whose pins had expired can come
+   * back admitting at it, and is then offered no other (BarrierTest).
+   */
+  private @Nullable Offered routeOf(Pin pin) {
+    return latest != null && latest.pin().equals(pin) ? latest : routes.get(pin.route());
+  }
+
   /** The open offer has gone out with this command. */
   public void offeredIn(ReplicaState entry, long command) {
     entry.reader().offeredIn(command);
@@ -169,7 +177,7 @@ public final class Barrier {
     for (Pin pin : pins) {
       Version version = state.retained(pin.version()).orElse(null);
       if (version != null) {
-        Offered route = routes.get(pin.route());
+        Offered route = routeOf(pin);
         kept.add(new Kept(version, route == null ? null : route.copies()));
         pinsHoldMemory = pinsHoldMemory || !version.piecesNotIn(state.current()).isEmpty();
       }
@@ -240,9 +248,7 @@ public final class Barrier {
 
   /** The route that an entry has acknowledged, if it is one of this planner's. */
   public Optional<Route> admittedBy(ReplicaState entry) {
-    return Optional.ofNullable(entry.reader().admitting())
-        .map(pin -> routes.get(pin.route()))
-        .map(Offered::route);
+    return Optional.ofNullable(entry.reader().admitting()).map(this::routeOf).map(Offered::route);
   }
 
   public boolean hasOpenOffer(ReplicaState entry) {
