@@ -7,7 +7,6 @@ import dev.tidemark.model.FieldType;
 import java.math.BigDecimal;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +42,8 @@ final class Evidence {
 
   private static final int LONG_ARRAY_OF_FRACTIONS = 8;
 
+  private record Traits(boolean date, boolean phrase, boolean separator, boolean unit) {}
+
   private final String name;
   private final ReadOptions options;
   private final boolean namesDate;
@@ -53,7 +54,9 @@ final class Evidence {
   /** The marks that would make a fraction of a number such as 1,300. */
   private final Set<DecimalMark> fractionIf = EnumSet.noneOf(DecimalMark.class);
 
-  private final Set<String> distinct = new HashSet<>();
+  /** The first texts that it met. Most columns repeat a few, which are then looked at once. */
+  private final Map<String, Traits> distinct = new HashMap<>();
+
   private final Map<BigDecimal, String> spellings = new HashMap<>();
   private long values;
   private long booleans;
@@ -120,7 +123,10 @@ final class Evidence {
         negative |= number.doubleValue() < 0;
       }
       case Cell cell -> {
-        if (addNumber(cell)) {
+        Traits known = distinct.get(cell.text());
+        if (known != null) {
+          count(known);
+        } else if (addNumber(cell)) {
           return;
         } else if (cell.truth() != null) {
           booleans++;
@@ -206,7 +212,6 @@ final class Evidence {
   private void addText(String text) {
     Dates.Reading reading = Dates.read(text, options.dates);
     if (reading != null) {
-      dates++;
       Dates.Order proved = reading.proof();
       if (proved != null) {
         orders.add(proved);
@@ -215,18 +220,29 @@ final class Evidence {
       stray = text;
     }
     markup |= Markup.isFormatted(text);
-    if (distinct.size() <= MANY_VALUES && text.length() <= Limits.MAX_KEYWORD_BYTES) {
-      distinct.add(text);
-    }
     tooLongForKeyword |= text.length() > Limits.MAX_KEYWORD_BYTES / 4;
-    phrases += TWO_WORDS.matcher(text).find() ? 1 : 0;
-    withSeparators += text.indexOf('|') >= 0 || text.indexOf(',') >= 0 ? 1 : 0;
-    withUnits += WITH_UNIT.matcher(text).matches() ? 1 : 0;
+    var traits =
+        new Traits(
+            reading != null,
+            TWO_WORDS.matcher(text).find(),
+            text.indexOf('|') >= 0 || text.indexOf(',') >= 0,
+            WITH_UNIT.matcher(text).matches());
+    if (distinct.size() <= MANY_VALUES && text.length() <= Limits.MAX_KEYWORD_BYTES) {
+      distinct.put(text, traits);
+    }
+    count(traits);
+  }
+
+  private void count(Traits text) {
+    dates += text.date ? 1 : 0;
+    phrases += text.phrase ? 1 : 0;
+    withSeparators += text.separator ? 1 : 0;
+    withUnits += text.unit ? 1 : 0;
   }
 
   /** Whether the values are words that someone might search for. */
   boolean hasWords() {
-    return distinct.stream()
+    return distinct.keySet().stream()
         .anyMatch(text -> text.codePoints().allMatch(c -> !Character.isDigit(c)));
   }
 

@@ -141,11 +141,7 @@ final class RowConverter {
   }
 
   private String idOf(RawRow raw) {
-    var named = raw.values().keySet().stream().filter(c -> columns.use(c).isId()).toList();
-    if (named.isEmpty()) {
-      throw Checks.bad(Columns.noId(options.id, raw.values().keySet()));
-    }
-    String column = named.contains(options.id) ? options.id : named.getFirst();
+    String column = idColumnOf(raw);
     Object id = raw.values().get(column);
     return switch (id) {
       case null -> throw Checks.bad("it has no id: " + Checks.quote(column) + " is empty");
@@ -156,6 +152,18 @@ final class RowConverter {
       case String _, Integer _, Long _, BigInteger _ -> id.toString();
       default -> throw Checks.bad("the id must be a string or a whole number");
     };
+  }
+
+  private String idColumnOf(RawRow raw) {
+    if (raw.values().containsKey(options.id)) {
+      return options.id;
+    }
+    for (String column : raw.values().keySet()) {
+      if (columns.use(column).isId()) {
+        return column;
+      }
+    }
+    throw Checks.bad(Columns.noId(options.id, raw.values().keySet()));
   }
 
   private static boolean isSet(RawRow raw, String column) {
