@@ -31,3 +31,23 @@ Nobody can act on these, so they are left to the constants in the code. The page
 | The weights of moves, and the number of copies for heat. | `Cost`, `Heat`; [heat and freshness](heat-and-freshness.md) |
 | When each kind of compaction runs. | `CompactionPolicy`; [compaction by yield](compaction-by-yield.md) |
 | A follower rehearses a take-over each time that the log doubles. | `Rehearsal` |
+
+## A trial by a reader
+
+A model that had seen neither the code nor the journal did the five tasks from the README and `docs/` alone, on real processes, with its own client and the grocer's 92,331 products. It finished all five. No person has tried the manual.
+
+The client kept its own copy of the data, sent rows, patches and deletes from four threads, and compared every row at the end. No row differed after two rebuilds through a draft, one of them beside 24,605 writes; after a node and the leader were killed and the store was taken away; or after a restore.
+
+| what went wrong | what changed |
+| --- | --- |
+| An export followed at once by `import --replace` left 152 rows stale. The page advised an early draft only "if your export takes long". | It advises one beside any live stream, and says why. The import cannot know when a file was exported. |
+| With the store down, small writes stopped after about 1,000, not when the log was full. The refusal advised larger batches, which would have failed. | The page gives the real bound, and the refusal points to the store. |
+| That store's warning was a path and "Not a directory". | It begins "the object store fails". |
+| Two coordinators were killed, and status said that writes fail "until a majority runs". With a majority running again, it said only "no coordinator leads". | It names every absent member, and says to start them all. |
+| A trace was 18 rows of stage names, and the slow write's remedy named no command. | `explain` says which stage is longest and what that means. The remedy has the command. |
+| "No rows were saved. Lines 2 to 40001 were sent, and may or may not be saved." | "No rows are known to be saved." |
+| After an election, a write was told that no worker was running, although one was. | The message allows for one that has not been heard from yet. |
+| A draft that "falls 4,096 writes behind" read as a limit on one night's writes. | The page says that it is a limit on writes that wait. |
+| `STAGED`, `SUPERSEDED`, a `commit` at a worker, and a new collection whose first change was 2174 were unexplained. | The pages explain them. |
+
+The reader then took the store away again, restarted a majority, and traced a paused node, and each message named the cause. Two things stay: a `backlog` is not among status's problems, though its cause is, and the console's trace has bars but no words for the stages.

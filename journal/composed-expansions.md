@@ -27,7 +27,7 @@ A size is one word, and its sides are parts. The accented stem is indexed beside
 | any `x` between numbers makes a size | 0.398 | 0.7717 |
 | an `x` that touches one side only, or is inside a code, makes none | 0.3976 | 0.7726 |
 
-Our first rule was wrong: it read `Ryzen 2700X 3.4GHz` and `TX-49DX600` as sizes. PriceRunner showed that, so its figure is no longer one of unseen data. The last 0.0001 is still from sizes, since switching them off gives 0.7727 again.
+Our first rule was wrong: it read `Ryzen 2700X 3.4GHz` and `TX-49DX600` as sizes. PriceRunner showed that, so its figure is no longer one of unseen data. The last 0.0001 is still from sizes, since switching them off gives 0.7727 again. Of the 13,233 queries, 50 score lower and 24 higher. The likely cause is that a size is one word, so a rival title with `4 x 3.0 ghz` counts as shorter. We did not tune that away.
 
 ## Days, and counting groups
 

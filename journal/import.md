@@ -51,3 +51,32 @@ The rule is now: **where two readings fit, take the one that loses nothing, and 
 | When to save a pipe's rows | After a fixed time since the first row: a fast producer on a busy machine would then have its types inferred from a few rows, differently each time. | After the reader has been *blocked on the pipe* for half a second in all. |
 
 Field names may now be in any script. Transliterating `商品名` was the alternative, and would have made names that no user could guess.
+
+## Variants and fresh files, for 0.4.0
+
+Eight samples were rewritten in 457 ways: a plain table, exports of Shopify, WooCommerce and Magento, the grocer's file, two JSON files and a feed. They went through the importer's reader, without a cluster. A model also wrote 28 new files.
+
+| found | now |
+| --- | --- |
+| A line of totals was saved as a product, with a warning. | It is left out if it has only numbers, and lacks words where the row before has some. Otherwise it may be a product, and the warning stays. |
+| `0.35 kg` under `Weight (kg)` made a keyword. | A unit that the header names is removed. Any other stays, since tomorrow's file may be in grams. |
+| `49,- €`, `Rs. 1299` and `1,29,999.00` made prices keywords in silence. | They are numbers, and a price that is still a keyword gets a warning. |
+| Names such as `shoeSize`, `Size (EU)` and `Product Tags` meant nothing. Two rows made `availability` a text. | They are known. Another plural name with commas gets a remark. |
+| `&amp;` stayed in keywords, and escaped HTML in descriptions. | Both are read. |
+| A header with a line break, and `0000-00-00`, were refused. | Both are read. |
+
+Still refused, by line and cause: `n/a`, `NaN` or words among prices, a row of units, and JSON that is not valid. An object whose keys are the rows' ids is refused too. An id of `11.0` stays as it is, with a warning.
+
+## The CPU of an import
+
+The grocer's file five times over, 461,655 rows, was imported twice into a new cluster of two nodes. 0.3.0 and 0.4.0 took turns, three times each, on a very busy machine. The cluster's CPU includes the 8 s after the import.
+
+| CPU seconds | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| the command, second import | 17.5, 19.1, 22.8 | 15.0, 16.1, 18.2 |
+| the cluster, first import | 28.6, 28.4, 32.0 | 46.0, 43.4, 45.4 |
+| the cluster, second import | 12.8, 13.7, 15.4 | 19.4, 17.7, 21.0 |
+
+The command had been 7 to 15% dearer than in 0.3.0. In single runs, judging a repeated text once and finding the id without a stream took it from about 24 s to 19, and less inlining to 17. The serial collector gave 15, but would clash with a collector named in `TIDEMARK_JAVA_OPTS`.
+
+**The cluster's share is worse than in 0.3.0.** By thread, the largest rise is in the second compiler, which now [starts earlier](collectors.md), and ZGC adds some. It fades as the processes warm: a fourth import took 13.7 s against 11.3.
