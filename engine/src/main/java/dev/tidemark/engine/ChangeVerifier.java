@@ -59,7 +59,7 @@ final class ChangeVerifier {
         for (Change.Input input : compact.inputs()) {
           inputs.add(new Piece(segment(current, input.segment()), input.shards()));
         }
-        checkSameRows(inputs, rowsOf(compact.outputs()));
+        checkCompacted(inputs, rowsOf(compact.outputs()));
       }
       case Change.Swap swap -> {
         Index index = swap.index();
@@ -118,8 +118,20 @@ final class ChangeVerifier {
                 new TidemarkException(ErrorCode.CONFLICT, "segment " + id + " is not in current"));
   }
 
+  /** What must stay depends on whether the collection has edits, and that may have changed. */
+  private void checkCompacted(List<Piece> inputs, Map<String, SealedRow> outputs)
+      throws IOException {
+    try {
+      checkSameRows(merge, inputs, outputs);
+    } catch (InvalidObjectException _) {
+      checkSameRows(new RowMerge(engine, rules.withEdits(!rules.edits()), source), inputs, outputs);
+      throw new InvalidObjectException.OtherDefinition(
+          "the collection's first patch or revision has come, or its last has been compacted");
+    }
+  }
+
   /** The outputs must hold exactly the newest row or delete of each id of the inputs. */
-  private void checkSameRows(List<Piece> inputs, Map<String, SealedRow> outputs)
+  private static void checkSameRows(RowMerge merge, List<Piece> inputs, Map<String, SealedRow> outputs)
       throws IOException {
     var expected = new ArrayList<SealedRow>();
     merge.survivors(inputs, null, (row, _) -> expected.add(row));

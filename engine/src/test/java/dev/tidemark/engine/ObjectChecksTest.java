@@ -74,6 +74,16 @@ class ObjectChecksTest extends ShelfTest {
   }
 
   @Test
+  void aCompactionFromBeforeTheFirstEditIsToBeBuiltAgain() throws IOException {
+    shelf.seal(rows("{'id':'twice','rev':1}"));
+    shelf.seal(rows("{'id':'twice','rev':2}"));
+    Change built = compaction(shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read)));
+    shelf.seal(rows("{'id':'twice','_patch':true,'rev':3}"));
+
+    assertThatThrownBy(() -> verify(built)).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+  }
+
+  @Test
   void soundChangesPass() throws IOException {
     verify(new Change.Seal(shelf.upload(shelf.builder().seal(samples(300)))));
     verify(compaction(shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read))));
