@@ -14,7 +14,7 @@
 | Work the deleted rows out again after each carried delete. | Each round reads the collection and the draft, one after another. Beside a stream the publish might never find its gap. |
 | **Let the delete take the row's revision along.** | Chosen. The job that works out a patch's outcome has the row at hand. |
 
-Only the last was built. A plain delete now needs that job, but only if some segment has edits or says that it has settled revisions, so other collections pay nothing. A delete by filter may spare the draft's row, so it is followed by one round of the second kind. **Segments of 0.3.0 do not say.** If all of a collection's revisions are in those, and it has had no patch or revision that is still uncompacted, a plain delete beside a draft still loses its row's revision.
+Only the last was built. A plain delete now needs that job, but only if some segment has edits or says that it has settled revisions, so other collections pay nothing. A delete by filter may spare the draft's row, so it is followed by one round of the second kind, which also raises the revision of a row that it deleted in both. **Segments of 0.3.0 do not say.** If all of a collection's revisions are in those, and it has had no patch or revision that is still uncompacted, a plain delete beside a draft still loses its row's revision.
 
 ## A delete by filter belongs to the rows that it searched
 
@@ -30,6 +30,7 @@ A node searches, and then saves one conditional delete for each match. Three thi
 
 - **A following copy's own position** was overwritten by the collection's later one. The trail now lists the sources that the draft has saved. Comparing positions cannot tell, since both may reach the same one.
 - **`rows` and `rows_before`** left out writes that were saved and not yet served. A publish now seeks a moment when the nodes serve all, as it does for its last job: it waits up to 500 ms for a gap, and then holds writes. If the nodes are over a second behind, it leaves the counts out, since a blocked collection must stay replaceable.
+- **A draft was stuck for good** if a field was added behind patches that waited for a worker. Their job read the trail's earlier writes, which had meanwhile been folded with ones that had the field. It now takes the trail's newest definition. The simulator's objects now know their fields.
 - **A pinned cursor outlived its collection**, if its node missed the drop or heard only of the next collection of that name. A node now asks the coordinators for its cursors' collections by id whenever the directory changes. A page does not wait for that, since it must not need a coordinator.
 
 ## A breach of `whole_version` that was not traced
@@ -54,3 +55,5 @@ With those mended, 5 of 51,500 further seeds failed, all by the model's fault: i
 Two seeds of `simulate` ended in a `NullPointerException` of the history. In the one that was traced, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
 
 One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after 100,000 states, and the trial then fails and keeps its logs.
+
+A pipeline's compaction got a final 400 if its collection's first patch came while it was built. It now gets the 409 that says to build again.

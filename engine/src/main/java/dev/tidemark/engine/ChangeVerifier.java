@@ -131,8 +131,8 @@ final class ChangeVerifier {
   }
 
   /** The outputs must hold exactly the newest row or delete of each id of the inputs. */
-  private static void checkSameRows(RowMerge merge, List<Piece> inputs, Map<String, SealedRow> outputs)
-      throws IOException {
+  private static void checkSameRows(
+      RowMerge merge, List<Piece> inputs, Map<String, SealedRow> outputs) throws IOException {
     var expected = new ArrayList<SealedRow>();
     merge.survivors(inputs, null, (row, _) -> expected.add(row));
     for (SealedRow row : expected) {

@@ -77,7 +77,8 @@ class ObjectChecksTest extends ShelfTest {
   void aCompactionFromBeforeTheFirstEditIsToBeBuiltAgain() throws IOException {
     shelf.seal(rows("{'id':'twice','rev':1}"));
     shelf.seal(rows("{'id':'twice','rev':2}"));
-    Change built = compaction(shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read)));
+    Change built =
+        compaction(shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read)));
     shelf.seal(rows("{'id':'twice','_patch':true,'rev':3}"));
 
     assertThatThrownBy(() -> verify(built)).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);

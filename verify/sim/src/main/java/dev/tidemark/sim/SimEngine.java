@@ -47,6 +47,12 @@ final class SimEngine {
   /** The rows object that each index was built for. */
   private final Map<StoredObject, StoredObject> indexed = new HashMap<>();
 
+  /**
+   * How many fields each rows object was built for. It can be read only by a definition that has
+   * them.
+   */
+  private final Map<StoredObject, Integer> fieldCounts = new HashMap<>();
+
   private long files;
 
   /**
@@ -158,8 +164,14 @@ final class SimEngine {
   /** It follows the built-in engine's {@code CarriedRows}. The model has no delete by filter. */
   private List<Row> carried(Job.Convert job, Job.Carry carry) {
     boolean tombstones = carry.kind() == Job.Carry.Kind.TOMBSTONES;
+    CollectionSpec ofContext = tombstones ? job.rules().spec() : job.source();
+    for (Piece piece : carry.context()) {
+      if (fieldCounts.getOrDefault(piece.content().rows(), 0) > ofContext.fields().size()) {
+        throw new Violation(Violation.Kind.PROTOCOL, "a job lacks the fields of " + piece);
+      }
+    }
     var context = new HashMap<Integer, IdWrites>();
-    byId((tombstones ? job.rules().spec() : job.source()).shards(), carry.context())
+    byId(ofContext.shards(), carry.context())
         .forEach(writes -> context.put(writes.last().id(), writes));
     var rows = new ArrayList<Row>();
     for (IdWrites writes : byId(job.source().shards(), job.inputs())) {
@@ -261,6 +273,7 @@ final class SimEngine {
       }
       StoredObject object = object(bytes(rows) * 3 / 5);
       contents.put(object, List.copyOf(rows));
+      fieldCounts.put(object, spec.fields().size());
       List<Index> indexes =
           spec.indexes().keySet().stream().map(field -> index(object, field)).toList();
       return new Content(shards, count, deletes, object, indexes, edits);

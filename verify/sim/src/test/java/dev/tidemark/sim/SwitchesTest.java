@@ -190,6 +190,30 @@ class SwitchesTest {
     assertThat(sim.state(SHOP).newestSpec().indexes()).containsEntry(Client.TEXT, english);
   }
 
+  /**
+   * The trail is folded across the field's arrival, while the earlier patches wait for a worker.
+   */
+  @Test
+  void aFieldThatIsAddedBehindWaitingPatchesDoesNotStopThem() {
+    sim.call(steering.creation(SHOP, "x", 7, true, true));
+    put(DRAFT, 0, 1);
+    for (int id = 0; id < 40; id++) {
+      if (id == 1) {
+        sim.convergence.require();
+        sim.workers.getFirst().failsConversions = true;
+      } else if (id == 20) {
+        sim.call(new Call.AddField(SHOP, COLOUR, null));
+        sim.clock.run(11_000); // Until the writer has fetched the new rules.
+      }
+      write(SHOP, List.of(Row.written(id, 1, Row.Kind.PATCH, sim.nextId(), 0)));
+    }
+    sim.await(60_000, () -> trail().entries().size() < 20 ? null : "a fold of the trail");
+    sim.workers.getFirst().failsConversions = false;
+
+    sim.convergence.require();
+    sim.call(steering.publishing(DRAFT, 0));
+  }
+
   @Test
   void aRollbackToLostRowsIsNotSaved() {
     List<Piece> old = replaceAll();

@@ -9,6 +9,7 @@ import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -96,7 +97,7 @@ public final class Conversions {
         List<Piece> inputs = run.stream().flatMap(seal -> seal.pieces().stream()).toList();
         jobs.add(
             new Job.Convert(
-                rules, transfer.spec(), inputs, whole, !whole && rows < RUN_ROWS, carryOf(run)));
+                rules, sourceOf(transfer), inputs, whole, !whole && rows < RUN_ROWS, carryOf(run)));
       }
     }
     return jobs;
@@ -108,6 +109,17 @@ public final class Conversions {
         ? List.of()
         : collection.state().trail().flatMap(trail -> TrailFolds.job(trail, rules)).stream()
             .toList();
+  }
+
+  /**
+   * The trail's earlier writes may since have been folded with ones that have more fields. A job
+   * with its own seals' definition could not read those, and failed for ever ({@code
+   * SwitchesTest}).
+   */
+  private CollectionSpec sourceOf(Transfer transfer) {
+    return transfer.kind() == Transfer.Kind.CARRIED
+        ? collection.state().trail().orElseThrow().source()
+        : transfer.spec();
   }
 
   private Job.@Nullable Carry carryOf(List<Waiting.Seal> run) {
