@@ -232,3 +232,11 @@ had saved the drop, and the node asked the next one, which answered as to any re
 allowed that only if the client had repeated the call. It now also does if the reply itself says that
 an earlier attempt dropped the collection. That is **looser** by this one reply. The collection must
 still be gone.
+
+## A pinned page while settled
+
+A chaos run on a busy machine said that a collection was `settled` while a node held old segments.
+The node had freed them 15 s before, and had loaded them again for a page of a pinned cursor, which
+[status no longer counts](pins-on-disk.md). The check now passes over an object that had been freed,
+was loaded again while a page of an older version of that collection was under way, and was freed in
+the end. It is **looser** by those stays. They still count against the node's budget.

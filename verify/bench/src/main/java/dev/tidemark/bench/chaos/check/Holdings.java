@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** Replays one node's event log: what it held and when, and whether it kept its own rules. */
 final class Holdings {
@@ -123,6 +124,17 @@ final class Holdings {
   boolean couldRead(String object, long fromMs, long untilMs) {
     return stays.getOrDefault(object, List.of()).stream()
         .anyMatch(stay -> stay.loadedMs <= untilMs && stay.freeMs >= fromMs);
+  }
+
+  /**
+   * Whether the object's stay at {@code atMs} was a loan: it had been freed before, was loaded
+   * again at a time that passes {@code wanted}, and was freed in the end.
+   */
+  boolean wasLent(String object, long atMs, LongPredicate wanted) {
+    return stays.getOrDefault(object, List.of()).stream()
+        .skip(1)
+        .filter(stay -> stay.loadMs < atMs && atMs < stay.goneMs)
+        .anyMatch(stay -> stay.goneMs != Long.MAX_VALUE && wanted.test(stay.loadMs));
   }
 
   /** What took room at every moment between the two, with its charge. */

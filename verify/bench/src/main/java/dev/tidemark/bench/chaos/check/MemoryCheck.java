@@ -5,6 +5,7 @@ import dev.tidemark.bench.chaos.history.Answer;
 import dev.tidemark.bench.chaos.history.Event.Calm;
 import dev.tidemark.bench.chaos.history.Event.Node;
 import dev.tidemark.bench.chaos.history.Event.Nodes;
+import dev.tidemark.bench.chaos.history.Event.Search;
 import dev.tidemark.bench.chaos.history.Event.Status;
 import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;
@@ -22,10 +23,13 @@ final class MemoryCheck {
   private final Findings findings;
   private final long skewMs;
   private final Map<String, Holdings> nodes = new HashMap<>();
+  private final List<Search> pinnedPages;
 
   MemoryCheck(History history, Duration skew, Findings findings) {
     this.findings = findings;
     this.skewMs = skew.toMillis();
+    this.pinnedPages =
+        history.all(Search.class).stream().filter(it -> it.ask().pinnedAt() != 0).toList();
     var budgets = new TreeMap<String, Long>();
     for (Nodes sample : history.all(Nodes.class)) {
       for (Node node : sample.nodes()) {
@@ -121,7 +125,10 @@ final class MemoryCheck {
     findings.count("claims to be settled");
     for (String node : status.inSync()) {
       List<String> kept =
-          heldThroughout(node, status.exchange(), 0).keySet().stream().filter(superseded).toList();
+          heldThroughout(node, status.exchange(), 0).keySet().stream()
+              .filter(superseded)
+              .filter(object -> !wasLentToAPage(node, object, status))
+              .toList();
       if (!kept.isEmpty()) {
         findings.breach(
             Rule.HONEST_STATUS,
@@ -130,6 +137,23 @@ final class MemoryCheck {
                 .formatted(status.collection(), status.version(), node, kept));
       }
     }
+  }
+
+  /** A pinned cursor's page loads its old version from disk, which status does not count. */
+  private boolean wasLentToAPage(String node, String object, Status status) {
+    Holdings holdings = nodes.get(node);
+    return holdings != null
+        && holdings.wasLent(
+            object,
+            status.exchange().sentUs() / 1_000,
+            loadMs ->
+                pinnedPages.stream()
+                    .anyMatch(
+                        page ->
+                            page.collection().equals(status.collection())
+                                && page.ask().pinnedAt() < status.version()
+                                && page.exchange().sentUs() / 1_000 - skewMs <= loadMs
+                                && loadMs <= page.exchange().doneUs() / 1_000 + skewMs));
   }
 
   private Map<String, Long> heldThroughout(String node, Exchange exchange, long earlierMs) {

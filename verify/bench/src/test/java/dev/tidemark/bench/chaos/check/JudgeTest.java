@@ -285,6 +285,22 @@ class JudgeTest {
   }
 
   @Test
+  void onlyAPinnedPageMayBorrowOldDataWhileSettled() {
+    var story = new Story();
+    story.log(40, Kind.LOAD, "a");
+    story.log(44, Kind.FREED, "a");
+    story.events.add(Story.status(42, 6, 20, Set.of("b")));
+    assertThat(story.broken()).containsExactly(Rule.HONEST_STATUS);
+
+    var pinned = new Ask(null, 0, ALL.maxPrice(), List.of(), false, true, 10, null, 5);
+    story.events.add(new Search(SHOP, Caller.PLAIN, pinned, 0, 0, ok(40), first()));
+    assertThat(story.broken()).isEmpty();
+
+    story.log.removeLast();
+    assertThat(story.broken()).containsExactly(Rule.HONEST_STATUS);
+  }
+
+  @Test
   void aHistoryIsReadBackFromSeveralMachines(@TempDir Path dir) throws IOException {
     var story = new Story();
     try (var recorder = new Recorder(Files.createDirectory(dir.resolve("driver")))) {
