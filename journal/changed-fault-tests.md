@@ -195,6 +195,8 @@ guard, drill, workload, mutant, seed or Spin model. Verdicts come from reading u
 | A burst of deletes on a full node, and a write after a node is added, are offered again (bdffd1b4). | The retry is [by design](one-memory-rule.md). But they had a minute and 10 s to get in, and need 0.5 s and 1.0 s. Both now have 2 s (6e1945dd). |
 | `MemoryTest` no longer clears a blocked seal by deleting its rows (bdffd1b4). | The earlier form fails, by design: such a delete has no room. A delete that was saved in time still clears the seal, and has a test again (6e1945dd). |
 | `InboxTest` and `PlannerLoopTest` fill one collection's half of a line. | The limit for all collections together had lost its test, and has one again (6e1945dd). |
+| The simulator's last searches pass over a draft that was discarded meanwhile (8f94c7e5). | They passed over any collection that had gone. Now only a draft (55249cbf). |
+| Twelve kept seeds gave way to scripted tests (664f3022). | The seeds had stopped guarding their rules. Of twelve rules and constants that the reviewer took out, the scripts caught ten. Of the other two, one has since got a script and one was removed (088743c2). |
 
 ### Looser by design
 
@@ -210,6 +212,9 @@ guard, drill, workload, mutant, seed or Spin model. Verdicts come from reading u
 | A draft's current need not have been opened, and a rollback's stage has no rows to check. | The collection's own promotion is checked as before. |
 | Cursors: `BarrierTest` lost the ending of pins, and `ReclamationTest` and `StalledReaderTest` want the version on the disk. | Stricter about memory, and no reader may lose a pin, where a tenth could. The dead reader's test passes without its new second of waiting. `NodeProcessTest` wants 410 after a restart, no longer after the last page. |
 | `SealerTest` builds a write again after a conflict. `SummaryTest` wants no summary for new synonyms. `BackupTest` publishes with `discard_changes`. | Each follows a changed rule. |
+| `churn` and `reshard` run on nodes that idle rows fill to 85%, and `swap` and `storefront` are topped up to that (24d8176d). | Stricter about room, with the same guards. But `swap` and `storefront` now get their last part of the fill from rows that nobody reads. |
+| The barrier check counts a node as heard only by the real leader (d4f2e7e7), and a rollback's stage is not searched (ad02ddf6). | Right: the leader's silence is what ends a pin, and no user can name a stage. |
+| The model of every call accepts more histories (db754249, 74997578, 5d9f8f1d): an abandoned publish that took effect, a read that overtook a copy's creation, and a copy that follows a delete by filter line for line. | Each is a right history. But it **allows a deleted row's revision to be carried over or not**, so only `RebuildTest` requires that. A history that it cannot decide fails (379dbb15). |
 
 ### As strict, or stricter
 
@@ -218,7 +223,9 @@ guard, drill, workload, mutant, seed or Spin model. Verdicts come from reading u
 | `History` carries no writes for a publish that discards them (14c2fe04). | Stricter. It believes the record, but a publish that keeps changes must still owe none, and one that discards must now have kept none. Whether deleted rows' revisions are carried is left to `RebuildTest` and the model of every call. |
 | `History` and chaos's `EditionCheck` owe every draft the collection's writes. | Stricter: only following drafts were owed them. |
 | The history and barrier checks stop at a restore. | Only the new model runs restore. |
-| `swap` caps segments at 64 KB, in place of the removed `--span-bytes=0` (7714e8cd). | The guard of 5,000 segments is unchanged, so a run with fewer fails. Segments may be smaller than before, so its times are not comparable. |
+| `swap` caps its segments, at 64 KB and then 192 KB, in place of the removed `--span-bytes=0` (7714e8cd, 24d8176d). | The guard of 5,000 segments is unchanged, so a run with fewer fails. The segments are not the same as before, so its times are not comparable. |
+| The answer checker passes over titles that lack the word (af9e84df). | As strict: a row that it wrongly passed over would fail a right answer. |
+| `History` knows each seal that an opaque draft is carried (d4f2e7e7). The coordinator's `BackupTest` is busy for twenty rounds, not three (05486542). | As strict, and stricter. |
 | `tidewell` warms up for 150 s, not 60. Resident memory counts ZGC's heap. | Its figures are warm ones now. The drills keep their 60 s. |
 | Random runs no longer draw two removed settings. | **Every seed names another run**, so seeds that were kept for a rule no longer guard it. |
 | `ZonesTest` slows the store while zones are learnt. | Stricter: searches now meet the moves. The earlier form passes too. |
@@ -231,7 +238,7 @@ The model on real processes failed a drop whose only request got 404. The leader
 had saved the drop, and the node asked the next one, which answered as to any repeat. The model
 allowed that only if the client had repeated the call. It now also does if the reply itself says that
 an earlier attempt dropped the collection. That is **looser** by this one reply. The collection must
-still be gone.
+still be gone. Another model read this (a6e29fad), and accepts it.
 
 ## A pinned page while settled
 
@@ -240,3 +247,6 @@ The node had freed them 15 s before, and had loaded them again for a page of a p
 [status no longer counts](pins-on-disk.md). The check now passes over an object that had been freed,
 was loaded again while a page of an older version of that collection was under way, and was freed in
 the end. It is **looser** by those stays. They still count against the node's budget.
+
+Another model read this (0d6b4aa1), and accepts it. The loan's length is not bounded, so a node that
+freed it late would pass.
