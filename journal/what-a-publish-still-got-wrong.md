@@ -52,8 +52,8 @@ In 23,000 seeds of the model and 12,000 of `simulate`, nine failed.
 
 With those mended, 5 of 51,500 further seeds failed, all by the model's fault: it knew no change for a call that its caller had given up, allowed no partly filled copy, and lacked two rare outcomes. Real processes found one more such outcome, and [a key that a backup forgot](backup.md).
 
-Two seeds of `simulate` ended in a `NullPointerException` of the history. In the one that was traced, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
+Four seeds of `simulate` ended in a `NullPointerException` of the history. In the three that could be replayed, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
 
-One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after 100,000 states, and the trial then fails and keeps its logs.
+One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds.
 
 A pipeline's compaction got a final 400 if its collection's first patch came while it was built. It now gets the 409 that says to build again.

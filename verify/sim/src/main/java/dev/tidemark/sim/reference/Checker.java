@@ -3,6 +3,7 @@ package dev.tidemark.sim.reference;
 import dev.tidemark.sim.reference.Reference.Outcome;
 import dev.tidemark.sim.reference.Reply.Answer;
 import dev.tidemark.sim.reference.Reply.Code;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Checker {
   private static final String ALLOWS = "the model allows ";
 
-  /** A few minutes' search. A history that needs more fails, since it may be a wrong one. */
-  private static final int MAX_VISITS = 100_000;
+  /** A history that needs a longer search fails, since it may be a wrong one. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   /** One moment at which a call acts. */
   private record Step(Event event, Part part) {
@@ -54,6 +55,7 @@ final class Checker {
 
   private record Visit(BitSet taken, State state) {}
 
+  private final long beganNanos = System.nanoTime();
   private final Answers answers;
   private final @Nullable Checker restored;
 
@@ -188,7 +190,7 @@ final class Checker {
   }
 
   private boolean hasGivenUp() {
-    return visited.size() >= MAX_VISITS || (restored != null && restored.hasGivenUp());
+    return System.nanoTime() - beganNanos > PATIENCE.toNanos();
   }
 
   private List<Visit> choices(Visit visit) {
