@@ -54,7 +54,7 @@ Field names may now be in any script. Transliterating `商品名` was the altern
 
 ## Variants and fresh files, for 0.4.0
 
-Eight samples were rewritten in 457 ways: a plain table, exports of Shopify, WooCommerce and Magento, the grocer's file, two JSON files and a feed. They went through the importer's reader, without a cluster. A model also wrote 28 new files.
+Eight samples were rewritten in 457 ways: a plain table, exports of Shopify, WooCommerce and Magento, the grocer's file, two JSON files and a feed. They went through the importer's reader, without a cluster. A model also wrote 27 new files.
 
 | found | now |
 | --- | --- |
