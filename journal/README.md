@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One ledger, one allocator, one compaction policy](planner-rewrite.md) †: an order of rights, one cost to lower, and tiers by size. See [One memory rule](one-memory-rule.md).
 - [A higher claim takes room anywhere in the cluster](room-anywhere.md) †: why full clusters stalled with memory to spare, and when pins end. See [One memory rule](one-memory-rule.md).
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
+- [Headroom for writers, and a script for each rule](headroom.md): why writes were refused with room in the cell, and the drills at 85% memory.
 - [Advisers: choices leave the promoting thread](advisers.md): placement and compaction are chosen on other threads.
 - [Making a step cost what it changes](what-a-step-costs.md): shared pieces, a share of the thread for each collection, a freeze, and a target that was missed.
 - [The planner runs ahead of the log](speculative-planner.md) †: decide at once, and hold the outputs until the commit.
