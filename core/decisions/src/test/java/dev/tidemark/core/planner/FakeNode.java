@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class FakeNode {
   /** Whether it says that its loads hang. */
   boolean stalls;
 
+  List<ShardSet> closeBehind = List.of();
   boolean silent;
   boolean warming;
   long patchedBytes;
@@ -105,7 +107,7 @@ final class FakeNode {
                 name,
                 held.slices().stream().filter(slice -> slice.viewVersion() < loadsBefore).toList(),
                 held.slices().stream().filter(slice -> slice.viewVersion() >= loadsBefore).toList(),
-                List.of(),
+                closeBehind,
                 held.staged().stream()
                     .filter(it -> Collections.disjoint(it.objects(), lost))
                     .map(Assignment.Staged::change)

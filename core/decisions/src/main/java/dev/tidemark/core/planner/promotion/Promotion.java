@@ -194,11 +194,7 @@ public final class Promotion {
    * slower than the leader would otherwise never serve while writes go on (LoadedRun).
    */
   private boolean keepsUp(ReplicaState replica, Copy copy) {
-    ReplicaReport report = replica.report();
-    return report != null
-        && report.troubles().isEmpty()
-        && (replica.canServe(collection.state().current(), copy)
-            || report.closeBehind().contains(copy.shards()));
+    return replica.troubles().isEmpty() && (replica.isInSync(copy) || replica.isCloseBehind(copy));
   }
 
   /**

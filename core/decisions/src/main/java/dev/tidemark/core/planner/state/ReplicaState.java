@@ -243,6 +243,19 @@ public final class ReplicaState {
     return slice != null && slice.isReady() && slice.askedIn() <= node.applied();
   }
 
+  /**
+   * Whether the node says that a copy's steps are quick, in a report that knows of this copy. One
+   * from before the copy was released and placed again does not (TrustTest).
+   */
+  public boolean isCloseBehind(Copy copy) {
+    return report != null
+        && report.closeBehind().contains(copy.shards())
+        && held.slices().stream()
+            .anyMatch(
+                slice ->
+                    slice.id().shards().equals(copy.shards()) && slice.askedIn() <= node.applied());
+  }
+
   /** Takes it on trust, for a while, that these copies are about to open a new current. */
   public void expect(List<Copy> copies, long until) {
     expected = copies;
