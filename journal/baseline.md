@@ -81,3 +81,27 @@ The first attempt gave 24 cold JVMs the full rate at once, on a machine already 
 never caught up. With 10,000 searches under way the Java client hedged them all and ran out of file
 descriptors at 20,000 sockets, and about 700 searches a second were answered, none wrongly. The client
 now bounds its connections and hedges, and the warm-up ramps.
+
+## 0.4.0 against the baseline
+
+`243b6e2` and `c143fccb` took turns on one quiet virtual machine of 32 cores. Each loaded its rows once, and restarted on them for each run:
+
+```sh
+./tidemark bench --scale 0.08 --seed 316637217 --set searches.pin_every=0 --dir D --record D.rec --warmup 150 --seconds 60
+```
+
+All six runs met every guard. The seed drew 0.79% bulk seals, so p99 is a small seal's. Times are p50 / p99 in ms.
+
+| | the baseline | 0.4.0 |
+| --- | --- | --- |
+| all seals | 23.4 / 56.3, 22.9 / 60.4, 22.1 / 57.3 | 8.9 / 28.9, 10.1 / 29.4, 9.2 / 27.6 |
+| the slowest | 222, 214, 266 | 82, 98, 79 |
+| seals of up to five rows | 23.0 / 46.6, 22.4 / 48.4, 21.6 / 45.1 | 8.6 / 18.8, 9.7 / 21.9, 8.9 / 21.0 |
+| bulk seals, p50 | 159, 172, 172 | 70, 74, 72 |
+| searches' p99; the slowest | 7.1, 6.8, 6.6; 54, 46, 49 | 6.5, 6.7, 6.5; 74, 36, 28 |
+| freeing | 97 / 520, 96 / 487, 95 / 422 | 133 / 412, 136 / 463, 134 / 418 |
+| searches per CPU-second | 406, 412, 415 | 562, 532, 552 |
+| analyzer changes finished | 373, 360, 389 | 636, 627, 653 |
+| a node's budget, and the share in use | 474 MiB, 84% | 182 MiB, 88 to 89% |
+
+Freeing is slower at the median. Everything else is level or better.
