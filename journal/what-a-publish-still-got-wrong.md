@@ -37,7 +37,7 @@ A node searches, and then saves one conditional delete for each match. Three thi
 
 One run of `tidemark chaos` broke that rule on its published collection, and its logs, seed and commit were not kept. From ad9f2f13 until 76688d11 the product carried writes over while chaos's checker still expected them to be dropped. That checker finds 11,329 breaches in a history of 923 publishes that today's passes, so any run between those commits would have failed in this way. That is the likely cause, and is not proved.
 
-Seven later runs of three rounds each had no breach in 5,018 publishes and 2,319 rollbacks. Five of them had twelve publishers in place of one.
+Ten later runs of three rounds each had no breach in 8,235 publishes. Eight of them had twelve publishers in place of one.
 
 ## What more seeds found
 
@@ -54,6 +54,6 @@ With those mended, 5 of 51,500 further seeds failed, all by the model's fault: i
 
 Four seeds of `simulate` ended in a `NullPointerException` of the history. In the three that could be replayed, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
 
-One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds.
+One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. One simulated seed in 40,500, number 300950, still ends so: the model tries each prefix of a trail that an opaque draft's swap may have adopted. With those left out that lack the swap's file, it passes in seconds, but that came too late for this release.
 
 A pipeline's compaction got a final 400 if its collection's first patch came while it was built. It now gets the 409 that says to build again.
