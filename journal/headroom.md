@@ -55,6 +55,10 @@ Worse runs came first. With everything on one machine, and an idle cluster left 
 
 On three machines `storefront` had searches of 220 to 240 ms in calm seconds too, which fits TCP's wait for a lost packet. That was not confirmed. Its slow batches went to the collection that was being rewritten, and were retried. At least some got `backlog`, and we did not count `no_room`. `reshard` is slower in every second of the copying, and not only at the publish. Copying one shard at a time is still the next thing to try.
 
+At `c5034a12`, on three shared cores, a stream of small batches made compaction write 2.8 bytes for each of theirs. A slow replacement of a whole collection took 1.1 times its slowest load, and all 300 pinned readers beside a compaction finished.
+
 ## Left as it is
+
+`simulate --patches --seed 1596` fails at `c5034a12`: its waiting seals are merged into one that lacks 12 MB on a node of 64 MiB, and no shard moves for it. Why none does was not traced.
 
 A segment stores its texts as words only from 4,096 rows, so 2 MB of long texts can take twice the bytes that they would in a larger segment. Lowering that changes the bytes that a pipeline's segments are checked against.
