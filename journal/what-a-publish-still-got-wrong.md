@@ -54,6 +54,6 @@ With those mended, 5 of 51,500 further seeds failed, all by the model's fault: i
 
 Four seeds of `simulate` ended in a `NullPointerException` of the history. In the three that could be replayed, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
 
-One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. One simulated seed in 40,500, number 300950, still ends so: the model tries each prefix of a trail that an opaque draft's swap may have adopted. With those left out that lack the swap's file, it passes in seconds, but that came too late for this release.
+One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. One simulated seed in 40,500, number 300950, still ends so: the model tries each prefix of a trail that an opaque draft's swap may have adopted. With those left out that lack the swap's file, it passes in seconds, but that came too late for this release. At c5034a12, seed 7087 of 13,000 was undecided too, and that pruning does not decide it in 100 s. Its trace shows that the reply which the search was stuck on is right.
 
 A pipeline's compaction got a final 400 if its collection's first patch came while it was built. It now gets the 409 that says to build again.
