@@ -1,30 +1,147 @@
 # Running 0.4.0 at full size
 
-Every figure is from one run of `0b3f5acf`, unless it says otherwise. Times are p50 / p99 in ms.
+The final runs are of `c5034a12`, one of each. [An earlier run](#the-earlier-run), of `0b3f5acf`, follows them. Times are p50 / p99 in ms.
 
-The machines were virtual, with 8 AMD EPYC cores and 32 GB. Their traffic went through tunnels that use their own cores, with a round trip of 2.0 / 7 to 10, and their speeds differ. The store was [the stand-in](many-machines-launcher.md), in memory and made slow, so no figure is a real store's. Each of 39 machines ran:
+The machines were virtual, with 8 AMD EPYC cores and 32 GB. Their traffic went through tunnels that use their own cores, their speeds differ, and other tenants took up to 5% of their time. They were not the earlier run's machines. The store was [the stand-in](many-machines-launcher.md), in memory and made slow, so no figure is a real store's. Each of 39 machines ran:
 
 ```sh
 T="--topology examples/topologies/tidewell.json --machine NAME"
+B="bench tidewell --scale 1 --seed 14794414902759 --set searches.scanned_share=0.002 $T"
 tidemark up $T &
-tidemark bench tidewell --scale 1 --seed 7 --warmup 150 --seconds 600 --set searches.scanned_share=0.002 $T
+tidemark $B --warmup 150 --seconds 600
+tidemark $B --warmup 15 --seconds 390 &    # with faults, and from its second 85:
+verify/bench/restart-in-turn examples/topologies/tidewell.json NAME data 5
+tidemark $B --warmup 15 --seconds 60 --set seals.rate=RATE --set seals.bulk_share=0
 ```
 
-We added hosts' names and a log of pauses to the topology. As in the profile of 0.3.0, one answer in 500 was compared with a full scan, and every hit was checked. That profile had four machines for generators where these runs had eight, and did not touch its servers' heaps beforehand.
+We added hosts' names to the topology, and set `memory_bytes` to 216,927,000 for this seed's rows. One answer in 500 was compared with a full scan, and every hit was checked.
 
-| | aim | 0.3.0 | now | |
-| --- | --- | --- | --- | --- |
-| all seals, p99 | 150 | 341 | 104 | met |
-| seals of up to 200 rows | 20 / 50 | about 43 at p50 | 18.8 / 55.6 | **missed** at p99 |
-| seals of 10,000 rows | 180 / 400 | 363 / 728 | 131 / 272 | met |
-| the slowest batch | 1 s | over a minute | 1.5 s | **missed** |
-| small writes a second, with p99 within 100 | 3,200 | under 400 | 1,600 | **missed** |
-| cores in use on nodes | 35 | 57 | 48 | **missed** |
-| the slowest save when the leader is killed | 3 s | 11 s | 2.2 s | met |
-| the slowest save after a zone's cut heals | 5 s | 28 s | 4.5 s | met |
-| 1,000 nodes at 4,000 seals a second, p99 | 150 | collapsed | 332 | **missed** |
+| | aim | 0.3.0 | earlier run | final run | |
+| --- | --- | --- | --- | --- | --- |
+| all seals, p99 | 150 | 341 | 104 | 175 | **missed** |
+| seals of up to 200 rows | 20 / 50 | about 43 at p50 | 18.8 / 55.6 | 25.0 / 130 | **missed** |
+| seals of 10,000 rows | 180 / 400 | 363 / 728 | 131 / 272 | 163 / 463 | **missed** at p99 |
+| the slowest batch | 1 s | over a minute | 1.5 s | 1.6 s | **missed** |
+| small writes a second, with p99 within 100 | 3,200 | under 400 | 1,600 | 1,600 | **missed** |
+| cores in use on nodes | 35 | 57 | 48 | 60 | **missed** |
+| the slowest save when the leader is killed | 3 s | 11 s | 2.2 s | 2.5 s | met |
+| the slowest save after a zone's cut heals | 5 s | 28 s | 4.5 s | 6.1 s | **missed** |
+| 1,000 nodes at 4,000 seals a second, p99 | 150 | collapsed | 332 | 1,049 | **missed** |
 
 ## Ten minutes at the peak
+
+300 nodes held 1,200 collections at 84 to 87% of their memory, and served 43,752 searches and 400 seals a second. All nine guards passed: of 32 million answers none was wrong, and no search went unanswered. Searches took 3.7 / 35.8, and 811 at most. Nodes used 60.5 cores, workers 5.8 and coordinators 3.5, which is 627 searches per CPU-second. The planner's thread was 42% busy, and its courier 19%.
+
+Freshness was 25.1 / 175, and 233 at p99.5, with 1.00% bulk seals drawn. The worst collection's p99 was 958.
+
+| mean ms by stage | up to 5 rows | their slowest 5% | 200 rows | their slowest 5% | 10,000 rows | their slowest 5% |
+| --- | --- | --- | --- | --- | --- | --- |
+| p50 / p99 | 24.6 / 129 | | 28.8 / 150 | | 163 / 463 | |
+| client and probe | 5.2 | 40.0 | 6.3 | 55.6 | 5.0 | 44.3 |
+| receive | 0.1 | 0.1 | 0.5 | 2.2 | 31.7 | 117 |
+| network | 14.7 | 37.9 | 16.3 | 41.4 | 20.6 | 37.7 |
+| wait and rules | 0.1 | 0.2 | 0.3 | 0.3 | 16.4 | 22.6 |
+| parse and build | 0.4 | 0.5 | 1.9 | 2.2 | 28.9 | 40.3 |
+| upload | 0 | 0 | 0 | 0 | 58.0 | 90.2 |
+| queue | 2.6 | 4.4 | 2.7 | 3.4 | 2.8 | 3.6 |
+| commit | 6.1 | 15.3 | 6.3 | 12.7 | 5.3 | 6.9 |
+| behind, room, load, open and offer | 2.3 | 18.9 | 2.9 | 19.4 | 9.7 | 32.5 |
+| all | 31.4 | 117 | 37.2 | 137 | 179 | 395 |
+
+- **The tail of small seals** is in the probe, the network and the offer, which are the stages that wait for the slowest entry. The planner's queue is not in it.
+- **The slowest batch** was a bulk seal whose body took 1,357 ms to reach its node. Its other stages took 110. We don't know why that one connection stalled.
+- **The next slowest** were small seals of the hottest collection, at 1.2 s. They were saved in 20 ms, and one entry then took 370 ms over the offer and about 800 over the probe.
+- **Nodes' cores** are 44 for network threads, 6.7 for the search pools, 3.7 for the link threads and 2.8 for the compilers.
+
+### Why it is worse than the earlier run
+
+The code, the seed and the machines all differ, and we could not afford to run both commits at full size. There are two pieces of evidence, and they do not settle it.
+
+**Hot collections had very many entries.** Each batch is probed once at each entry, so a generator usually sends two probes a batch. From about second 35 on, whichever generator had the hottest collection sent 6 to 26, so that collection must have had some dozens of entries. We did not record them. Its seals are 13% of all, and each waits for the slowest entry. The probes are searches too, so more entries mean more heat. The steps of 800 and 1,600 writes a second, below, last only for the seed's first 75 s. They had 2.3 and 2.4 probes a batch where these ten minutes had 4.6, and on the same machines they took 50 cores with a search p99 of 12 and 13.
+
+**At 36 nodes the two commits are level.** They ran in turn on five of these machines, with seed 7, 120 s of warm-up and 75 s timed. Nothing there is hot enough to get many copies, and the planner is far from busy.
+
+| one run each | all seals | up to 5 rows | searches | nodes' cores |
+| --- | --- | --- | --- | --- |
+| `0b3f5acf` | 15.4 / 138 | 15.0 / 57.9 | 3.6 / 10.7 | 7.23 |
+| `c5034a12` | 15.2 / 128 | 14.6 / 64.0 | 3.5 / 10.4 | 7.28 |
+
+So look first at how many entries [heat](heat-and-freshness.md) gives a collection.
+
+## Faults at the peak
+
+These came in one run of 390 s. None of 18 million answers was wrong, and all 160,863 batches were served. No copy was missing from second 332, with the load still on, and everything settled afterwards.
+
+| second | fault | slowest save | slowest freshness | searches unanswered |
+| --- | --- | --- | --- | --- |
+| 5 | the leader is killed | 2.5 s | 2.9 s | 0 |
+| 16 | a machine with 12 nodes loses power, and starts again | 1.0 s | 2.7 s | 0 |
+| 53 to 73 | a zone's 108 nodes are cut off | 2.8 s, and 6.1 s as it healed | 6.1 s | 0 |
+| 85 to 347 | every node restarts, three to five machines at a time | 2.8 s | **33 s** | **4,185 of 17.1 million** |
+
+- **The leader.** The slowest save waited 2.3 s at its worker for a commit. Nodes refused 160 attempts as `unavailable` and one as `backlog`, so no hot collection was shut out afterwards. That did happen on 36 nodes, with a collection three times as hot and the coordinators short of CPU: its seals took 1 to 3 s to be served, the planner pushed back, and the slowest save took 8.2 s. It is not mended.
+- **The cut.** Saves of 1 and 2.8 s fit one and two hedges of the client. The one of 6.1 s was a bulk seal that spent 2.5 s on its way to a worker and 2.5 s in its upload. That worker is a `load_workers` one, which `up` had started again on the machine that lost power, so it was cold, shared its cores with 12 cold nodes, and was in the zone that was cut off. Two of 4.5 s spent 4.3 s on a first worker that did not answer, and their traces do not name it. One of 4.8 s was in the client's attempts: its last took 176 ms.
+- **The restart** now [waits for warm nodes](warming-up.md), which took 14 to 34 s before each zone. No search timed out or was refused, where 14,000 did in the earlier run. But in seconds 227 and 228 the generators shed 4,185 unsent, while one of them ran 553 ms late. That and a search p99 of 70.7 **missed two guards**.
+- **Freshness during the restart** had a p99 of 14 s over the whole run, from three spells of whichever collection was hottest. Those seals were saved within 200 ms, and their traces end within 2.4 s. The last entry to answer was each time on a machine that had just restarted and took 35 to 40 s to be ready, where most took 20, and each spell ended within seconds of that. So a node seems to be listed as an entry before it is ready. The waiting probes piled up meanwhile, and the shedding came at the end of the longest spell. This is not mended.
+
+## Small writes a second
+
+Under the full search load, with no bulk seals, 15 s of warm-up and 60 s timed. They ran in this order, from a minute after the restart.
+
+| offered | saved | freshness | slowest | mean ms in network; queue; commit | planner; courier | searches' p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 800 | all | 22.7 / 54.0 | 260 | 11; 2.5; 7.5 | 51%; 23% | 12.2 |
+| 1,600 | all | 28.2 / 78.3 | 141 | 13; 5.1; 12 | 61%; 22% | 13.3 |
+| 3,200 | all | 63.7 / 190 | 338 | 24; 20; 29 | 80%; 16% | 28.7 |
+| 6,400 | 6,317 a second | 328 / never | a save of 1.2 s | 73; 138; 144 | 87% | 12% shed |
+| 12,800 | 6,815 a second | 14,221 / never | a save of 68 s | 135; 424; 489 | 83% | 9% shed |
+
+Up to 3,200 every guard passed. The bottleneck is still the planner's thread, whose turns show in the queue and the commit.
+
+Writes do not collapse: at twice the rate that the cell can hold, it saved as many as at any step. That is counted from the generators' logs, between seconds 5 and 55. They shed 1.5% and 45% of the batches, and nodes refused about 190,000 attempts in the last step, mostly `no_room`. **Searches did suffer** in both steps: the generators shed those that found 4,000 under way. We did not trace what those waited for. The checker left 147,638 and 464,845 answers unjudged there, which fails its guard, and found none wrong among 7.6 million.
+
+## 1,000 nodes in one cell
+
+`tiny --scale 1` with `tiny.json`, seed 183217836386153, on 35 of the machines, for five minutes after 150 s of warm-up. It held 4,000 seals a second over 12,000 collections, and passed every guard. **Freshness was 132 / 1,049**, and 12.9 s at most. The worst collection's p99 was 6.6 s. Searches took 3.1 / 13.6.
+
+| mean ms | client and probe | network | queue | commit | the rest | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| seals of up to 5 rows | 5.5 | 38 | 83 | 49 | 8 | 184 |
+| their slowest 5% | 420 | 53 | 208 | 162 | 30 | 873 |
+
+The planner's thread was 90% busy, and is the bottleneck. That close to its limit, a slightly slower machine or a slightly dearer seal would explain three times the earlier run's times, and we cannot say which it was.
+
+The seals of over 3 s have traces of under 1 s, so their time went before their last attempt. A generator cannot make a batch while unsaved ones hold every row of its collection, and these have only some hundreds. 55,397 batches were made late, nearly all by the three generators that had the slowest collections. We did not count refusals here, so retries are not ruled out.
+
+## The soak
+
+`bench soak --scale 0.02`, seed 14859905594280, at 91% memory on a machine of its own. That is a quarter of box size: it takes over half of one such machine, and a drill cannot be spread over several. **All 26 guards passed.** None of 1.6 million answers was wrong, and freshness was 12.5 / 75.3. Four nodes' live heaps together were 73.1, 76.6, 80.9 and 81.8 MiB by quarter.
+
+The earlier run [failed that guard](#its-soak). We ran its seed again, and dumped two nodes' heaps:
+
+| MB in the two | after 9 minutes | 15 | 28 |
+| --- | --- | --- | --- |
+| small objects that were sent ahead, and that no load took | 0.7 | 2.0 | 3.5 |
+| small objects that are loaded, and charged to the budget | 8.3 | 9.7 | 9.6 to 11.1 |
+
+Nothing else grew by over 0.2 MB. The first kind stayed until 2 MB of later ones pushed it out, and now goes after 10 s like a large delivery. That seed then gave 70.8, 73.3, 75.7 and 76.9 MiB at `675753e7`, which had other changes too.
+
+## The simulator
+
+Beside these runs, five machines ran 100,620 seeds of `tidemark simulate`. **33 failed.**
+
+| kind | seeds | failed |
+| --- | --- | --- |
+| plain | 0 to 66,299 | 7 refused a write for a minute (`LOCKED_OUT`): 6249, 17399, 17449, 18899, 46549, 54349 and 59999 |
+| `--loaded` | 100,000 to 104,289 | 24 did the same, the first being 100000. In 100940 a node closed a slice that an entry still routed to (`BARRIER`). |
+| `--patches` | 0 to 9,749 | 1596 did not serve a seal within two minutes |
+| `--drafts`; `--calls`; `--packed` | 0 to 9,749; 0 to 7,799; 100,000 to 102,729 | none |
+
+## The earlier run
+
+This was `0b3f5acf` with seed 7, on other machines of the same kind, with a round trip of 2.0 / 7 to 10. Its figures stand beside the final ones in the first table. The profile of 0.3.0 there had four machines for generators where these runs had eight, and did not touch its servers' heaps beforehand.
+
+### Its ten minutes
 
 300 nodes held 1,200 collections at 85% of their memory, and served 43,783 searches and 400 seals a second. All nine guards passed: of 31 million answers none was wrong, and no search went unanswered. Searches took 3.1 / 16.5. Nodes used 48.2 cores, workers 4.2 and coordinators 2.7, which is 795 searches per CPU-second. The planner's thread was 43% busy.
 
@@ -49,7 +166,7 @@ Freshness was 18.9 / 104, and 135 at p99.5, with 0.99% bulk seals drawn.
 - **The slowest search** took 2.2 s, in the four seconds after a hot spot moved.
 - **Nodes' cores** are 34 for network threads, 6.6 for the search pools, 2.9 for the link threads and 2.7 for the compilers. [A search's profile is flat](collectors.md#what-is-left-of-a-searchs-cost).
 
-## Faults at the peak
+### Its faults
 
 These came in one run of 380 s. No answer was wrong, all 154,383 batches were served, and at the end every node was safe to stop and everything settled.
 
@@ -62,9 +179,9 @@ These came in one run of 380 s. No answer was wrong, all 154,383 batches were se
 
 The saves of 1 and 2.8 s fit one and two hedges of the client, past nodes that do not answer. We kept no trace of the one of 4.5 s. In an earlier run at 93%, the slow saves after healing were bulk seals that had been retried while writes were refused for room.
 
-**The restart missed the guards on searches.** It took two or three machines of one zone at a time, and waited until their nodes were safe to stop and the last ones were ready. Twelve JVMs then started together on eight busy cores, and needed 14 to 35 s to be ready. Nearly all the losses came in two spells, of 20 and 30 s. Each began as the next zone's first machines stopped, which left just-restarted nodes with the only copies of some collections, and the first timeouts name such nodes. So we take it that they had the data but no compiled code. The generators shed 56,000 of those searches unsent. In the worse spell one collection's seals took up to 41 s to be seen at every entry, though their traces end within half a second. `safe_to_stop` does not know whether a node is warm. A pause between zones was not tried, nor whether [compiling sooner](collectors.md#the-compilers-and-huge-pages) made this worse.
+**The restart missed the guards on searches.** It took two or three machines of one zone at a time, and waited until their nodes were safe to stop and the last ones were ready. Twelve JVMs then started together on eight busy cores, and needed 14 to 35 s to be ready. Nearly all the losses came in two spells, of 20 and 30 s. Each began as the next zone's first machines stopped, which left just-restarted nodes with the only copies of some collections, and the first timeouts name such nodes. So we take it that they had the data but no compiled code. The generators shed 56,000 of those searches unsent. In the worse spell one collection's seals took up to 41 s to be seen at every entry, though their traces end within half a second. `safe_to_stop` did not yet know whether a node is warm. A pause between zones was not tried, nor whether [compiling sooner](collectors.md#the-compilers-and-huge-pages) made this worse.
 
-## Small writes a second
+### Its small writes
 
 Under the full search load, with no bulk seals, 15 s of warm-up on the warm cluster and 60 s timed. 2,400 ran last.
 
@@ -78,18 +195,20 @@ Under the full search load, with no bulk seals, 15 s of warm-up on the warm clus
 
 The bottleneck is the planner's thread, whose longer turns show in both stages. Up to 3,200 every guard passed. At 6,400 the cell did not collapse: the generators shed 12% of the batches, some of the rest were saved only after the minute had ended, and 736 attempts a second got `no_room`. The checker left 471,657 answers unjudged there, and found none wrong among 3.9 million.
 
-## 1,000 nodes in one cell
+### Its 1,000 nodes
 
 `tiny --scale 1` with `tiny.json`, on 35 other machines, for five minutes after the warm-up. It held 4,000 seals a second over 12,000 collections, and passed every guard, with freshness of 43.8 / 332 and 1.3 s at most. At 3,000 a second, for two minutes, it was 28.2 / 211.
 
 The planner's thread was 88% busy, and the slowest 5% of seals spent 143 ms in its queue and 104 in commit. Its largest parts were the barrier and the ledger at 15%, saving at 12%, reports at 10% and commands at 8%. No method had over 3% by itself.
 
-## Power loss everywhere
+### Power loss everywhere
+
+This was not run again.
 
 Three machines each ran a coordinator, a worker, two nodes and a third of a stand-in that syncs. Eight writers sent batches of 10,000 rows and sixteen sent small ones, from a fourth machine. All three lost power at once, dropping unsynced writes, and then again. The second time the nodes' disks were also emptied.
 
 All 96 acknowledged bulk batches and 2,043 small ones were whole afterwards. Of the 48 in flight, 8 were whole and 40 absent. As a control, with `store_syncs` false the store lost its files, and the collections refused searches as `blocked`.
 
-## The soak
+### Its soak
 
 These machines fit only a quarter of box size: `bench soak --scale 0.02`, seed 216105956739984, at 93% memory. None of 1.6 million answers was wrong, and freshness was 8.4 / 56.6. **One guard of 26 failed**: four nodes' live heaps together were 69.6, 72.9, 86.1 and 90.3 MiB by quarter, and the last may be 1.2 times the second. Segments grew too, at 565, 725, 809 and 799, which may explain some of it but not the last step. We took no histogram, so a slow leak is not ruled out. The same soak passed every guard before the planner was rewritten and pins went to disk.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[At full size](full-size-0.4.0.md), restarting every node in turn left 0.42% of searches unanswered, although each step waited for `/readyz` and `safe_to_stop`.
+[At full size](full-size-0.4.0.md#its-faults), restarting every node in turn left 0.42% of searches unanswered, although each step waited for `/readyz` and `safe_to_stop`.
 
 We reproduced it with `tidewell --scale 0.12` on three virtual machines of 8 cores, each a zone of 12 nodes, and `verify/bench/restart-in-turn`. `searches.collection_skew=1.3` made the hottest collection more like that of full size.
 
@@ -26,6 +26,8 @@ A copy counts towards another node's `safe_to_stop` only if its own node is not 
 | after | 0 | 1.1 s | 3.6 s | 50 and 65 s |
 
 Searches' p99 was still 512 ms over that run, and missed its guard. Its worst seconds followed the stop of the first and the third zone, each a third of all the cores, and not the return of a cold one.
+
+[At full size](full-size-0.4.0.md#faults-at-the-peak) no search then timed out, but the hottest collection still took 33 s to be seen at every entry. The rule keeps a cold node from being the only copy, and not from being an entry.
 
 | passed over, by reasoning | why |
 | --- | --- |
