@@ -35,6 +35,8 @@ More loops give that node a larger share of the machine, and cut the unanswered 
 
 So the guards need a generator on another machine, or about 1,450 searches per CPU-second.
 
+Three longer runs of the release, with another seed and on another machine, were worse: 25 to 39% unanswered, at 812 to 1,087 per CPU-second. As many cores were busy. Their threads were not traced, and we do not know how much of the difference is the code's.
+
 ## What was changed
 
 Pairs of three-node clusters ran side by side on 8 cores, at 147 searches a second a node, for 50 s after 110. One of the two data directories cost 36% more whichever code ran on it. We guess that it had split its hottest collection, and divided that out by swapping the sides.
@@ -98,3 +100,5 @@ Each trial ran beside the unchanged code on 8 cores, once, after 70 to 80 s.
 | a longer wait for the answered writers, which fills each seal; two pairs in turn, after 45 s | | +2%, +7% | no: within the noise |
 
 The aims need a quarter to a half off a seal. Only [one entry for each seal](the-hops-of-a-small-seal.md#feed) came near, with 13%, and it costs freshness.
+
+With 256 writers the release is 9% dearer than 0.3.0, in three short pairs on 32 cores. All three roles pay more for a write, and we did not find why.
