@@ -240,11 +240,13 @@ public final class Sessions {
     if (assignment != null) {
       Told told = replica.told();
       List<HeldObjects.Slice> slices = Objects.requireNonNull(told.last()).slices();
+      long changes = replica.activeChanges();
       whenCommitted(
           session,
           replica,
           () -> {
             slices.forEach(slice -> slice.askedIn(session.nextCommand));
+            replica.toldIn(session.nextCommand, changes);
             if (assignment.offer() != null) {
               runtime.barrier().offeredIn(replica, session.nextCommand);
             }

@@ -37,6 +37,13 @@ public final class ReplicaState {
   /** The last version number that had been given out when {@link #active} last changed. */
   private long activeAfter;
 
+  private long activeChanges;
+
+  /**
+   * The first command since the last change. A slow node's slices may all have come in later ones.
+   */
+  private long activeToldIn = Long.MAX_VALUE;
+
   private Role role = Role.NONE;
   private Share share = Share.NONE;
   private boolean waitsForRoom;
@@ -86,6 +93,8 @@ public final class ReplicaState {
       active = List.copyOf(copies);
       activeShards = Copy.shardsOf(active);
       activeAfter = collection.state().counters().version();
+      activeChanges++;
+      activeToldIn = Long.MAX_VALUE;
       // One that comes back has closed its slices meanwhile (PromotionTest).
       expected = expected.stream().filter(active::contains).toList();
     }
@@ -250,10 +259,17 @@ public final class ReplicaState {
   public boolean isCloseBehind(Copy copy) {
     return report != null
         && report.closeBehind().contains(copy.shards())
-        && held.slices().stream()
-            .anyMatch(
-                slice ->
-                    slice.id().shards().equals(copy.shards()) && slice.askedIn() <= node.applied());
+        && activeToldIn <= node.applied();
+  }
+
+  /** How often its active copies have changed. */
+  public long activeChanges() {
+    return activeChanges;
+  }
+
+  /** A command goes out with an assignment that was made after so many changes. */
+  public void toldIn(long command, long changes) {
+    activeToldIn = changes == activeChanges ? Math.min(activeToldIn, command) : activeToldIn;
   }
 
   /** Takes it on trust, for a while, that these copies are about to open a new current. */
