@@ -250,3 +250,11 @@ the end. It is **looser** by those stays. They still count against the node's bu
 
 Another model read this (0d6b4aa1), and accepts it. The loan's length is not bounded, so a node that
 freed it late would pass.
+
+## Refusals that were counted in the wrong place
+
+Two cases of `RecreatedCollectionTest` leave clients' writes in a paused node, and waited for the
+workers to refuse as many. The node turns those back by itself. They passed because the workers
+refused 80 other attempts, for stale tokens. One run waited for one more and timed out, most likely
+because the planner's commands in the node's other socket passed for a write. Both cases now count
+the HTTP port and the node's own refusals. That is **stricter**: the copies themselves must be refused.

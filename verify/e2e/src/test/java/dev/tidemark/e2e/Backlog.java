@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowingConsumer;
 import org.awaitility.core.ConditionTimeoutException;
@@ -40,15 +39,21 @@ final class Backlog {
   /** How many writes wait unread in the process's sockets, by Linux's own tables. */
   static long writesIn(LocalProcess process) {
     String address = process.address();
-    Set<Integer> ports =
-        Set.of(
-            process.url().getPort(),
-            Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
+    return clientsWritesIn(process)
+        + writesAt(Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
+  }
+
+  /** Those that came over HTTP. At the other port, the planner's commands can pass for one. */
+  static long clientsWritesIn(LocalProcess process) {
+    return writesAt(process.url().getPort());
+  }
+
+  private static long writesAt(int port) {
     long writes = 0;
     for (String table : List.of("/proc/net/tcp", "/proc/net/tcp6")) {
       for (String line : lines(Path.of(table))) {
         String[] columns = line.strip().split("[\\s:]+", -1);
-        if (!columns[0].equals("sl") && ports.contains(Integer.parseInt(columns[2], 16))) {
+        if (!columns[0].equals("sl") && Integer.parseInt(columns[2], 16) == port) {
           long unread = Long.parseLong(columns[7], 16);
           writes += unread / ROW_BYTES;
         }

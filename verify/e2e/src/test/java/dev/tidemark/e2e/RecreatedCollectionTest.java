@@ -17,6 +17,7 @@ import dev.tidemark.local.Role;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -74,13 +75,13 @@ class RecreatedCollectionTest {
       // Without tokens from earlier replies, the attempts in the paused node would only ask for
       // one.
       COLLECTIONS.forEach(name -> client.write(name, new Batch().delete("none")));
-      double before = refusedWrites();
+      double before = refusedByN2();
       cluster.process("n2").pause();
       rows.stream()
           .map(row -> client.writeAsync(row.collection(), row.body(1).getBytes(UTF_8), row.key(1)))
           .toList()
           .forEach(CompletableFuture::join);
-      recreateAndWake(rows, "n2", before);
+      recreateAndWakeN2(rows, before);
     }
   }
 
@@ -88,12 +89,12 @@ class RecreatedCollectionTest {
   @Test
   void attemptsWithoutATokenWhoseCallersHaveHungUp() throws IOException {
     List<Revised> rows = rows("hung-up", http("n2"), 40);
-    double before = refusedWrites();
+    double before = refusedByN2();
     cluster.process("n2").pause();
     for (Revised row : rows) {
       http("n2").sendAndHangUp("POST", path(row.collection()) + "/rows", row.body(1));
     }
-    recreateAndWake(rows, "n2", before);
+    recreateAndWakeN2(rows, before);
   }
 
   @Test
@@ -156,11 +157,18 @@ class RecreatedCollectionTest {
             1,
             () -> Revised.startEach(rows, row -> read(() -> row.write(through, 1))))
         .forEach(CompletableFuture::join);
-    recreateAndWake(rows, paused, before);
+    long copies = Backlog.writesIn(cluster.process(paused));
+    recreateAndWake(rows, paused, copies, () -> refusedWrites() - before);
   }
 
-  private void recreateAndWake(List<Revised> rows, String paused, double refusedBefore) {
-    long copies = Backlog.writesIn(cluster.process(paused));
+  /** The node itself turns back a write whose caller has hung up, so no worker counts it. */
+  private void recreateAndWakeN2(List<Revised> rows, double before) {
+    long copies = Backlog.clientsWritesIn(cluster.process("n2"));
+    recreateAndWake(rows, "n2", copies, () -> refusedByN2() - before);
+  }
+
+  private void recreateAndWake(
+      List<Revised> rows, String paused, long copies, DoubleSupplier refused) {
     assertThat(copies).as("spare copies in %s", paused).isPositive();
     COLLECTIONS.forEach(name -> healthy.call("DELETE", path(name), "").ok());
     Revised.createCollections(healthy);
@@ -169,7 +177,7 @@ class RecreatedCollectionTest {
     Revised.awaitHealth(cluster);
     Eventually.holds(
         () -> {
-          assertThat(refusedWrites()).isGreaterThanOrEqualTo(refusedBefore + copies);
+          assertThat(refused.getAsDouble()).isGreaterThanOrEqualTo((double) copies);
           assertThat(Backlog.writesIn(cluster.process(paused))).isZero();
           assertThat(Backlog.sum(workers(), "tidemark_worker_writes ")).isZero();
         });
@@ -179,6 +187,10 @@ class RecreatedCollectionTest {
   private static double refusedWrites() {
     String ended = "tidemark_worker_write_seconds_count";
     return Backlog.sum(workers(), ended) - Backlog.sum(workers(), ended + "{outcome=\"saved\"");
+  }
+
+  private static double refusedByN2() {
+    return Backlog.sum(List.of(cluster.process("n2")), "tidemark_refusals_total{call=\"write\"");
   }
 
   private static double refusedCommands() {
