@@ -264,13 +264,14 @@ public final class SegmentBuilder {
               early.field(), early.settings(), object.length, crc32c, rows.size(), spans);
       indexes.add(new BuiltIndex(label.field().name(), label.settings(), index.apply(label)));
     }
+    long length = object.length + indexes.stream().mapToLong(it -> it.bytes().length).sum();
     return new BuiltSegment(
         counts.shards(),
         rows.size(),
         counts.deletes(),
         counts.edits(),
         rows.stream().anyMatch(row -> row.mark().isSettledRevision()),
-        largeRows(rows, object.length + indexes.stream().mapToLong(it -> it.bytes().length).sum()),
+        merge == null || merge.mayHaveLargeRows() ? largeRows(rows, length) : List.of(),
         object,
         List.copyOf(indexes));
   }
