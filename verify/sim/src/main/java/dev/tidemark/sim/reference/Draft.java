@@ -71,7 +71,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    * What an opaque draft may be once its pipeline has compacted or swapped in it. That has seen the
    * collection's files that the draft showed, which are then its own.
    */
-  List<Draft> adopting() {
+  List<Draft> adopting(Entry change) {
     var drafts = new ArrayList<>(List.of(this));
     Draft adopted = this;
     for (Entry entry : isCopyThatFollows() ? List.<Entry>of() : log) {
@@ -83,7 +83,14 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
         drafts.add(adopted);
       }
     }
-    return drafts;
+    // One that lacks the change's files would multiply the search until a settled read ruled it
+    // out.
+    List<Draft> fitting = drafts.stream().filter(each -> each.takes(change)).toList();
+    return fitting.isEmpty() ? drafts : fitting;
+  }
+
+  private boolean takes(Entry change) {
+    return base().stream().anyMatch(table -> after(table, change) != null);
   }
 
   Draft overtake() {

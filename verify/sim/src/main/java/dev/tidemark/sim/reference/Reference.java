@@ -204,7 +204,7 @@ final class Reference {
       return saved.changedEitherWay(next, entry).stream().map(Reference::done).toList();
     }
     var entry = new Entry(true, edit, lines, event.change());
-    return (entry.isWrite() ? List.of(draft) : draft.adopting())
+    return (entry.isWrite() ? List.of(draft) : draft.adopting(entry))
         .stream().map(each -> done(saved.withDraft(request.draft(), each.with(entry)))).toList();
   }
 
