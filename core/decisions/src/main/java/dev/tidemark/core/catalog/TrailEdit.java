@@ -82,7 +82,10 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     var run = new ArrayList<Piece>();
     for (int at = 0; at < entries.size(); at++) {
       Trail.Entry entry = entries.get(at);
-      if (source.opaque() || (entries.size() == 1 && meansTheSameHere(entry))) {
+      // A filter that ran again could take a row that was written beside it and spared. Later lines
+      // would then meet other rows here than they did in the collection (TrailEditTest).
+      boolean sameDelete = entry.byFilter() && hasSameRows();
+      if (source.opaque() || sameDelete || (entries.size() == 1 && meansTheSameHere(entry))) {
         edit.follow(source, entry.segments());
       } else if (entry.byFilter()) {
         edit.convert(Transfer.Kind.REFILTERED, source, entry.pieces(), 0);
@@ -116,7 +119,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
    */
   private boolean meansTheSameHere(Trail.Entry entry) {
     Draft draft = edit.draft();
-    boolean sameRows = draft.fromCurrent() && !draft.changed();
+
     boolean joins =
         !before.waiting().isEmpty()
             && before.waiting().getLast() instanceof Waiting.Seal last
@@ -127,7 +130,12 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
             .allMatch(
                 segment ->
                     segment.origin() == Segment.Origin.SEAL
-                        && (sameRows || !draft.needsRowsFor(segment.content())));
+                        && (hasSameRows() || !draft.needsRowsFor(segment.content())));
+  }
+
+  /** Whether the draft has just the rows that the collection had when each entry was saved. */
+  private boolean hasSameRows() {
+    return edit.draft().fromCurrent() && !edit.draft().changed();
   }
 
   /** Takes the draft back to its own rows. */
