@@ -137,6 +137,8 @@ Beside these runs, five machines ran 100,620 seeds of `tidemark simulate`. **33 
 | `--patches` | 0 to 9,749 | 1596 did not serve a seal within two minutes |
 | `--drafts`; `--calls`; `--packed` | 0 to 9,749; 0 to 7,799; 100,000 to 102,729 | none |
 
+The refusals and the `BARRIER` came from the last change before these runs, which trusted a follower only by a slice that it held. `0043ea1e` trusts its reports from the first command after its copies changed. There, 4,304 loaded, 9,760 patches, 9,760 drafts, 7,808 calls and 2,394 packed seeds had no failure. The results of the plain seeds were lost with their machines, though the seven above pass with that change. Seed 1596 passes now, but its cause was not mended: a merged backlog lacked room on one node, and no shard moved.
+
 ## The earlier run
 
 This was `0b3f5acf` with seed 7, on other machines of the same kind, with a round trip of 2.0 / 7 to 10. Its figures stand beside the final ones in the first table. The profile of 0.3.0 there had four machines for generators where these runs had eight, and did not touch its servers' heaps beforehand.
@@ -212,3 +214,50 @@ All 96 acknowledged bulk batches and 2,043 small ones were whole afterwards. Of 
 ### Its soak
 
 These machines fit only a quarter of box size: `bench soak --scale 0.02`, seed 216105956739984, at 93% memory. None of 1.6 million answers was wrong, and freshness was 8.4 / 56.6. **One guard of 26 failed**: four nodes' live heaps together were 69.6, 72.9, 86.1 and 90.3 MiB by quarter, and the last may be 1.2 times the second. Segments grew too, at 565, 725, 809 and 799, which may explain some of it but not the last step. We took no histogram, so a slow leak is not ruled out. The same soak passed every guard before the planner was rewritten and pins went to disk.
+
+## Box size and the planner, beside the earlier run
+
+### Box size
+
+24 nodes ran on one virtual machine of 32 AMD EPYC cores, whose host had other tenants. 0.3.0 (`aac657e6`) and 0.4.0 took turns, three times each, with one seed for each pair. **The warm-up was shortened** from 150 s to 90.
+
+```sh
+./tidemark bench --scale 0.08 --seed SEED --warmup 90 --seconds 60    # and with --load 8
+```
+
+At box load, 0.4.0 was the **earlier commit** `92c89a2d`. Memory was 85 to 89% full, and every run passed every guard. The host took most CPU from the first run of 0.3.0, which flatters that pair.
+
+| seeds 70105101 to 70105103 | 0.3.0 | 0.4.0 | target |
+| --- | --- | --- | --- |
+| freshness of all seals, p50 | 16.1, 16.1, 13.1 | 10.2, 10.2, 9.7 | no worse: met |
+| p99 | 92.2, 92.7, 65.0 | 54.5, 62.2, 45.6 | no worse: met |
+| maximum | 152, 408, 175 | 105, 137, 108 | |
+| of seals of up to five rows, p50 | 15.7, 15.6, 12.6 | 9.8, 9.8, 9.3 | 7: **missed** |
+| their p99 | 78.3, 75.3, 46.8 | 39.7, 36.6, 30.6 | 15: **missed** |
+| search p99 | 17.7, 14.2, 8.2 | 10.2, 13.4, 9.2 | 50: met |
+| searches per CPU-second, all processes | 437, 377, 497 | 474, 438, 519 | |
+
+The ranges of the last two rows overlap, so they show no gain.
+
+**At eight times the load, all six runs failed both search guards**: 99.99% answered, and p99 within 50 ms. So these are figures of overload. No answer was wrong, and every batch was served. Memory was 93 to 95% full, and 27 to 28 cores were busy, about 7 of them with the generator. Why searches went unanswered was not traced. 0.3.0 also did worse here than its earlier 871 to 901 searches per CPU-second, so compare only within the table.
+
+| seeds 70105201 to 70105203 | 0.3.0 | 0.4.0 | target |
+| --- | --- | --- | --- |
+| searches unanswered | 48%, 45%, 43% | 24%, 14%, 22% | 0.01%: **missed** |
+| freshness p99 of seals of up to five rows | 2,408, 2,343, 3,736 | 293, 195, 270 | 25: **missed** |
+| the slowest batch | 52, 57, 61 s | 524, 938, 561 ms | 1 s: met |
+| searches per CPU-second | 654, 678, 718 | 995, 1,166, 1,073 | 1,300: **missed** |
+
+### The planner's thread
+
+These are three runs of `bench planner --warmup 30 --seconds 22 --seed 1` on 32 idle cores. They are **short, and of the earlier commit** `579b68c4`. [The journal](what-a-step-costs.md) says where the time goes.
+
+| | measured | target |
+| --- | --- | --- |
+| CPU for a small seal | 453 to 519 µs | 100 µs: **missed** |
+| a turn, p99 | 0.7 to 0.8 ms | 1 ms: met |
+| the longest turn | 12.6 to 16.4 ms | 10 ms: **missed** |
+| a seal's wait for the thread, p99 | 1.7 to 2.3 ms | 2 ms: **missed** in the worst run |
+
+With 1,000 nodes, one run on a shared machine at 400 seals a second **missed** too: 956 µs a seal, and turns of 1.6 ms at p99 and 22.9 ms at most. At 4,000 a second the thread was saturated, and 9% of seals were refused.
+

@@ -52,7 +52,7 @@ Four runs with new seeds had 23 minutes of faults under load. The machine was sh
 4. The collection acknowledges and serves a write to that row with an `_if`.
 5. The publish succeeds, and the row is gone.
 
-The line seems to be carried with its `_if`. The replay of that collection stopped at the breach, so its later answers in that run were not compared with the model.
+The line was carried with its `_if`, because a copy with no writes of its own was taken to have its collection's rows, and running the filter again had made that untrue. Such a copy now deletes just the rows that the collection did (`TrailEditTest`). The replay of that collection stopped at the breach, so its later answers in that run were not compared with the model.
 
 **Ready and settled did not mean that a copy was there.** A script deleted a collection's files from the store and wiped one of its two nodes. Status then said `settled`, with that node shown as down two seconds after it had connected, which was not explained. The node's `/readyz` answered 200 although its loads had failed. The script took both as leave to wipe the other node, about three seconds after the loss was first logged and before anything was put back. The rows were lost, and the collection was blocked by `object_lost`, with no wrong answer. The manual allows that loss, but a node is ready once its loads have stopped, whether or not they succeeded. The script had passed twice on earlier commits.
 

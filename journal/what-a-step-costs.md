@@ -69,3 +69,5 @@ That elasticity is also why a share helps. Without one, seals share versions onl
 **A freeze that nothing else had found.** At 3,200 a second, three of four runs never ended, the one of the earlier code among them. The thread stayed in one turn for minutes, with half a million events behind it. In each pass `ReplicaAdmission` made a copy for heat active, `Reservations` evicted it again for a queued compaction, and the ledger saw room come free and woke the same collection. The clock stands still within a turn, so no timer could end it. Now no collection has more than eight passes in a turn, whatever wakes it (`AgendaTest`).
 
 **What we did not build.** A pass still visits every replica, although a small seal often changes only some. Counting each replica's objects in a map of its own is 18% of the thread. Mending both might gain a third, and leave it three times over the aim. Reaching it needs fewer messages for each version, or a thread that never sleeps.
+
+**At full size it gained less than the benchmark promised.** 3,200 writes a second went from a p99 of 313 ms to 190, and 1,000 nodes from 332 to 1,049, on other machines and with other seeds. [That run](full-size-0.4.0.md) could not tell the code from the machines.
