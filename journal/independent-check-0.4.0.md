@@ -56,6 +56,10 @@ The line was carried with its `_if`, because a copy with no writes of its own wa
 
 **Ready and settled did not mean that a copy was there.** A script deleted a collection's files from the store and wiped one of its two nodes. Status then said `settled`, with that node shown as down two seconds after it had connected, which was not explained. The node's `/readyz` answered 200 although its loads had failed. The script took both as leave to wipe the other node, about three seconds after the loss was first logged and before anything was put back. The rows were lost, and the collection was blocked by `object_lost`, with no wrong answer. The manual allows that loss, but a node is ready once its loads have stopped, whether or not they succeeded. The script had passed twice on earlier commits.
 
+## Once more, after the fix
+
+The author of the fix ran the same scripts and seeds, unchanged, on `0043ea1e`. 50 of the 50 scripts passed, and three of the four runs were clean. **Seed 102 reported two breaches of one kind.** A copy with another number of shards was searched just after it was made, and answered with only some of its rows: 14 in one case, where 76 more were due. The manual warns of this and says to pass `min_change`, but it is an answer from partial data, and is not mended. The replay of those two collections stopped there.
+
 ## Not covered
 
 - Several machines, S3, TLS, tokens, cells, engines of your own, upgrades, the clients and the importer.
