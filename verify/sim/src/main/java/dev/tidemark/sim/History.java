@@ -70,6 +70,9 @@ final class History {
 
     long beganIn;
 
+    /** Of a copy: the seal that brings the last of the collection's rows. */
+    long filledBy;
+
     /** Of a draft: how many seals its trail has got. */
     int followed;
 
@@ -250,6 +253,7 @@ final class History {
               seal.number(),
               state.spec().shards(),
               rows.stream().filter(row -> row.shard(shards) <= upTo).toList());
+      truth(state.spec()).filledBy = seal.number();
     }
     if (state.waiting().isEmpty() && rows.stream().anyMatch(row -> !row.delete())) {
       throw new Violation(Kind.LOST_DATA, state.spec().name() + " was copied from nothing");
@@ -377,6 +381,9 @@ final class History {
     Version version = truth.published.get(answer.version());
     if (version == null || version.through() != answer.through()) {
       throw new Violation(Kind.WRONG_ANSWER, what + " names a version that was never current");
+    }
+    if (version.through() < truth.filledBy) {
+      throw new Violation(Kind.WRONG_ANSWER, what + " is of a copy that was not filled yet");
     }
     long[] digests = Objects.requireNonNull(truth.digests.get(version.through()));
     ShardSet missing = answer.spec().allShards();

@@ -2,10 +2,14 @@ package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Version;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drafts, publishing and rollback. {@link History} checks every version and answer meanwhile. */
 class DraftsTest {
@@ -90,6 +95,49 @@ class DraftsTest {
     assertThat(sim.log.catalog.draftsOf(SHOP)).isEmpty();
     assertThat(tally.refusals).isZero();
     assertThat(tally.refusedWrites).isZero();
+  }
+
+  /** With the same shards, the copy's first version is empty. With others, it fills by shards. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 5})
+  void nothingIsAnsweredFromACopyUntilItIsFilled(int shards) {
+    start(2, 2, 16, 300);
+    sim.client.call(steering.creation(SHOP, "x", shards, true, false), _ -> {}, _ -> {});
+    sim.await(1_000, () -> sim.log.catalog.collection(DRAFT).isPresent() ? null : "the draft");
+    long filled = sim.state(DRAFT).counters().seal();
+    var searches = new ArrayList<SimSearch>();
+    var versions = new ArrayList<Version>();
+    while (sim.state(DRAFT).current().through() < filled) {
+      var read = new Read.Current(0L, 0, false);
+      searches.add(new SimSearch(sim, sim.dice.pick(sim.nodes), DRAFT, read).start());
+      sim.client.call(new Call.GetVersion(DRAFT, Call.GetVersion.CURRENT), versions::add, _ -> {});
+      sim.clock.run(1);
+    }
+    sim.convergence.require();
+
+    assertThat(searches)
+        .filteredOn(search -> search.refusal == null)
+        .isNotEmpty()
+        .allMatch(search -> search.answer.through() == filled);
+    assertThat(searches).allMatch(it -> it.refusal == null || it.refusal.code().retryable());
+    assertThat(versions).allMatch(version -> version.through() == filled);
+  }
+
+  @Test
+  void aCopyThatNoWorkerFillsSaysSoThroughAFailover() {
+    start(2, 2, 16, 300);
+    sim.workers.forEach(SimWorker::crash);
+    assertThat(sim.call(steering.creation(SHOP, "x", 5, true, false)).rows()).isNull();
+    sim.log.leader.crash();
+    sim.clock.run(5_000);
+
+    var read = new Read.Current(null, 0, false);
+    SimSearch search = new SimSearch(sim, sim.nodes.getFirst(), DRAFT, read).start();
+    sim.await(60_000, () -> search.ended() ? null : "the search");
+    assertThat(search.refusal).hasMessageContaining("still being filled");
+    assertThat(search.refusal.code().retryable()).isTrue();
+    CollectionState backedUp = Restore.essence(sim.state(DRAFT));
+    assertThat(backedUp.isWhole(backedUp.current())).isFalse();
   }
 
   @Test

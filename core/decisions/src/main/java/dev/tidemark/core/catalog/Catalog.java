@@ -196,6 +196,7 @@ public final class Catalog {
             record.fromCurrent(),
             record.follows(),
             0,
+            0,
             false,
             format < 3 ? owner.newestSpec().fieldsNotIn(record.spec()) : List.of(),
             false,
@@ -208,7 +209,7 @@ public final class Catalog {
     SavedRows rows = owner.checkpoint(record.checkpoint()).orElseThrow().rows();
     createDraft(
         owner.spec().inEdition(0, rows.spec()).named(record.name()),
-        new Draft(false, false, 0, false, List.of(), false, null),
+        new Draft(false, false, 0, 0, false, List.of(), false, null),
         record.whole()
             ? rows
             : new SavedRows(
@@ -222,6 +223,7 @@ public final class Catalog {
     if (rows != null) {
       var edit = new CollectionEdit(get(name));
       edit.copy(rows);
+      edit.set(edit.draft().afterFilling());
       collections.put(name, edit.result());
       loggedBytes += get(name).loggedBytes();
     }

@@ -92,6 +92,14 @@ public record CollectionState(
     return !seal.needsConverting() && (seal.opensEdition() || opening() == null);
   }
 
+  /**
+   * Whether a version is something that the collection has been. A copy is filled through versions
+   * that have none or some of its rows, and nothing is answered from those ({@code DraftsTest}).
+   */
+  public boolean isWhole(Version version) {
+    return draft == null || version.through() >= draft.filled();
+  }
+
   public Optional<Trail> trail() {
     return Optional.ofNullable(draft).map(Draft::trail);
   }

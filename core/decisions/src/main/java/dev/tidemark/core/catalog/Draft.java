@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What makes a collection a draft.
  *
+ * @param filled the last of the seals that bring it the collection's rows, if it is a copy
  * @param lastOwn its newest seal that did not come from its trail
  * @param overrun whether it has missed writes, since its trail was full
  * @param leftOut in a draft of format 2: the collection's fields that it was made without
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record Draft(
     boolean fromCurrent,
     boolean follows,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long filled,
     long lastOwn,
     boolean overrun,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> leftOut,
@@ -30,6 +32,8 @@ public record Draft(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trail trail) {
   public Draft {
     leftOut = Objects.requireNonNullElse(leftOut, List.of());
+    // Format 2 does not say where a copy's filling ends, but it is no later than this.
+    filled = fromCurrent && trail == null && filled == 0 ? lastOwn : filled;
   }
 
   /**
@@ -111,19 +115,23 @@ public record Draft(
         rows.spec(), rows.through(), rows.pieces(), Collections.unmodifiableMap(positions));
   }
 
+  Draft afterFilling() {
+    return new Draft(fromCurrent, follows, lastOwn, lastOwn, overrun, leftOut, changed, trail);
+  }
+
   Draft afterOwn(long seal) {
-    return new Draft(fromCurrent, follows, seal, overrun, leftOut, changed, trail);
+    return new Draft(fromCurrent, follows, filled, seal, overrun, leftOut, changed, trail);
   }
 
   Draft afterChange() {
-    return new Draft(fromCurrent, follows, lastOwn, overrun, leftOut, true, trail);
+    return new Draft(fromCurrent, follows, filled, lastOwn, overrun, leftOut, true, trail);
   }
 
   Draft afterOverrun() {
-    return new Draft(fromCurrent, follows, lastOwn, true, leftOut, changed, trail);
+    return new Draft(fromCurrent, follows, filled, lastOwn, true, leftOut, changed, trail);
   }
 
   Draft with(Trail newer) {
-    return new Draft(fromCurrent, follows, lastOwn, overrun, leftOut, changed, newer);
+    return new Draft(fromCurrent, follows, filled, lastOwn, overrun, leftOut, changed, newer);
   }
 }

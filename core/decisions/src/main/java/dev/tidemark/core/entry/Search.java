@@ -1,5 +1,6 @@
 package dev.tidemark.core.entry;
 
+import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.ShardSet;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One search at its entry, from admission to its outcome.
  *
  * <ol>
- *   <li>It waits until the gate's route is late enough, and pins it.
+ *   <li>It waits until the gate's route is late enough and whole, and pins it.
  *   <li>It fans out. If that fails and the gate has a later route, it starts again there.
  *   <li>Without a client's version it also waits for a confirmation, and starts again if that names
  *       a later version than it read.
@@ -233,7 +234,7 @@ final class Search<P> {
       }
       boolean behind = at.version.number() < minVersion;
       behindSinceMs = behind ? Math.min(behindSinceMs, entry.nowMs()) : Long.MAX_VALUE;
-      if (!behind && at.version.through() >= minChange) {
+      if (!behind && at.route.whole() && at.version.through() >= minChange) {
         attempt(at);
         return;
       }
@@ -325,6 +326,10 @@ final class Search<P> {
               + unsuited.getMessage());
     }
     if (fanOut == null) {
+      Admission admitting = gate.peek();
+      if (admitting != null && !admitting.route.whole()) {
+        return Route.notWhole(collection);
+      }
       boolean forVersion = behindSinceMs != Long.MAX_VALUE;
       return new TidemarkException(
           ErrorCode.BEHIND,

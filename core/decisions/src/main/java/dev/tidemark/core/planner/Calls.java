@@ -2,6 +2,7 @@ package dev.tidemark.core.planner;
 
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
@@ -13,9 +14,11 @@ import dev.tidemark.core.planner.status.CellView;
 import dev.tidemark.core.planner.status.Listings;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.Version;
 import java.util.function.Consumer;
 
 /** Answers calls. Every answer, even a refusal, waits until this planner is known still to lead. */
@@ -160,6 +163,23 @@ final class Calls {
     return new Call.Fenced();
   }
 
+  private static Version version(CollectionState state, Call.GetVersion call) {
+    long number =
+        call.version() == Call.GetVersion.CURRENT ? state.current().number() : call.version();
+    Version version =
+        state
+            .retained(number)
+            .orElseThrow(
+                () ->
+                    new TidemarkException(
+                        ErrorCode.NOT_FOUND,
+                        "version " + number + " of " + call.collection() + " is not retained"));
+    if (!state.isWhole(version)) {
+      throw Route.notWhole(call.collection());
+    }
+    return version;
+  }
+
   private Object answer(Call<?> call) {
     return switch (call) {
       case Call.Submit submit -> submissions.submit(runtimes.get(submit.collection()), submit);
@@ -204,19 +224,7 @@ final class Calls {
                   .map(node -> node.info())
                   .toList(),
               runtimes.get(c.collection()).state().placement().all());
-      case Call.GetVersion c when c.version() == Call.GetVersion.CURRENT ->
-          runtimes.get(c.collection()).state().current();
-      case Call.GetVersion c ->
-          runtimes
-              .get(c.collection())
-              .state()
-              .retained(c.version())
-              .orElseThrow(
-                  () ->
-                      new TidemarkException(
-                          ErrorCode.NOT_FOUND,
-                          "version " + c.version() + " of " + c.collection() + " is not retained"));
-
+      case Call.GetVersion c -> version(runtimes.get(c.collection()).state(), c);
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 

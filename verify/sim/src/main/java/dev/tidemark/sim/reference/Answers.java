@@ -70,9 +70,6 @@ final class Answers {
     // A pipeline's compaction or swap is served only once the collection has settled.
     boolean idsOnly = table.isOpaque() && !answer.settled();
     var ids = new TreeSet<>(table.rows().keySet());
-    if (overlapsACopy(read)) {
-      ids.clear();
-    }
     ids.addAll(answer.rows().keySet());
     for (String id : ids) {
       Table.Row row = table.rows().get(id);
@@ -102,18 +99,6 @@ final class Answers {
       }
     }
     return found;
-  }
-
-  /** A copy is served as it is filled. A read that began before it cannot have waited for that. */
-  private boolean overlapsACopy(Event read) {
-    return history.stream()
-        .anyMatch(
-            other ->
-                other.action() instanceof Action.CreateDraft create
-                    && create.copy()
-                    && other.request().draft().equals(read.request().draft())
-                    && other.sent() > read.sent()
-                    && other.overlaps(read));
   }
 
   private static void compare(String what, Object got, Object wanted, List<String> found) {

@@ -140,11 +140,13 @@ public final class Barrier {
     long current = collection.state().current().number();
     if (latest == null || !latestIsOfThisPass || latest.route().version() != current) {
       List<Copy> copies = collection.routable();
+      boolean whole = collection.state().isWhole(collection.state().current());
       if (latest == null || !latest.route().copies().equals(copies)) {
-        latest = new Offered(new Route(ids.next(), current, copies), new HashSet<>(copies));
+        latest = new Offered(new Route(ids.next(), current, copies, whole), new HashSet<>(copies));
       } else if (latest.route().version() != current) {
         latest =
-            new Offered(new Route(ids.next(), current, latest.route().copies()), latest.copies());
+            new Offered(
+                new Route(ids.next(), current, latest.route().copies(), whole), latest.copies());
       }
       latestIsOfThisPass = true;
     }

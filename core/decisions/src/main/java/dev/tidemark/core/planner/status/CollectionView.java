@@ -91,7 +91,8 @@ public record CollectionView(
             (int) indexes().filter(index -> !spec.wants(index)).count(),
             copies,
             entries)
-        .withRows(SliceRows.total(catalog.current(), rows))
+        .withRows(
+            catalog.isWhole(catalog.current()) ? SliceRows.total(catalog.current(), rows) : null)
         .withHealth(spec.quotaBytes(), problems)
         .withSources(catalog.sources());
   }
