@@ -36,5 +36,3 @@ Searches' p99 was still 512 ms over that run, and missed its guard. Its worst se
 | Made-up searches at the start | They cost as much compiling, for other shapes of query than the real ones. |
 | Warm once, warm for good | A node that starts idle would count as warm with nothing compiled. |
 | Judging by latency | A cold node that clients avoid looks quick. |
-
-`deploy/kubernetes/restart` does not ask for `safe_to_stop`. It takes one pod at a time, each with cores of its own, and waits for `minReadySeconds`.

@@ -1769,7 +1769,7 @@ components:
           $ref: '#/components/schemas/Count'
         placement: {type: array, items: {$ref: '#/components/schemas/CopyStatus'}}
         entries:
-          description: The URLs of the nodes that admit its searches.
+          description: The URLs of the nodes that have a copy and are ready, or if none is, of those that are up.
           type: array
           items: {type: string}
         recent_freshness: {$ref: '#/components/schemas/RecentFreshness'}

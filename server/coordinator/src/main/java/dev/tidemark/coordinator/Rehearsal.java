@@ -114,7 +114,7 @@ final class Rehearsal implements Planner.Io {
     List<ReplicaReport> holdings = told.stream().map(Rehearsal::obeyed).toList();
     var report =
         new FromPeer.Report(
-            session, applied + 1, applied, Memory.NONE, holdings, List.of(), 0, null, false);
+            session, applied + 1, applied, Memory.NONE, holdings, List.of(), 0, null, false, false);
     replies.add(() -> planner.receive(node, report));
   }
 

@@ -41,7 +41,7 @@ class InboxTest {
             List.of(), List.of(), List.of());
     var report =
         new FromPeer.Report(
-            Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false);
+            Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false, false);
     for (int round = 0; round < 2; round++) {
       for (int i = 0; i < 100; i++) {
         inbox.received("n1", report);

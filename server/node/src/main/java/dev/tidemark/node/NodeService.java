@@ -139,7 +139,7 @@ record NodeService(
     }
     return Optional.of(
         shell.link.isConnected()
-            ? "loading the current versions"
+            ? "loading its copies; if this lasts, the collections' status says why"
             : "waiting for a leading coordinator");
   }
 

@@ -205,6 +205,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
             lastNumber,
             sessions.values().stream().map(peer -> peer.hello.node()).toList(),
             Map.of("shop", copies.stream().map(Copy::node).toList()),
+            List.of(),
             List.of());
     for (String id : sessions.keySet()) {
       var assignments = new ArrayList<Assignment>();

@@ -28,6 +28,9 @@ class KubernetesRestartTest {
           grep -q "$pod" && seen "refused-$pod" && echo "evicted $pod" >>events ;;
         'get pod')
           if seen "stopping-$5"; then echo "back $5" >>events; echo 'new True'; else echo 'old True'; fi ;;
+        'exec -i')
+          [[ "$7 $8 $9 ${10} $(cat)" == "tidemark drain $5 --check secret" && ! -e needed-$5 ]] &&
+            echo "safe $5" >>events ;;
         *) echo "unexpected: $*" >>events ;;
       esac
       """;
@@ -44,17 +47,29 @@ class KubernetesRestartTest {
 
   @Test
   void aPodThatIsDownGoesFirstAndEachIsBackBeforeTheNext() throws Exception {
-    install("kubectl", KUBECTL);
-    install("sleep", "#!/bin/sh\n");
-    var restart =
-        new ProcessBuilder(MANIFESTS.resolve("restart").toString(), "coordinator")
-            .directory(dir.toFile());
-    restart.environment().put("PATH", dir + ":" + System.getenv("PATH"));
-
-    assertThat(restart.start().waitFor()).isZero();
+    assertThat(restart("coordinator")).isZero();
     assertThat(Files.readAllLines(dir.resolve("events")))
         .containsExactly(
             "evicted c-1", "back c-1", "evicted c-0", "back c-0", "evicted c-2", "back c-2");
+  }
+
+  @Test
+  void aNodeThatIsReadyIsEvictedOnlyOnceItIsSafeToStop() throws Exception {
+    Files.createFile(dir.resolve("needed-c-2"));
+
+    assertThat(restart("node")).isNotZero();
+    assertThat(Files.readAllLines(dir.resolve("events")))
+        .containsExactly("evicted c-1", "back c-1", "safe c-0", "evicted c-0", "back c-0");
+  }
+
+  private int restart(String role) throws Exception {
+    install("kubectl", KUBECTL);
+    install("sleep", "#!/bin/sh\n");
+    var restart =
+        new ProcessBuilder(MANIFESTS.resolve("restart").toString(), role).directory(dir.toFile());
+    restart.environment().put("PATH", dir + ":" + System.getenv("PATH"));
+    restart.environment().put("TIDEMARK_TOKEN", "secret");
+    return restart.start().waitFor();
   }
 
   private void install(String command, String script) throws IOException {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the node holds under one collection's name. */
@@ -209,15 +210,28 @@ final class LocalCollection<S> {
     return snapshots.awaitOpen(views, then);
   }
 
-  /** Whether it is still loading current, and getting somewhere. */
-  boolean catchingUp() {
-    return account.troubles.isEmpty()
-        && snapshots.assigned().stream()
-            .anyMatch(
-                slice ->
-                    slice.purpose == Purpose.CURRENT
-                        && slice.state != PinnedSnapshot.State.READY
-                        && slice.trouble == null);
+  /** Whether every slice of current that it is to hold is open. */
+  boolean hasCurrent() {
+    return lackedOfCurrent().findAny().isEmpty();
+  }
+
+  /** Whether the store has lost part of current, and no other copy is there to put it back. */
+  boolean isBeyondRepair() {
+    ShardSet elsewhere =
+        Copy.shardsOf(routed.stream().filter(copy -> !copy.node().equals(keeper.id)).toList());
+    return lackedOfCurrent()
+        .anyMatch(slice -> lacksLostObject(slice) && !elsewhere.containsAll(slice.id().shards()));
+  }
+
+  private boolean lacksLostObject(PinnedSnapshot<S> slice) {
+    return Stream.concat(account.troubles.values().stream(), Stream.ofNullable(slice.trouble))
+        .anyMatch(trouble -> trouble.lost() && slice.objects().contains(trouble.object()));
+  }
+
+  private Stream<PinnedSnapshot<S>> lackedOfCurrent() {
+    return snapshots.assigned().stream()
+        .filter(slice -> slice.purpose == Purpose.CURRENT)
+        .filter(slice -> slice.state != PinnedSnapshot.State.READY);
   }
 
   boolean isEmpty() {

@@ -101,6 +101,9 @@ public final class ViewKeeper<S> {
   /** Released collections that it never held, which the next report lists as emptied. */
   private final List<String> neverHeld = new ArrayList<>();
 
+  /** Those that its first command listed, until each has been loaded once or released. */
+  private @Nullable List<LocalCollection<S>> toCatchUp;
+
   Map<String, String> failingEngines = Map.of();
   private NodeInfo self;
   private long nowMs;
@@ -175,6 +178,9 @@ public final class ViewKeeper<S> {
           .assign(assignment, nowMs);
     }
     command.restore().forEach(io::restore);
+    if (toCatchUp == null) {
+      toCatchUp = new ArrayList<>(collections.values());
+    }
   }
 
   private LocalCollection<S> newCollection(String name) {
@@ -287,8 +293,9 @@ public final class ViewKeeper<S> {
     memory = ledger.memory();
     parkedBytes = parking.bytes();
 
-    if (!caughtUp && conversation.applied() >= 0) {
-      caughtUp = collections.values().stream().noneMatch(LocalCollection::catchingUp);
+    if (toCatchUp != null) {
+      toCatchUp.removeIf(LocalCollection::hasCurrent);
+      caughtUp = toCatchUp.stream().allMatch(LocalCollection::isBeyondRepair);
     }
     String leader = conversation.leader();
     if (leader == null) {
@@ -338,7 +345,8 @@ public final class ViewKeeper<S> {
         emptied,
         directory.revision(),
         heat.takeIfDue(collections.values(), nowMs),
-        warming);
+        warming,
+        !caughtUp);
   }
 
   /**
@@ -410,7 +418,11 @@ public final class ViewKeeper<S> {
     return memory;
   }
 
-  /** Whether, since it started, it has been told what to hold and has loaded what it can of it. */
+  /**
+   * Whether it has loaded the copies that it was told to hold when it started. It does not wait for
+   * one that nobody can load, or one lost file would keep a restarted cluster's other collections
+   * from their load balancer (ReadinessTest).
+   */
   public boolean caughtUp() {
     return caughtUp;
   }

@@ -11,6 +11,11 @@ import java.util.Map;
  * @param entries the entries of each collection whose placement changed since then. An empty list
  *     means that it was dropped; a node may miss that, and then learns it from {@link Call.Locate}.
  * @param workers the addresses of all live workers
+ * @param unready the ids of all nodes that are down or catching up, and so are no entries for now
  */
 public record DirectoryUpdate(
-    long revision, List<NodeInfo> nodes, Map<String, List<String>> entries, List<String> workers) {}
+    long revision,
+    List<NodeInfo> nodes,
+    Map<String, List<String>> entries,
+    List<String> workers,
+    List<String> unready) {}

@@ -34,6 +34,7 @@ public sealed interface FromPeer {
    * @param heat about once a second, the CPU microseconds per second that each collection's
    *     searches took here, leaving out idle ones. It comes sooner from a node that is hot.
    * @param warming whether it is still compiling the code that its work runs on
+   * @param catchingUp whether it has yet to load the copies that it was given when it started
    */
   record Report(
       Session session,
@@ -44,7 +45,8 @@ public sealed interface FromPeer {
       List<String> emptied,
       long directoryRevision,
       @Nullable Map<String, Long> heat,
-      boolean warming)
+      boolean warming,
+      boolean catchingUp)
       implements FromPeer {
     /** A node is hot when searches use this share of its cores. */
     public static final double HOT_SHARE = 0.25;

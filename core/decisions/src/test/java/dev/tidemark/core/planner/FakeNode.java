@@ -133,6 +133,6 @@ final class FakeNode {
     }
     changed.clear();
     return new FromPeer.Report(
-        session, reports++, applied, Memory.NONE, reported, emptied, 0, heat, warming);
+        session, reports++, applied, Memory.NONE, reported, emptied, 0, heat, warming, false);
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param retained the versions that some entry may still read, with current and next
  * @param outdatedIndexes how many indexes of current and of waiting changes lack the wanted
  *     settings
- * @param entries the URLs of the live nodes that admit its searches
+ * @param entries the URLs of the nodes that have a copy and can answer now
  * @param cell null for a cluster on its own
  * @param rows the exact count at current, or null while some shard has no copy that serves it
  * @param sources the saved position of each stream

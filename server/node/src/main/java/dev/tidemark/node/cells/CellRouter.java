@@ -221,7 +221,7 @@ public final class CellRouter implements HttpService {
       Function<Home, CompletableFuture<T>> there) {
     Cells cells = link.cells();
     if (cells == null) {
-      return directory.entries(collection).isEmpty()
+      return directory.holders(collection).isEmpty()
           ? here.get()
               .exceptionallyCompose(
                   failure ->

@@ -68,7 +68,7 @@ final class HomeFinder {
     if (known != null) {
       homes.remove(collection, known); // Its cell has been forgotten.
     }
-    return own.entries(collection).isEmpty()
+    return own.holders(collection).isEmpty()
         ? askAround(cells, collection)
         : CompletableFuture.completedFuture(Home.in(cells.self().name()));
   }

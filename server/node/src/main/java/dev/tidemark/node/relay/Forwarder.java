@@ -18,6 +18,7 @@ import dev.tidemark.wire.Topic;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -94,7 +95,7 @@ public final class Forwarder {
   }
 
   private void withdraw(Request request) {
-    for (String entry : directory.entries(request.collection())) {
+    for (String entry : directory.holders(request.collection())) {
       NodeInfo info = directory.node(entry);
       if (info != null) {
         wire.connection(info.address()).send(WITHDRAW, request.waiter());
@@ -106,7 +107,7 @@ public final class Forwarder {
     String collection = request.collection();
     SearchCall search = request.search();
     long deadlineMs = wire.nowMs() + search.timeoutMs();
-    List<String> known = directory.entries(collection);
+    List<String> known = directory.holders(collection);
     if (known.isEmpty()) {
       return locateAndAsk(request, deadlineMs);
     }
@@ -150,9 +151,12 @@ public final class Forwarder {
             });
   }
 
-  private CompletableFuture<byte[]> ask(List<String> entries, Request request, long deadlineMs) {
-    var order = new ArrayList<>(entries);
+  private CompletableFuture<byte[]> ask(List<String> holders, Request request, long deadlineMs) {
+    var order = new ArrayList<>(holders);
     Collections.shuffle(order, ThreadLocalRandom.current());
+    // The others come last, for when the directory is out of date.
+    List<String> ready = directory.entries(request.collection());
+    order.sort(Comparator.comparing(node -> !ready.contains(node)));
     UsualLatency latency = latencies.computeIfAbsent(request.collection(), _ -> new UsualLatency());
     boolean waits = request.waiter() != 0;
     // A full queue takes about a second, and a second copy of each search would only lengthen it.

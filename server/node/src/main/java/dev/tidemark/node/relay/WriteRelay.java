@@ -66,7 +66,7 @@ public final class WriteRelay {
    * Chooses a worker for a large write to one of this cell's collections, once its length is known.
    */
   public @Nullable BodyRelay relayAhead(String collection, long length) {
-    if (length <= BodyRelay.PART_BYTES || directory.entries(collection).isEmpty()) {
+    if (length <= BodyRelay.PART_BYTES || directory.holders(collection).isEmpty()) {
       return null;
     }
     List<String> responsive =

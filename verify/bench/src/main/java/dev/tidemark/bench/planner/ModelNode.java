@@ -103,6 +103,6 @@ final class ModelNode {
               List.of()));
     }
     return new FromPeer.Report(
-        session, reports++, applied, Memory.NONE, holdings, emptied, 0, heat, false);
+        session, reports++, applied, Memory.NONE, holdings, emptied, 0, heat, false, false);
   }
 }

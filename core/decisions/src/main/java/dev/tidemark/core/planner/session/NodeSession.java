@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link Session} with a node, and the command that is being put together for it. */
 final class NodeSession {
@@ -33,6 +34,9 @@ final class NodeSession {
 
   long directoryRevision;
   List<String> workers = List.of();
+
+  /** Null until it has been told in this session, since it may remember an earlier one's. */
+  @Nullable List<String> unready;
 
   NodeSession(NodeState node, Session id, long now) {
     this.node = node;

@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.session;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.DirectoryUpdate;
@@ -36,6 +37,7 @@ final class RoutingTableDiff {
   private final long firstRevision;
   private long prunedThrough;
   private List<String> workers = List.of();
+  private List<String> unready = List.of();
 
   /** Most nodes are at the same revision, and share one update. */
   private final Map<Long, DirectoryUpdate> updates = new HashMap<>();
@@ -81,8 +83,11 @@ final class RoutingTableDiff {
   /** Moves on to the catalog's revision, once the log has it. Every change must have been noted. */
   void announce(Supplier<Stream<NodeSession>> sessions) {
     List<String> live = liveWorkers.addresses();
-    if (!live.equals(workers)) {
+    List<String> absent =
+        planner.nodes().stream().filter(NodeState::isUnready).map(NodeState::id).toList();
+    if (!live.equals(workers) || !absent.equals(unready)) {
       workers = live;
+      unready = absent;
       updates.clear();
     }
     long latest = planner.catalog().revision();
@@ -123,7 +128,9 @@ final class RoutingTableDiff {
   }
 
   @Nullable DirectoryUpdate updateFor(NodeSession session) {
-    if (session.directoryRevision == revision && !hasOtherWorkers(session)) {
+    if (session.directoryRevision == revision
+        && !hasOtherWorkers(session)
+        && unready.equals(session.unready)) {
       return null;
     }
     // A node can be ahead of a catalog that was restored from a backup.
@@ -132,6 +139,7 @@ final class RoutingTableDiff {
             session.directoryRevision > revision ? 0 : session.directoryRevision, this::since);
     session.directoryRevision = revision;
     session.workers = workers;
+    session.unready = unready;
     return update;
   }
 
@@ -144,6 +152,6 @@ final class RoutingTableDiff {
         .forEach(row -> entries.put(row.collection(), row.entries()));
     List<NodeInfo> changed =
         nodes.stream().filter(node -> node.revision() > known).map(Registration::info).toList();
-    return new DirectoryUpdate(revision, changed, entries, workers);
+    return new DirectoryUpdate(revision, changed, entries, workers, unready);
   }
 }

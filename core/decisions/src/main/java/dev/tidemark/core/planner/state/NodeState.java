@@ -27,6 +27,7 @@ public final class NodeState {
   private Map<String, Long> heat = Map.of();
   private double load;
   private boolean warming;
+  private boolean catchingUp;
 
   /** How the node stands with this planner. */
   public enum Presence {
@@ -58,6 +59,7 @@ public final class NodeState {
     applied = report.applied();
     memory = report.memory();
     warming = report.warming();
+    catchingUp = report.catchingUp();
     failedFreeBytes = memory.failedFreeBytes();
     if (report.heat() != null) {
       heat = report.heat();
@@ -123,6 +125,11 @@ public final class NodeState {
 
   public boolean isLive() {
     return presence == Presence.LIVE;
+  }
+
+  /** Whether it is known to be down or catching up, so that searches should enter elsewhere. */
+  public boolean isUnready() {
+    return isLive() ? catchingUp : presence != Presence.UNHEARD;
   }
 
   /** Whether new copies may be put on it. */

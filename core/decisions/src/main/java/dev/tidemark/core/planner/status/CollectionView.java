@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * may read it. Taking it costs in proportion to the copies, and reading it to the segments.
  *
  * @param waits the most serious first
- * @param entries the URLs of the live ones
+ * @param entries the URLs of those that can answer now
  * @param crowded whether some shard has two copies on one machine or in one zone
  */
 public record CollectionView(

@@ -61,8 +61,10 @@ record CopyWaits(CollectionRuntime runtime, Allocator allocator, Findings findin
             needed
                 ? "shards %s have no live copy: node %s is down".formatted(shards, copy.node())
                 : "node %s is down, so shards %s have a copy fewer".formatted(copy.node(), shards);
+        // Until it expires it may only be restarting, and nobody knows what it has left to load.
+        boolean expired = replica.node().presence() == NodeState.Presence.EXPIRED;
         findings.add(
-            needed ? Weight.BLOCKING : Weight.NOTE,
+            expired && !needed ? Weight.NOTE : Weight.blockingIf(needed),
             Cause.NO_COPY,
             message,
             "start the node, or add one with room for a new copy",

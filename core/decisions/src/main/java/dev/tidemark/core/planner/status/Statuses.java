@@ -11,6 +11,7 @@ import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.protocol.Entries;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceRows;
 import dev.tidemark.model.Copy;
@@ -73,11 +74,8 @@ public final class Statuses {
     var copies = new ArrayList<CopyStatus>();
     collection.placement().all().forEach(copy -> copies.add(status(collection, copy)));
     var entries = new ArrayList<String>();
-    for (NodeState node : entries(runtime)) {
-      if (node.isLive()) {
-        entries.add(node.info().url());
-      }
-    }
+    List<NodeState> live = entries(runtime).stream().filter(NodeState::isLive).toList();
+    Entries.among(live, NodeState::isUnready).forEach(node -> entries.add(node.info().url()));
     return new CollectionView(
         runtime.state(),
         findings.state(),

@@ -55,7 +55,7 @@ class RegistrarTest {
       cell.node("n1")
           .reported(
               new FromPeer.Report(
-                  Session.NONE, 0, -1, Memory.NONE, List.of(), List.of(), 0, null, false),
+                  Session.NONE, 0, -1, Memory.NONE, List.of(), List.of(), 0, null, false, false),
               0);
     }
 
