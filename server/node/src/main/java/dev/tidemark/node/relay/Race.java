@@ -34,12 +34,16 @@ public final class Race<T> {
       Patience patience,
       Predicate<ErrorCode> elsewhere) {}
 
-  /** Asks whether a candidate that has yet to answer is merely busy. */
+  /**
+   * Asks whether a candidate that has yet to answer is merely busy. If the question gets no answer,
+   * the next is asked at once, however long the call might take.
+   */
   public interface Probe {
     CompletableFuture<Boolean> isBusy(String candidate);
   }
 
   private static final int MAX_ATTEMPTS = 4;
+  private static final long PROBE_EVERY_MS = 500;
 
   @SuppressWarnings("StaticAssignmentOfThrowable") // A marker, known by identity and never thrown.
   private static final TidemarkException CALLED_OFF =
@@ -122,7 +126,7 @@ public final class Race<T> {
     peer.asked(sentAtMs);
     CompletableFuture<T> call = rules.call().apply(candidates.get(attempt));
     attempts.add(call);
-    hedgeLater(call, candidates.get(attempt), sentAtMs);
+    hedgeLater(call.handle((_, _) -> false), candidates.get(attempt), sentAtMs);
     var _ =
         call.whenComplete(
             (answer, failure) -> {
@@ -135,33 +139,43 @@ public final class Race<T> {
             });
   }
 
-  private void hedgeLater(CompletableFuture<T> call, String candidate, long sentAtMs) {
+  /** {@code waiting} ends with the attempt, or when the next is asked beside it. */
+  private void hedgeLater(CompletableFuture<Boolean> waiting, String candidate, long sentAtMs) {
     long promptMs = rules.patience().promptMs();
     Runnable check =
         () -> {
           if (rules.patience().isOver(peers.get(candidate), sentAtMs, wire.nowMs())) {
-            tryNext();
+            hedge(waiting);
           } else {
-            probe(candidate);
-            hedgeLater(call, candidate, sentAtMs);
+            probe(waiting, candidate);
+            hedgeLater(waiting, candidate, sentAtMs);
           }
         };
-    Future<?> hedge =
-        wire.eventLoop()
-            .schedule(check, probe == null ? promptMs : (promptMs + 1) / 2, TimeUnit.MILLISECONDS);
-    var _ = call.whenComplete((_, _) -> hedge.cancel(false));
+    long afterMs = probe == null ? promptMs : Math.min((promptMs + 1) / 2, PROBE_EVERY_MS);
+    Future<?> hedge = wire.eventLoop().schedule(check, afterMs, TimeUnit.MILLISECONDS);
+    var _ = waiting.whenComplete((_, _) -> hedge.cancel(false));
   }
 
-  private void probe(String candidate) {
+  private void hedge(CompletableFuture<Boolean> waiting) {
+    if (waiting.complete(true)) {
+      tryNext();
+    }
+  }
+
+  private void probe(CompletableFuture<Boolean> waiting, String candidate) {
     if (probe != null) {
       long askedAtMs = wire.nowMs();
+      Peers.Peer peer = peers.get(candidate);
       var _ =
           probe
               .isBusy(candidate)
-              .thenAccept(
-                  busy -> {
-                    if (busy) {
-                      rules.patience().answered(peers.get(candidate), 0, askedAtMs, wire.nowMs());
+              .whenComplete(
+                  (busy, failure) -> {
+                    if (failure == null && busy) {
+                      rules.patience().answered(peer, 0, askedAtMs, wire.nowMs());
+                    } else if (failure != null && Failures.refusal(failure).code().leavesDoubt()) {
+                      peer.failed(Failures.refusal(failure).code(), wire.nowMs());
+                      hedge(waiting);
                     }
                   });
     }

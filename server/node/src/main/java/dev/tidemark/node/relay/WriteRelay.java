@@ -157,11 +157,7 @@ public final class WriteRelay {
     // A write that is uploaded may be stuck on the store, of which a probe says nothing.
     boolean logged = received.bytes() > 0 && received.bytes() <= Sealer.SMALL_BYTES;
     return Race.change(
-        wire,
-        workers,
-        order,
-        rules,
-        logged ? this::isBusy : _ -> CompletableFuture.completedFuture(false));
+        wire, workers, order, rules, worker -> isBusy(worker).thenApply(busy -> busy && logged));
   }
 
   /** All the writes that wait for one worker share a probe. */

@@ -101,6 +101,16 @@ class RaceTest {
   }
 
   @Test
+  void aLongChangeLeavesACandidateThatDoesNotAnswerItsProbe() throws InterruptedException {
+    var silence = new TidemarkException(ErrorCode.TIMEOUT, "no answer");
+    var result = change(NEVER_MS, _ -> CompletableFuture.failedFuture(silence));
+
+    assertThat(List.of(asked.take(), asked.take())).containsExactly("a", "b");
+    replies.get("b").complete("from b");
+    assertThat(result.join()).isEqualTo("from b");
+  }
+
+  @Test
   void aChangeThatMayHaveTakenEffectIsNotRefusedAsOverloaded() {
     var result = change(NEVER_MS, _ -> new CompletableFuture<>());
     refuse("a", ErrorCode.TIMEOUT);
