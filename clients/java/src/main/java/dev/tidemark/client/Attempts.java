@@ -43,6 +43,7 @@ final class Attempts {
     final Node node;
     final WriteToken borne;
     final Thread thread;
+    final long startedAt = System.nanoTime();
 
     /**
      * Whether its node was silent during it. Its connection may then be dead though the node is
@@ -68,6 +69,7 @@ final class Attempts {
   private final @Nullable RetryBudget retries;
   private final Supplier<List<Node>> preferred;
   private final Request request;
+  private final Consumer<Setback> setbacks;
   private final Duration timeout;
   private final long deadline;
   private final BlockingQueue<Outcome> outcomes = new LinkedBlockingQueue<>();
@@ -90,7 +92,9 @@ final class Attempts {
       @Nullable RetryBudget retries,
       Supplier<List<Node>> preferred,
       Request request,
+      Consumer<Setback> setbacks,
       Duration timeout) {
+    this.setbacks = setbacks;
     this.nodes = nodes;
     this.hedges = hedges;
     this.retries = retries;
@@ -108,7 +112,7 @@ final class Attempts {
       Thread.currentThread().interrupt();
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "interrupted", e);
     } finally {
-      running.forEach(attempt -> attempt.thread.interrupt());
+      running.forEach(this::callOff);
     }
   }
 
@@ -118,7 +122,11 @@ final class Attempts {
     long wait = patience;
     boolean retryDue = false;
     for (long left; (left = deadline - System.nanoTime()) > 0; ) {
-      switch (outcomes.poll(Math.min(wait, left), TimeUnit.NANOSECONDS)) {
+      Outcome outcome = outcomes.poll(Math.min(wait, left), TimeUnit.NANOSECONDS);
+      if (outcome instanceof Failed failed && running.contains(failed.attempt())) {
+        note(failed.attempt(), failed.failure());
+      }
+      switch (outcome) {
         case Answered(Attempt attempt, Reply reply) -> {
           running.remove(attempt);
           if (retries != null) {
@@ -172,6 +180,16 @@ final class Attempts {
         ? lastFailure
         : new TidemarkException(
             ErrorCode.TIMEOUT, "no node answered within " + timeout.toMillis() + " ms");
+  }
+
+  private void callOff(Attempt attempt) {
+    attempt.thread.interrupt();
+    note(attempt, null);
+  }
+
+  private void note(Attempt attempt, @Nullable TidemarkException failure) {
+    Duration took = Duration.ofNanos(System.nanoTime() - attempt.startedAt);
+    setbacks.accept(new Setback(attempt.node.url(), took, failure));
   }
 
   private boolean mayRetry() throws InterruptedException {
@@ -253,7 +271,7 @@ final class Attempts {
   private void hedge() {
     hedged++;
     if (running.size() >= MOST_RUNNING || (running.size() > 1 && choose(asked()) == null)) {
-      running.remove(1).thread.interrupt();
+      callOff(running.remove(1));
     }
     if (choose(asked()) == null) {
       send(running.getFirst().node);

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -48,9 +49,16 @@ final class Calls implements AutoCloseable {
 
   private final Map<String, String> common;
   private final Duration timeout;
+  private final Consumer<Setback> setbacks;
   private final Semaphore asyncRoom = new Semaphore(MAX_ASYNC);
 
-  Calls(List<URI> urls, @Nullable SSLContext tls, @Nullable String token, Duration timeout) {
+  Calls(
+      List<URI> urls,
+      @Nullable SSLContext tls,
+      @Nullable String token,
+      Duration timeout,
+      Consumer<Setback> setbacks) {
+    this.setbacks = setbacks;
     boolean secure = urls.getFirst().getScheme().equals("https");
     this.nodes = new Nodes(urls, !secure ? null : tls != null ? tls : Trust.ofJvm());
     this.common =
@@ -117,7 +125,7 @@ final class Calls implements AutoCloseable {
       @Nullable RetryBudget retries,
       Duration limit) {
     hedgesOfChanges.called();
-    return new Attempts(nodes, hedgesOfChanges, retries, preferred, request, limit).run();
+    return new Attempts(nodes, hedgesOfChanges, retries, preferred, request, setbacks, limit).run();
   }
 
   private void giveUp(GivenUp calls, Request request, TidemarkException failure) {
@@ -131,7 +139,7 @@ final class Calls implements AutoCloseable {
 
   Reply send(Request request, Supplier<List<Node>> preferred, Duration limit) {
     hedges.called();
-    return new Attempts(nodes, hedges, null, preferred, request, limit).run();
+    return new Attempts(nodes, hedges, null, preferred, request, setbacks, limit).run();
   }
 
   <T> T get(String path, Class<T> type) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -51,7 +52,7 @@ public final class TidemarkClient implements AutoCloseable {
   private final Map<String, KnownCollection> collections = new ConcurrentHashMap<>();
 
   private TidemarkClient(Builder builder) {
-    calls = new Calls(builder.urls, builder.tls, builder.token, builder.timeout);
+    calls = new Calls(builder.urls, builder.tls, builder.token, builder.timeout, builder.setbacks);
     carryVersions = builder.carryVersions;
     routeToEntries = builder.routeToEntries;
     hedgeAfter = builder.hedgeAfter;
@@ -258,6 +259,7 @@ public final class TidemarkClient implements AutoCloseable {
     private Duration hedgeAfter = Duration.ofMillis(75);
     private boolean carryVersions = true;
     private boolean routeToEntries = true;
+    private Consumer<Setback> setbacks = _ -> {};
 
     private Builder(List<String> urls) {
       this.urls = urls.stream().map(Builder::nodeUrl).toList();
@@ -313,6 +315,12 @@ public final class TidemarkClient implements AutoCloseable {
     /** If false, only the given URLs are used, as behind a load balancer. */
     public Builder routeToEntries(boolean route) {
       routeToEntries = route;
+      return this;
+    }
+
+    /** Is told of each attempt that fails or is called off, on the thread that made the call. */
+    public Builder onSetback(Consumer<Setback> listener) {
+      setbacks = listener;
       return this;
     }
 

@@ -308,6 +308,23 @@ class TidemarkClientTest {
   }
 
   @Test
+  void anAttemptThatWasOvertakenIsToldToTheListener() throws IOException {
+    ScriptedNode silent = node(HANG);
+    var setbacks = new ArrayList<Setback>();
+    TidemarkClient client =
+        client(
+            settings(node(naming(silent.url())))
+                .hedgeAfter(Duration.ofMillis(5))
+                .onSetback(setbacks::add));
+    client.search("a", ALL);
+    assertThat(setbacks).isEmpty();
+
+    client.search("a", ALL);
+    assertThat(setbacks).extracting(Setback::node).containsExactly(URI.create(silent.url()));
+    assertThat(setbacks.getFirst().failure()).isNull();
+  }
+
+  @Test
   void aSecondChoiceIsANodeThatHasAnsweredMeanwhile() throws Exception {
     ScriptedNode alive = node(at(1));
     var nodes = new Nodes(List.of(URI.create(alive.url())), null);

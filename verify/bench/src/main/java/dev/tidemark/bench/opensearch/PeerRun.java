@@ -6,6 +6,7 @@ import dev.tidemark.bench.check.Audit;
 import dev.tidemark.bench.check.Auditor;
 import dev.tidemark.bench.check.Checker;
 import dev.tidemark.bench.check.WriteRecord;
+import dev.tidemark.bench.report.Hotspots;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.report.Stages;
 import dev.tidemark.bench.report.Stopwatch;
@@ -128,7 +129,8 @@ public final class PeerRun {
         tally.counts(),
         tally.figures(),
         List.of(),
-        Stages.NONE);
+        Stages.NONE,
+        Hotspots.NONE);
   }
 
   private Audit checkTotals(List<List<String>> entries) {

@@ -42,7 +42,8 @@ public record Report(
     Map<String, Long> counts,
     Map<String, Double> figures,
     List<Guard> findings,
-    Stages stages) {
+    Stages stages,
+    Hotspots hotspots) {
   public static final int FORMAT = 1;
   public static final String BATCHES_OFFERED = "batches offered";
   public static final String BATCHES_SAVED = "batches saved";
@@ -50,6 +51,7 @@ public record Report(
 
   public Report {
     stages = Objects.requireNonNullElse(stages, Stages.NONE);
+    hotspots = Objects.requireNonNullElse(hotspots, Hotspots.NONE);
   }
 
   /** The report of a machine that only watched its processes. */
@@ -72,14 +74,15 @@ public record Report(
         Map.of(),
         Map.of(),
         List.of(),
-        Stages.NONE);
+        Stages.NONE,
+        Hotspots.NONE);
   }
 
   /** The same, with other resources. */
   public Report using(Resources other) {
     return new Report(
         format, seed, workload, parts, seconds, healthy, searches, freshness, saves, freeing,
-        lateness, audit, other, counts, figures, findings, stages);
+        lateness, audit, other, counts, figures, findings, stages, hotspots);
   }
 
   public static Report read(Path file) {
@@ -139,7 +142,8 @@ public record Report(
             .values()
             .stream()
             .toList(),
-        stages.plus(other.stages));
+        stages.plus(other.stages),
+        hotspots.plus(other.hotspots));
   }
 
   private static Map<String, Guard> byName(List<Guard> guards) {

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -46,6 +47,7 @@ public record Stages(List<Sample> samples, List<Slow> slowest) {
    * @param second when it was due
    * @param savedMs until it was acknowledged, with every attempt. The trace is of the last one.
    * @param lastEntry the URL of the entry that was the last to answer with it
+   * @param setbacks the attempts at saving it, and the probes, that came to nothing
    */
   public record Slow(
       String kind,
@@ -53,6 +55,7 @@ public record Stages(List<Sample> samples, List<Slow> slowest) {
       double savedMs,
       double freshMs,
       @Nullable String lastEntry,
+      @Nullable List<String> setbacks,
       ChangeTrace trace) {}
 
   public Stages {
@@ -122,6 +125,8 @@ public record Stages(List<Sample> samples, List<Slow> slowest) {
                                   + " "
                                   + Summary.millis(span.ms()))
                       .collect(Collectors.joining(", "))));
+      Objects.requireNonNullElse(slow.setbacks(), List.<String>of())
+          .forEach(setback -> text.append("  ").append(setback).append('\n'));
     }
     return text.toString();
   }

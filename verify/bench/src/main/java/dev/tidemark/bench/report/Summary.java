@@ -54,7 +54,7 @@ public final class Summary {
           "freshness p99.5: %s ms, with %.2f%% bulk seals drawn",
           millis(seals.millisAt(99.5)), 100.0 * bulk.count() / seals.count());
     }
-    text.append(report.stages().text());
+    text.append(report.stages().text()).append(report.hotspots().text());
   }
 
   private void withKinds(String name, Timings timings) {

@@ -6,6 +6,7 @@ import dev.tidemark.bench.check.Auditor;
 import dev.tidemark.bench.check.Checker;
 import dev.tidemark.bench.check.Question;
 import dev.tidemark.bench.report.ClusterSample;
+import dev.tidemark.bench.report.Hotspots;
 import dev.tidemark.bench.report.ProcessSample;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.workload.Part;
@@ -272,6 +273,7 @@ public final class Run {
         tally.counts(),
         tally.figures(),
         tally.findings(),
-        writer.stages.stages());
+        writer.stages.stages(),
+        new Hotspots(writer.entries.values(), searcher.underWayWhenShed.values()));
   }
 }

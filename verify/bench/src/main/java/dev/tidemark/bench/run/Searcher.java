@@ -12,6 +12,10 @@ import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.TidemarkException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +26,11 @@ final class Searcher {
   private final Queries queries;
   final Stopwatch latency;
   final Stopwatch lateness;
+  final Series underWayWhenShed = new Series();
+  private final Map<String, LongAdder> underWay = new ConcurrentHashMap<>();
+
+  /** Only the thread that offers searches uses it. */
+  private int lastShedIn = Integer.MIN_VALUE;
 
   Searcher(Run run) {
     this.run = run;
@@ -52,6 +61,14 @@ final class Searcher {
   /** Counts an arrival for which the generator had no room. */
   void shed(Subject subject, long due) {
     latency.neverFinished(subject.name(), "shed", due);
+    int second = run.schedule().second();
+    if (second != lastShedIn) {
+      lastShedIn = second;
+      underWay.entrySet().stream()
+          .max(Comparator.comparingLong(each -> each.getValue().sum()))
+          .ifPresent(
+              most -> underWayWhenShed.note(most.getKey(), second, most.getValue().intValue()));
+    }
   }
 
   private @Nullable SearchResponse ask(
@@ -66,8 +83,12 @@ final class Searcher {
     }
     TidemarkClient client = versioned ? run.testbed().client() : run.testbed().unversioned();
     String kind = question.query().kind().label();
+    LongAdder searches = underWay.computeIfAbsent(subject.name(), _ -> new LongAdder());
+    searches.increment();
     try {
-      SearchResponse answer = client.search(subject.name(), request.build());
+      SearchResponse answer =
+          new Setbacks(run.tally(), "search", due)
+              .during(() -> client.search(subject.name(), request.build()));
       latency.finished(subject.name(), kind, due);
       boolean scan = random.nextDouble() < settings.scannedShare();
       run.auditor().submit(subject.checker(), question, answer, scan);
@@ -76,6 +97,8 @@ final class Searcher {
       latency.neverFinished(subject.name(), kind, due);
       run.tally().failed(versioned ? "search" : "unversioned search", e);
       return null;
+    } finally {
+      searches.decrement();
     }
   }
 }

@@ -23,7 +23,13 @@ final class StageSampler {
   }
 
   void served(
-      String collection, long change, Write.Shape shape, long due, long savedAt, String lastEntry) {
+      String collection,
+      long change,
+      Write.Shape shape,
+      long due,
+      long savedAt,
+      String lastEntry,
+      List<String> setbacks) {
     int second = (int) TimeUnit.NANOSECONDS.toSeconds(due - run.schedule().origin());
     double freshMs = 1e3 * Clock.secondsSince(due);
     boolean drawn =
@@ -41,7 +47,8 @@ final class StageSampler {
       return;
     }
     var slow =
-        new Stages.Slow(shape.label(), second, (savedAt - due) / 1e6, freshMs, lastEntry, trace);
+        new Stages.Slow(
+            shape.label(), second, (savedAt - due) / 1e6, freshMs, lastEntry, setbacks, trace);
     synchronized (this) {
       slowest = slowest.plus(new Stages(List.of(), List.of(slow)));
       if (drawn) {

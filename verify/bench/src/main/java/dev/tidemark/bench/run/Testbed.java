@@ -35,11 +35,11 @@ public final class Testbed implements AutoCloseable {
       Function<List<String>, TidemarkClient.Builder> builders,
       Supplier<List<Long>> pids,
       @Nullable LocalCluster local) {
-    this.builders = builders;
+    this.builders = builders.andThen(builder -> builder.onSetback(Setbacks::hear));
     this.pids = pids;
     this.local = local;
-    this.client = builders.apply(urls).build();
-    this.unversioned = builders.apply(urls).carryVersions(false).build();
+    this.client = this.builders.apply(urls).build();
+    this.unversioned = this.builders.apply(urls).carryVersions(false).build();
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Saves batches and times their freshness.
@@ -44,6 +45,7 @@ public final class Writer {
   final Stopwatch saves;
   final Stopwatch freshness;
   final StageSampler stages;
+  final Series entries = new Series();
   private final Stopwatch savedToServed;
   private volatile Set<String> passedOver = Set.of();
 
@@ -96,19 +98,28 @@ public final class Writer {
     }
     run.tally().count(Report.BATCHES_OFFERED);
     String kind = write.shape().label();
-    OptionalLong change = save(subject, begun.get(), kind, due);
+    var attempts = new Setbacks(run.tally(), "write", due);
+    var probes = new Setbacks(run.tally(), "probe", due);
+    OptionalLong change = attempts.during(() -> save(subject, begun.get(), kind, due));
     long savedAt = System.nanoTime();
     Optional<String> lastEntry =
         change.isPresent()
-            ? awaitEntries(subject, begun.get().firstRow(), change.getAsLong())
+            ? awaitEntries(subject, begun.get().firstRow(), change.getAsLong(), probes)
             : Optional.empty();
     if (lastEntry.isPresent()) {
       freshness.finished(subject.name(), kind, due);
       savedToServed.finished(subject.name(), kind, savedAt);
       run.tally().count(Report.BATCHES_SERVED);
       stages.served(
-          subject.name(), change.getAsLong(), write.shape(), due, savedAt, lastEntry.get());
+          subject.name(),
+          change.getAsLong(),
+          write.shape(),
+          due,
+          savedAt,
+          lastEntry.get(),
+          Stream.concat(attempts.kept().stream(), probes.kept().stream()).toList());
       subject.refreshEntries(run.testbed().admin(), entriesMaxAge);
+      entries.note(subject.name(), run.schedule().second(), subject.entries().size());
     } else {
       freshness.neverFinished(subject.name(), kind, due);
     }
@@ -155,7 +166,7 @@ public final class Writer {
   }
 
   /** Returns the entry that answered last, once all have. */
-  private Optional<String> awaitEntries(Subject subject, int row, long change) {
+  private Optional<String> awaitEntries(Subject subject, int row, long change, Setbacks probes) {
     var answered = new ConcurrentLinkedDeque<String>();
     long start = System.nanoTime();
     while (!run.schedule().isGraceOver()) {
@@ -170,7 +181,7 @@ public final class Writer {
           Parallel.map(
               waiting,
               waiting.size(),
-              url -> probe(subject, url, row, change) && answered.add(url));
+              url -> probes.during(() -> probe(subject, url, row, change)) && answered.add(url));
       if (results.isEmpty() || results.contains(false)) {
         // A twentieth of the wait so far, so that probes don't feed an overload.
         Clock.sleep(RETRY_PAUSE.plusNanos((System.nanoTime() - start) / 20));

@@ -43,6 +43,7 @@ class ReportTest {
     assertThat(both.searches().worstCollection()).isEqualTo("unlucky-2");
     assertThat(both.searches().between(0, 1).count()).isEqualTo(1_505);
     assertThat(both.searchesPerCpuSecond()).isEqualTo(1_500 / 4.0);
+    assertThat(Summary.of(both)).contains("most entries: 20 of c2 in second 7, 10 of c1");
     assertThatIllegalArgumentException().isThrownBy(() -> both.plus(first));
   }
 
@@ -51,7 +52,8 @@ class ReportTest {
     var trace = new ChangeTrace("shop", 1, true, 9, 0, 0, List.of());
     BiFunction<Integer, Double, Stages> seal =
         (second, ms) ->
-            new Stages(List.of(), List.of(new Stages.Slow("few", second, ms, ms, "", trace)));
+            new Stages(
+                List.of(), List.of(new Stages.Slow("few", second, ms, ms, "", List.of(), trace)));
     Stages all =
         IntStream.range(0, 9)
             .mapToObj(i -> seal.apply(5, 9_000.0 + i))
@@ -113,6 +115,7 @@ class ReportTest {
         Map.of(),
         Map.of(),
         List.of(),
-        Stages.NONE);
+        Stages.NONE,
+        new Hotspots(Map.of("c" + index, new TreeMap<>(Map.of(0, 2, 7, 10 * index))), Map.of()));
   }
 }
