@@ -14,9 +14,16 @@ Compaction deletes a segment soon after its successor is current, and a backup m
 
 No change spans two collections, so the last loses nothing that Tidemark promises. Each pass copies only what was written during the one before, so it converges if copying is faster than rewriting, and it gives up after 100 passes. An object that is gone while a later image still uses it was lost, not deleted, and fails the backup at once.
 
-Receipts come from the oldest image that is used. One from a later image could name a seal that its collection's copy lacks, and a writer's retry would then be acknowledged and dropped.
+A key must count after a restore exactly if the backup has what its call did. A receipt too many acknowledges a retry and drops it. One too few saves a write twice, which [the model](a-model-of-every-call.md) found on real processes. A receipt is a hash, and did not say whose it is.
 
-[The model](a-model-of-every-call.md) found the other side of that, on real processes. A collection that was taken again had a write without its receipt, and after the restore its repeat was saved a second time. A receipt is a hash, and does not say whose it is. So a backup now starts again from a whole image, for up to ten passes and as many bytes again as the first had, and only then takes collections alone. Past that, a key that was used while the backup ran may still be forgotten. Those from before it never are.
+| option | outcome |
+| --- | --- |
+| The receipts of the oldest image that is used | Our first choice. It forgets the keys of a collection that was taken again. |
+| Start again from a whole image, up to ten times | Our second. Past that it still forgot them. |
+| Put the collection's id in every receipt | A third more heap for up to 12 million, and another stored format. |
+| **The newest image's, each judged against its collection's copy** | Chosen. A write's receipt names its change, and a restored collection already knows which numbers it has lost, so such a receipt is passed over. That of any other call had a free word, which now names the collection, and the backup leaves out those that are later than its copy. |
+
+A collection that is created or dropped meanwhile follows the newest image, so those receipts need no judging.
 
 ## Numbers must still only rise
 

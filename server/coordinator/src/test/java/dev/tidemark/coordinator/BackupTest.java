@@ -9,12 +9,16 @@ import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
@@ -28,13 +32,26 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private static final long NOON = 1_800_000_000_000L;
 
-  private record Sealed(String collection, long key, long change) {
+  /** A write, and a setting that came right after it. */
+  private record Sealed(String collection, Call.Write write, Call.Guarded<?> setting, long change) {
     boolean isIn(Catalog catalog) {
       return catalog.collection(collection).orElseThrow().counters().seal() >= change;
+    }
+
+    boolean writeIsKnownTo(Catalog catalog) {
+      CollectionSpec spec = catalog.collection(collection).orElseThrow().spec();
+      return CallRules.earlier(catalog, spec, write).isPresent();
+    }
+
+    boolean settingIsKnownTo(Catalog catalog) {
+      var repeat = new Call.Guarded<>(setting.call(), setting.key(), catalog.token());
+      return CallRules.isRepeat(catalog, repeat);
     }
   }
 
@@ -89,6 +106,18 @@ class BackupTest {
     assertThat(restored.waiting()).extracting(Waiting::number).containsExactly(3L, 5L);
   }
 
+  private void writeAndSet(String name) throws IOException {
+    CollectionSpec spec = shop.state(name).spec();
+    var write = new Call.Write("write-" + seals.size(), 1, null);
+    var seal = new Change.Seal(List.of(shop.upload(name)));
+    shop.apply(CallRules.saved(spec, Call.Submit.of(spec, List.of(write), seal, false)));
+    var setting =
+        new Call.Guarded<>(
+            new Call.SetCopies(name, 2), "set-" + seals.size(), shop.catalog.token());
+    shop.apply(CallRules.receipt(shop.catalog, setting));
+    seals.add(new Sealed(name, write, setting, shop.state(name).counters().seal()));
+  }
+
   /** After each of its first images, both collections get a seal, and one is compacted. */
   private LiveCatalog busyFor(int rounds) {
     return new LiveCatalog() {
@@ -97,12 +126,8 @@ class BackupTest {
         CatalogImage image = shop.image();
         try {
           if (images.incrementAndGet() <= rounds) {
-            for (String name : List.of("busy", "quiet")) {
-              shop.seal(name);
-              long key = -1L - seals.size();
-              seals.add(new Sealed(name, key, shop.state(name).counters().seal()));
-              shop.apply(new CatalogRecord.Called(key, List.of(), 0));
-            }
+            writeAndSet("busy");
+            writeAndSet("quiet");
             shop.compact("busy");
           }
         } catch (IOException e) {
@@ -123,13 +148,18 @@ class BackupTest {
     };
   }
 
-  @Test
-  void aWriteThatCameWhileItWasTakenKeepsItsKey() throws IOException {
-    var kept = new Catalog(take(busyFor(1)).catalog());
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void aKeyCountsAfterARestoreExactlyIfTheBackupHasWhatItsCallDid(int rounds) throws IOException {
+    writeAndSet("quiet");
+    take(busyFor(rounds));
+    Catalog restored = restore(cluster("new"), NOON).catalog;
 
+    assertThat(seals).filteredOn(seal -> seal.isIn(restored)).hasSize(1 + rounds);
     assertThat(seals)
-        .hasSize(2)
-        .allMatch(seal -> seal.isIn(kept) && kept.receipts().find(seal.key).isPresent());
+        .hasSize(1 + 2 * rounds)
+        .allMatch(seal -> seal.writeIsKnownTo(restored) == seal.isIn(restored))
+        .allMatch(seal -> seal.settingIsKnownTo(restored) == seal.isIn(restored));
   }
 
   @Test
@@ -140,11 +170,6 @@ class BackupTest {
     assertThat(copied).hasValue(manifest.objects().size());
     assertThat(restore(cluster("new"), NOON).state("busy").current().pieces())
         .isEqualTo(shop.state("busy").current().pieces());
-    var kept = new Catalog(manifest.catalog());
-    assertThat(seals)
-        .filteredOn(seal -> !seal.isIn(kept))
-        .isNotEmpty()
-        .allMatch(seal -> kept.receipts().find(seal.key).isEmpty());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a call that changes something is new, a repeat, or too late. This is the only
@@ -91,7 +92,10 @@ public final class CallRules {
    */
   public static CatalogRecord.Called receipt(Catalog catalog, Call.Guarded<?> call) {
     return new CatalogRecord.Called(
-        key(catalog, call), subjects(catalog, call.call()).changes(), digest(catalog, call));
+        key(catalog, call),
+        subjects(catalog, call.call()).changes(),
+        digest(catalog, call),
+        Receipts.family(Call.collectionOf(call)));
   }
 
   /** The change that a call saved, if it {@link #isRepeat}. */
@@ -193,7 +197,7 @@ public final class CallRules {
   /** The change that saved a write, if one did. If not, it throws unless the write may be saved. */
   public static Optional<Call.Saved> earlier(
       Catalog catalog, CollectionSpec spec, Call.Write write) {
-    Receipts.Receipt receipt = catalog.receipts().find(key(spec, write)).orElse(null);
+    Receipts.Receipt receipt = ofChange(catalog, spec, key(spec, write));
     if (receipt == null) {
       if (write.token() != null) {
         check(catalog, write.token(), existence(spec.name()));
@@ -230,7 +234,7 @@ public final class CallRules {
       return any;
     }
     for (long file : fileKeys(call)) {
-      Receipts.Receipt receipt = catalog.receipts().find(file).orElse(null);
+      Receipts.Receipt receipt = ofChange(catalog, spec, file);
       if (receipt != null && writes.isEmpty()) {
         return Optional.of(new Call.Saved(receipt.change(), true));
       } else if (receipt != null) {
@@ -244,6 +248,15 @@ public final class CallRules {
               + " was published or rolled back since these objects were built; fetch the build rules and build again");
     }
     return Optional.empty();
+  }
+
+  /**
+   * A backup may have the receipt of a change that its copy of the collection lacks. A repeat must
+   * then save it again, and not be told that it has been ({@code BackupTest}).
+   */
+  private static Receipts.@Nullable Receipt ofChange(
+      Catalog catalog, CollectionSpec spec, long key) {
+    return catalog.receipts().find(key).filter(it -> !spec.hasLost(it.change())).orElse(null);
   }
 
   /** Refuses objects that were built for an earlier collection of this name. */

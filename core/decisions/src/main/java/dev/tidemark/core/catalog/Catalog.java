@@ -135,8 +135,8 @@ public final class Catalog {
         receipts.startEpoch();
         revisions.forgetBefore(uploadFloor());
       }
-      case CatalogRecord.Called(long key, List<String> subjects, long change) -> {
-        receipts.put(key, new Receipts.Receipt(0, change));
+      case CatalogRecord.Called(long key, List<String> subjects, long change, long family) -> {
+        receipts.put(key, new Receipts.Receipt(family, change));
         revisions.mark(subjects, uploadEpoch, floor);
       }
       case CatalogRecord.NodeSet(Registration node) ->

@@ -36,11 +36,20 @@ public sealed interface CatalogRecord {
   /** Has the numbers of collections that are created from now on start above this one. */
   record FloorRaised(long floor) implements CatalogRecord {}
 
-  /** A call has been carried out. It gets a receipt, and its subjects a new revision. */
-  record Called(long key, List<String> subjects, long change) implements CatalogRecord {
+  /**
+   * A call has been carried out. It gets a receipt, and its subjects a new revision.
+   *
+   * @param family the {@link Receipts#family} of the collection that it is about, or 0
+   */
+  record Called(
+      long key,
+      List<String> subjects,
+      long change,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long family)
+      implements CatalogRecord {
     /** The receipt of a call that saved a change. */
     public Called saving(long number) {
-      return new Called(key, subjects, number);
+      return new Called(key, subjects, number, family);
     }
   }
 

@@ -21,7 +21,9 @@ public final class Fences {
     catalog.receipts().requireRoom();
     long firstGood = catalog.token().revision() + 1;
     return call.keys().stream()
-        .map(key -> new CatalogRecord.Called(key(call.collection(), key), List.of(ANY), firstGood))
+        .map(
+            key ->
+                new CatalogRecord.Called(key(call.collection(), key), List.of(ANY), firstGood, 0))
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Sha256;
 import dev.tidemark.model.TidemarkException;
@@ -10,6 +11,9 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,7 @@ public final class Receipts {
   /** Past this many, an epoch takes only its even share: 10,000 writes a second by default. */
   static final int AMPLE = 12_000_000;
 
+  /** That of a call other than a write has its {@link #family} as {@code digest}. */
   public record Receipt(long digest, long change) {}
 
   /** One epoch's receipts as (key, digest, change) triples in order of key. Never modified. */
@@ -51,6 +56,20 @@ public final class Receipts {
         }
       }
       return null;
+    }
+
+    /** Those that pass a test of their key and digest. */
+    public Packed where(BiPredicate<Long, Long> test) {
+      return new Packed(
+          IntStream.iterate(0, at -> at < triples.length, at -> at + 3)
+              .filter(at -> test.test(triples[at], triples[at + 1]))
+              .boxed()
+              .flatMapToLong(at -> Arrays.stream(triples, at, at + 3))
+              .toArray());
+    }
+
+    public LongStream keys() {
+      return IntStream.range(0, triples.length / 3).mapToLong(at -> triples[3 * at]);
     }
 
     @Override
@@ -90,6 +109,11 @@ public final class Receipts {
    */
   public static long key(long collectionId, String text) {
     return Sha256.first64Bits((collectionId + ":" + text).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Stands for a collection and its drafts. */
+  public static long family(String name) {
+    return key(0, "family " + DraftName.owner(name));
   }
 
   public Optional<Receipt> find(long key) {

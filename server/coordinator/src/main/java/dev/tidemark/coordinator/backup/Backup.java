@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
@@ -12,12 +13,13 @@ import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -27,19 +29,27 @@ import java.util.stream.Collectors;
  * Copies a running cluster's catalog and objects to a directory, holding nothing up.
  *
  * <p>Compaction may delete an object before its turn comes. A newer image of the catalog is then
- * taken, and only what is new is copied. It is taken whole while that is cheap, since its receipts
- * do not say whose they are: without them, a write that the backup has would be saved again by its
- * repeat. After that, a busy collection is taken again alone, so that it does not send the others
- * round for ever.
+ * taken, and only the collections that are not whole yet are copied from it, so that a busy one
+ * does not send the others round for ever.
+ *
+ * <p>A key counts after a restore exactly if the backup has what its call did. The receipts are the
+ * last image's, so none is missing. One for a write names a change, which the restored collection
+ * knows if it has lost. One for any other call names its collection, and is left out here if it is
+ * later than that collection's copy.
  */
 public final class Backup {
   private static final int MAX_PASSES = 100;
-  private static final int MAX_WHOLE_PASSES = 10;
 
   private final ObjectStore store;
   private final BackupDirectory directory;
   private final LongConsumer progress;
   private final Set<StoredObject> held = ConcurrentHashMap.newKeySet();
+
+  /** Each collection whose objects are all held, with its drafts, by its id. */
+  private final Map<Long, List<CollectionState>> copied = new HashMap<>();
+
+  /** The keys of the calls about those that they reflect. */
+  private final Set<Long> calls = new HashSet<>();
 
   private Backup(ObjectStore store, BackupDirectory directory, LongConsumer progress) {
     this.store = store;
@@ -73,70 +83,63 @@ public final class Backup {
   }
 
   private CatalogImage copy(LiveCatalog catalog, CatalogImage first) throws IOException {
-    CatalogImage oldest = first;
-    var copied = new ArrayList<CollectionState>();
-    List<CollectionState> left = essences(first);
-    long spareBytes = missingBytes(left);
+    Set<StoredObject> gone = Set.of();
     for (int pass = 0; pass < MAX_PASSES; pass++) {
-      Set<StoredObject> gone = Set.copyOf(Transfers.run(missing(left), this::fetch));
-      var again = new HashSet<Long>();
-      for (List<CollectionState> family : families(left)) {
-        if (family.stream().allMatch(state -> held.containsAll(Manifest.objectsOf(state)))) {
-          copied.addAll(family);
-        } else {
-          again.add(family.getFirst().spec().id());
-        }
+      CatalogImage image = pass == 0 ? first : catalog.image();
+      Collection<List<CollectionState>> all = families(image);
+      List<List<CollectionState>> left =
+          all.stream().filter(family -> !copied.containsKey(idOf(family))).toList();
+      List<CollectionState> states = left.stream().flatMap(List::stream).toList();
+      checkNoneIsLost(states, gone);
+      gone = Set.copyOf(Transfers.run(missing(states), this::fetch));
+      List<List<CollectionState>> whole =
+          left.stream().filter(family -> missing(family).isEmpty()).toList();
+      whole.forEach(family -> copied.put(idOf(family), family));
+      Set<Long> names = namesOf(whole);
+      for (Receipts.Packed epoch : image.receipts()) {
+        epoch.where((_, family) -> names.contains(family)).keys().forEach(calls::add);
       }
-      if (again.isEmpty()) {
-        return imageOf(copied, oldest);
+      if (whole.size() == left.size()) {
+        return withCopies(image, all);
       }
-      CatalogImage newer = catalog.image();
-      left = essences(newer);
-      spareBytes -= missingBytes(left);
-      if (spareBytes >= 0 && pass < MAX_WHOLE_PASSES) {
-        oldest = newer;
-        copied.clear();
-      } else {
-        left =
-            families(left).stream()
-                .filter(family -> again.contains(family.getFirst().spec().id()))
-                .flatMap(List::stream)
-                .toList();
-      }
-      checkNoneIsLost(left, gone);
     }
     throw new IOException(
         "objects are replaced faster than they can be copied; use a faster disk or link");
   }
 
-  /** The oldest image's receipts name only changes that every later image has too. */
-  private static CatalogImage imageOf(List<CollectionState> copied, CatalogImage oldest) {
+  private CatalogImage withCopies(CatalogImage last, Collection<List<CollectionState>> all) {
+    Set<Long> names = namesOf(all);
     return new CatalogImage(
-        oldest.position(),
-        oldest.term(),
-        oldest.uploadEpoch(),
-        oldest.floor(),
-        oldest.lastCollectionId(),
-        oldest.revision(),
+        last.position(),
+        last.term(),
+        last.uploadEpoch(),
+        last.floor(),
+        last.lastCollectionId(),
+        last.revision(),
         List.of(),
-        copied,
-        oldest.receipts(),
-        oldest.directory(),
+        all.stream().flatMap(family -> copied.get(idOf(family)).stream()).toList(),
+        last.receipts().stream()
+            .map(it -> it.where((key, family) -> !names.contains(family) || calls.contains(key)))
+            .toList(),
+        last.directory(),
         null,
-        oldest.skippedEpochs());
+        last.skippedEpochs());
   }
 
-  private static List<CollectionState> essences(CatalogImage image) {
-    return image.collections().stream().map(Restore::essence).toList();
+  private static long idOf(List<CollectionState> family) {
+    return family.getFirst().spec().id();
   }
 
-  private long missingBytes(List<CollectionState> collections) {
-    return missing(collections).stream().mapToLong(StoredObject::length).sum();
+  private static Set<Long> namesOf(Collection<List<CollectionState>> families) {
+    return families.stream()
+        .map(family -> Receipts.family(family.getFirst().spec().name()))
+        .collect(Collectors.toSet());
   }
 
   /** Each collection, and then its drafts. One from an older image would lack followed writes. */
-  private static Collection<List<CollectionState>> families(List<CollectionState> all) {
-    return all.stream()
+  private static Collection<List<CollectionState>> families(CatalogImage image) {
+    return image.collections().stream()
+        .map(Restore::essence)
         .collect(
             Collectors.groupingBy(
                 state -> DraftName.owner(state.spec().name()),
