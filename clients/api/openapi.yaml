@@ -1620,7 +1620,7 @@ components:
         row_count: {description: Deletes included., type: integer}
         delete_count: {type: integer}
         edit_count: {description: Patches and writes with a revision or a condition., type: integer}
-        settled_revisions: {description: Whether a row that is no edit has a revision., type: boolean}
+        no_settled_revisions: {description: True if it is known that no row but an edit has a revision., type: boolean}
         large_rows:
           description: Its rows of 8 KiB or more, by the power of two that their size has reached. A patch is given room by them.
           type: array

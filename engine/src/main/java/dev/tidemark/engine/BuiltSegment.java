@@ -16,7 +16,7 @@ public record BuiltSegment(
     int rowCount,
     int deleteCount,
     int editCount,
-    boolean settledRevisions,
+    boolean noSettledRevisions,
     List<LargeRows> largeRows,
     byte[] rows,
     List<BuiltIndex> indexes) {
@@ -30,7 +30,7 @@ public record BuiltSegment(
         storedRows,
         storedIndexes,
         editCount,
-        settledRevisions,
+        noSettledRevisions,
         largeRows,
         null);
   }

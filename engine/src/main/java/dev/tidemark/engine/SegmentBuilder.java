@@ -270,7 +270,7 @@ public final class SegmentBuilder {
         rows.size(),
         counts.deletes(),
         counts.edits(),
-        rows.stream().anyMatch(row -> row.mark().isSettledRevision()),
+        rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
         merge == null || merge.mayHaveLargeRows() ? largeRows(rows, length) : List.of(),
         object,
         List.copyOf(indexes));

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount all its rows, deletes and edits included
  * @param editCount the rows whose outcome depends on earlier rows, such as patches and writes with
  *     a revision. A compaction that has the context of its inputs settles them.
- * @param settledRevisions whether a row that is no edit has a revision. 0.3.0 did not say.
+ * @param noSettledRevisions whether it is known that no row but an edit has a revision. A builder
+ *     may not say, as 0.3.0 did not.
  * @param largeRows a builder may leave them out, as 0.3.0 did
  * @param summarizes null unless it {@link #isSummary}
  */
@@ -25,7 +26,7 @@ public record Content(
     StoredObject rows,
     List<Index> indexes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int editCount,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean settledRevisions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noSettledRevisions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LargeRows> largeRows,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes) {
   /**
@@ -51,7 +52,7 @@ public record Content(
   }
 
   public static Content summary(CollectionSpec spec, StoredObject object, Basis basis) {
-    return new Content(spec.allShards(), 0, 0, object, List.of(), 0, false, List.of(), basis);
+    return new Content(spec.allShards(), 0, 0, object, List.of(), 0, true, List.of(), basis);
   }
 
   /** One without edits. */
@@ -71,7 +72,7 @@ public record Content(
   }
 
   public boolean mayHaveRevisions() {
-    return editCount > 0 || settledRevisions;
+    return editCount > 0 || !noSettledRevisions;
   }
 
   public List<StoredObject> objects() {
@@ -123,6 +124,14 @@ public record Content(
       swapped.add(index);
     }
     return new Content(
-        shards, rowCount, deleteCount, rows, swapped, editCount, settledRevisions, largeRows, null);
+        shards,
+        rowCount,
+        deleteCount,
+        rows,
+        swapped,
+        editCount,
+        noSettledRevisions,
+        largeRows,
+        null);
   }
 }

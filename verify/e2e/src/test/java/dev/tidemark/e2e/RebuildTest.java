@@ -67,6 +67,7 @@ class RebuildTest {
     client.write(NAME, puts(1, "held", "failed", "patched", "dropped", "deleted", "passed"));
     client.write(
         NAME, new Batch().put("stale", 9, price(1)).put("older", 1, price(1)).delete("dead", 9));
+    client.write(NAME, new Batch().put("again", 9, price(1)));
     admin.createDraft(NAME, "next", DraftRequest.EMPTY.withShards(shards));
     client.write(
         NAME,
@@ -84,7 +85,8 @@ class RebuildTest {
     client.delete(NAME, List.of(Filter.eq("price", 66)));
     client.write(NAME, new Batch().put("after", price(66)));
     // So many that the trail is folded, with each condition resting on the patch before it.
-    client.write(NAME, puts(0, "counter"));
+    client.write(NAME, puts(0, "counter").delete("again"));
+    client.write(NAME, puts(7, "again"));
     IntStream.range(0, 70)
         .forEach(n -> client.write(NAME, new Batch().patch("counter", priceIf(n + 1, n))));
     client.write(DRAFT, puts(2, "held", "failed", "patched", "unknown", "deleted", "stale"));
@@ -92,13 +94,14 @@ class RebuildTest {
 
     PublishResponse published = admin.publishAndCount(NAME, "next", ANY_SHARE);
     client.write(NAME, new Batch().put("dead", 8, price(8)).put("deleted", 8, price(8)));
+    client.write(NAME, new Batch().put("again", 8, price(8)));
 
     assertThat(prices())
         .isEqualTo(
             Map.of(
                 "held", 7L, "failed", 2L, "patched", 7L, "unknown", 2L, "stale", 2L, "older", 2L,
-                "new", 7L, "after", 66L, "counter", 70L));
-    assertThat(published.rows()).isEqualTo(9);
+                "new", 7L, "after", 66L, "counter", 70L, "again", 7L));
+    assertThat(published.rows()).isEqualTo(10);
   }
 
   @ParameterizedTest
@@ -217,6 +220,22 @@ class RebuildTest {
     assertThat(prices()).isEqualTo(Map.of("kept", 2L));
     client.write(NAME, new Batch().put("plain", 101, price(101)));
     assertThat(prices()).containsEntry("plain", 101L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyGetsTheRevisionOfARowThatBothHaveDeleted(boolean follow) {
+    client.write(NAME, puts(1, "kept").put("plain", 5, price(1)).put("filtered", 5, price(1)));
+    admin.createDraft(
+        NAME, "next", follow ? DraftRequest.CURRENT.following() : DraftRequest.CURRENT);
+    client.write(DRAFT, new Batch().delete("plain").delete("filtered"));
+    client.write(NAME, new Batch().patch("plain", 9, price(7)).patch("filtered", 9, price(66)));
+    client.delete(NAME, List.of(Filter.eq("price", 66)));
+    client.write(NAME, new Batch().delete("plain"));
+    admin.publish(NAME, "next", ANY_SHARE);
+    client.write(NAME, new Batch().put("plain", 8, price(8)).put("filtered", 8, price(8)));
+
+    assertThat(prices()).isEqualTo(Map.of("kept", 1L));
   }
 
   @Test

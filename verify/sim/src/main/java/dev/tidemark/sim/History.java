@@ -86,7 +86,7 @@ final class History {
         Row before = latest.get(row.id());
         Row after = row.after(before);
         if (row.takesEffectAfter(before)) {
-          effective.add(row);
+          effective.addAll(row.carried(Objects.requireNonNull(after)));
         }
         if (after != null) {
           latest.put(row.id(), after);

@@ -5,6 +5,7 @@ import dev.tidemark.sim.Row.Mark;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,16 +56,16 @@ final class IdWrites {
 
   /** Those that take effect if they follow {@code before}, as the rows of one seal. */
   List<Row> effectiveAfter(@Nullable Row before, long seal) {
-    if (arePlain()) {
+    if (arePlain() && (before == null || before.revision() == 0)) {
       return List.of(last().as(Mark.PLAIN, seal));
     }
     var steps = new ArrayList<Row>();
     Row outcome = before;
     for (Located each : all) {
       if (each.row.takesEffectAfter(outcome)) {
-        steps.add(each.row.as(Mark.EDIT, seal));
+        outcome = Objects.requireNonNull(each.row.after(outcome));
+        each.row.carried(outcome).forEach(step -> steps.add(step.as(Mark.EDIT, seal)));
       }
-      outcome = each.row.after(outcome);
     }
     return steps;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.sim;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,16 @@ record Row(int id, int count, Kind kind, long write, long revision, Mark mark, l
     long outcome = kind == Kind.PATCH && before != null ? before.digest() + write : write;
     Kind left = delete() ? Kind.DELETE : Kind.PUT;
     return new Row(id, count, left, outcome, Math.max(revision, last), Mark.SETTLED, seal);
+  }
+
+  /**
+   * What a draft is given for this write, which took effect with that outcome. A delete takes its
+   * row's revision along.
+   */
+  List<Row> carried(Row outcome) {
+    return delete() && revision < outcome.revision
+        ? List.of(this, written(id, count, Kind.DELETE, ~write, outcome.revision))
+        : List.of(this);
   }
 
   /** The real engine keeps the steps that one seal has of an id in one row, which it cannot cut. */

@@ -276,7 +276,9 @@ final class SimEngine {
       fieldCounts.put(object, spec.fields().size());
       List<Index> indexes =
           spec.indexes().keySet().stream().map(field -> index(object, field)).toList();
-      return new Content(shards, count, deletes, object, indexes, edits);
+      boolean none =
+          rows.stream().noneMatch(row -> row.mark() == Row.Mark.SETTLED && row.revision() > 0);
+      return new Content(shards, count, deletes, object, indexes, edits, none, List.of(), null);
     }
 
     Index index(StoredObject rows, String field) {

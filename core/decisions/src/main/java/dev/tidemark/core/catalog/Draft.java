@@ -54,15 +54,11 @@ public record Draft(
 
   /**
    * Whether it takes the collection's rows to say what a seal's lines do here. A plain delete does
-   * if the row may have a revision, which a draft that began empty would lose ({@code
-   * RebuildTest}).
+   * if the row may have a revision, which the draft may lack ({@code RebuildTest}).
    */
   public boolean needsRowsFor(Content seal) {
     return seal.editCount() > 0
-        || (seal.deleteCount() > 0
-            && !fromCurrent
-            && trail != null
-            && trail.pieces().anyMatch(piece -> piece.content().mayHaveRevisions()));
+        || (seal.deleteCount() > 0 && trail != null && !trail.noRevisions());
   }
 
   /** Whether it still notes the collection's writes. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param missed something else that the collection acknowledged, which cannot be carried over
  * @param ownSources those of which the draft has saved a position. The collection's never move
  *     them.
+ * @param noRevisions whether it is known that no row of the start or an entry has a revision
  */
 public record Trail(
     SavedRows start,
@@ -31,7 +32,8 @@ public record Trail(
     long carried,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Overlay overlay,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missed,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ownSources) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ownSources,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRevisions) {
   public Trail {
     ownSources = Objects.requireNonNullElse(ownSources, List.of());
   }
@@ -60,7 +62,20 @@ public record Trail(
   public record Overlay(SavedRows beneath, long carried, boolean tombstones) {}
 
   static Trail from(SavedRows start) {
-    return new Trail(start, start.spec(), List.of(), start.through(), null, null, List.of());
+    return new Trail(
+        start,
+        start.spec(),
+        List.of(),
+        start.through(),
+        null,
+        null,
+        List.of(),
+        lackRevisions(start.pieces()));
+  }
+
+  private static boolean lackRevisions(List<Piece> pieces) {
+    return pieces.stream()
+        .noneMatch(piece -> !piece.isSummary() && piece.content().mayHaveRevisions());
   }
 
   /** Whether the collection has had no publish or rollback since the start. */
@@ -135,7 +150,15 @@ public record Trail(
   Trail with(Entry entry) {
     var longer = new ArrayList<>(entries);
     longer.add(entry);
-    return new Trail(start, source, List.copyOf(longer), carried, overlay, missed, ownSources);
+    return new Trail(
+        start,
+        source,
+        List.copyOf(longer),
+        carried,
+        overlay,
+        missed,
+        ownSources,
+        noRevisions && lackRevisions(entry.pieces()));
   }
 
   Trail folded(List<Entry> run, List<Segment> outputs) {
@@ -143,24 +166,25 @@ public record Trail(
     int at = shorter.indexOf(run.getFirst());
     shorter.subList(at, at + run.size()).clear();
     shorter.add(at, new Entry(run.getLast().through(), outputs, false));
-    return new Trail(start, source, List.copyOf(shorter), carried, overlay, missed, ownSources);
+    return new Trail(
+        start, source, List.copyOf(shorter), carried, overlay, missed, ownSources, noRevisions);
   }
 
   Trail carriedThrough(long seal, @Nullable Overlay over) {
-    return new Trail(start, source, entries, seal, over, missed, ownSources);
+    return new Trail(start, source, entries, seal, over, missed, ownSources, noRevisions);
   }
 
   Trail withSource(CollectionSpec newer) {
-    return new Trail(start, newer, entries, carried, overlay, missed, ownSources);
+    return new Trail(start, newer, entries, carried, overlay, missed, ownSources, noRevisions);
   }
 
   Trail missing(String what) {
-    return new Trail(start, source, entries, carried, overlay, what, ownSources);
+    return new Trail(start, source, entries, carried, overlay, what, ownSources, noRevisions);
   }
 
   Trail owning(Set<String> sources) {
     List<String> all =
         Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
-    return new Trail(start, source, entries, carried, overlay, missed, all);
+    return new Trail(start, source, entries, carried, overlay, missed, all, noRevisions);
   }
 }

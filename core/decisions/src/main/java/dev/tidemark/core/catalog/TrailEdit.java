@@ -82,14 +82,11 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     var run = new ArrayList<Piece>();
     for (int at = 0; at < entries.size(); at++) {
       Trail.Entry entry = entries.get(at);
-      // A filter that ran again could take a row that was written beside it and spared. Later lines
-      // would then meet other rows here than they did in the collection (TrailEditTest).
-      boolean sameDelete = entry.byFilter() && hasSameRows();
-      if (source.opaque() || sameDelete || (entries.size() == 1 && meansTheSameHere(entry))) {
+      if (source.opaque() || (meansTheSameHere(entry) && !sharesAJob(entry, entries))) {
         edit.follow(source, entry.segments());
       } else if (entry.byFilter()) {
         edit.convert(Transfer.Kind.REFILTERED, source, entry.pieces(), 0);
-        if (!edit.draft().fromCurrent()) {
+        if (!trail().noRevisions()) {
           keepRevisionsOf(entry, after);
         }
       } else {
@@ -115,27 +112,28 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
 
   /**
    * Whether a seal's lines do in the draft just what they did in the collection, so that no worker
-   * need read the collection's rows to find out. One behind a seal that does need that joins it.
+   * need read any rows to find out. All do in a copy with no writes of its own, and that stays so
+   * only if it takes a delete by filter as it is. Run again, the filter could take a row that was
+   * written beside it and spared ({@code TrailEditTest}).
    */
   private boolean meansTheSameHere(Trail.Entry entry) {
     Draft draft = edit.draft();
+    return entry.segments().stream()
+        .allMatch(
+            segment ->
+                segment.origin() == Segment.Origin.SEAL
+                    && ((draft.fromCurrent() && !draft.changed())
+                        || !draft.needsRowsFor(segment.content())));
+  }
 
-    boolean joins =
+  /** Writes that come together, or behind one that waits for a worker, become one seal. */
+  private boolean sharesAJob(Trail.Entry entry, List<Trail.Entry> carried) {
+    boolean behindOne =
         !before.waiting().isEmpty()
             && before.waiting().getLast() instanceof Waiting.Seal last
             && last.transfer() != null
             && last.transfer().kind() == Transfer.Kind.CARRIED;
-    return !joins
-        && entry.segments().stream()
-            .allMatch(
-                segment ->
-                    segment.origin() == Segment.Origin.SEAL
-                        && (hasSameRows() || !draft.needsRowsFor(segment.content())));
-  }
-
-  /** Whether the draft has just the rows that the collection had when each entry was saved. */
-  private boolean hasSameRows() {
-    return edit.draft().fromCurrent() && !edit.draft().changed();
+    return !entry.byFilter() && (carried.size() > 1 || behindOne);
   }
 
   /** Takes the draft back to its own rows. */

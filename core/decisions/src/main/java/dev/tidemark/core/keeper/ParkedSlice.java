@@ -73,7 +73,7 @@ public final class ParkedSlice {
             had.rows().withLogged(null),
             indexes,
             had.editCount(),
-            had.settledRevisions(),
+            had.noSettledRevisions(),
             had.largeRows(),
             had.summarizes());
     return new Piece(

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A copy that does not follow, beside a write and then a delete by filter. */
 class TrailEditTest {
@@ -28,7 +30,12 @@ class TrailEditTest {
 
   private void save(String collection, int deletes) {
     var rows = new StoredObject("1/0-f" + ++files, 0, 100, 0);
-    var seal = new Change.Seal(List.of(new Content(ShardSet.of(0), 1, deletes, rows, List.of())));
+    // Each line of a delete by filter has a condition, and so is an edit.
+    save(collection, new Content(ShardSet.of(0), 1, deletes, rows, List.of(), deletes));
+  }
+
+  private void save(String collection, Content content) {
+    var seal = new Change.Seal(List.of(content));
     catalog.replay(
         new CatalogRecord.Saved(collection, seal, List.of(), 0, List.of(), Map.of(), null));
   }
@@ -49,6 +56,23 @@ class TrailEditTest {
   @Test
   void withNoRowsOfItsOwnItDeletesJustWhatTheCollectionDid() {
     assertThat(carry()).contains(Transfer.Kind.CARRIED).doesNotContain(Transfer.Kind.REFILTERED);
+  }
+
+  /** What 0.3.0 compacted does not say whether its rows have revisions. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aPlainDeleteReadsTheCollectionUnlessThatIsKnownToHaveNoRevisions(
+      boolean says, boolean copy) {
+    var rows = new StoredObject("1/0-old", 0, 100, 0);
+    save("shop", new Content(ShardSet.of(0), 1, 0, rows, List.of(), 0, says, List.of(), null));
+    catalog.replay(new CatalogRecord.Drafted(SPEC.named("shop/new"), copy, false));
+    save("shop/new", 0);
+    save("shop", new Content(ShardSet.of(0), 1, 1, rows, List.of(), 0, true, List.of(), null));
+    catalog.replay(new CatalogRecord.Followed("shop/new", Map.of(), false));
+    catalog.replay(new CatalogRecord.Carried("shop/new", false, false));
+
+    Waiting.Seal delete = catalog.collection("shop/new").orElseThrow().sealsBehindNext().getLast();
+    assertThat(delete.needsConverting()).isEqualTo(!says);
   }
 
   @Test

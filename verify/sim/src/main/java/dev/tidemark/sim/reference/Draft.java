@@ -190,33 +190,40 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
       return List.of();
     }
     Table placed = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
-    // The rows that the collection "had deleted" may be those of either moment.
-    return withRevisionsOfDeletes(
-        made.copy()
-            ? List.of(placed)
-            : List.of(placed.withTombstonesOf(live), placed.withTombstonesOf(origin)));
+    return made.copy() || origin.isOpaque()
+        ? List.of(placed)
+        : withEarlierRevisions(Objects.requireNonNull(start), placed);
   }
 
   /**
-   * A row that was deleted in the collection, and that it has written since, may keep the revision
-   * that it had then.
+   * A row that was deleted before the draft began keeps its revision, if the draft has neither a
+   * row nor a revision of that id. Where that holds only part of the time, it may or may not, and
+   * so may a deleted row's at a delete by filter.
    */
-  private List<Table> withRevisionsOfDeletes(List<Table> without) {
-    var tables = new LinkedHashSet<>(without);
+  private List<Table> withEarlierRevisions(Table start, Table result) {
+    Table draft = Objects.requireNonNull(after(start, Entry::own));
+    Table required = result;
+    for (String id : draft.lackedTombstonesOf(origin).keySet()) {
+      Long revision = result.lackedTombstonesOf(origin).get(id);
+      required = revision == null ? required : required.withRevision(id, revision);
+    }
+    var possible = new LinkedHashSet<>(draft.lackedTombstonesOf(origin).entrySet());
     Table collection = origin;
     for (Entry entry : log) {
-      for (Line line : entry.own ? List.<Line>of() : entry.lines) {
-        Table before = collection;
-        collection = collection.after(List.of(line));
-        Table deleted = line.kind() == Line.Kind.DELETE ? collection : before;
-        for (Map.Entry<String, Long> last : deleted.revisions().entrySet()) {
-          if (!deleted.rows().containsKey(last.getKey())
-              && (line.id().equals(last.getKey()) || entry.action instanceof Action.DeleteWhere)) {
-            List.copyOf(tables)
-                .forEach(it -> tables.add(it.withRevision(last.getKey(), last.getValue())));
-          }
-        }
+      if (!entry.own && entry.action instanceof Action.DeleteWhere) {
+        collection = collection.after(entry.lines);
+        draft = Objects.requireNonNull(after(draft, entry));
+        possible.addAll(draft.lackedTombstonesOf(origin).entrySet());
+        possible.addAll(draft.lackedTombstonesOf(collection).entrySet());
+      } else if (!entry.own && entry.isWrite()) {
+        collection = collection.after(entry.lines);
+        draft = draft.after(entry.lines);
       }
+    }
+    var tables = new LinkedHashSet<>(List.of(required));
+    for (Map.Entry<String, Long> each : possible) {
+      List.copyOf(tables)
+          .forEach(it -> tables.add(it.withRevision(each.getKey(), each.getValue())));
     }
     return List.copyOf(tables);
   }
@@ -270,13 +277,19 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return table;
   }
 
+  /** The filter runs again. A row that is then gone on both sides has the higher revision. */
+  private static Table refiltered(Table table, Line.Condition filter, List<Line> ofCollection) {
+    Table left = table.after(table.deletesOf(filter));
+    return left.after(
+        ofCollection.stream().filter(it -> !left.rows().containsKey(it.id())).toList());
+  }
+
   private @Nullable Table after(Table table, Entry entry) {
     boolean movesSource = entry.own || (isCopyThatFollows() && !hasOwnSourceOf(entry));
     return switch (entry.action) {
       case Action.Write write -> table.after(entry.lines).at(movesSource ? write.position() : null);
       case Action.DeleteWhere(Line.Condition filter, Action.Position position) ->
-          table
-              .after(entry.own ? entry.lines : table.deletesOf(filter))
+          (entry.own ? table.after(entry.lines) : refiltered(table, filter, entry.lines))
               .at(movesSource ? position : null);
       case Action.Merge merge -> table.after(merge);
       case Action.Swap swap ->

@@ -37,7 +37,7 @@ record Saved(
   List<Saved> changedEitherWay(Table changed, Draft.Entry entry) {
     var ways = new ArrayList<>(List.of(changed(changed, entry)));
     if (entry.action() instanceof Action.DeleteWhere(Line.Condition filter, Action.Position at)
-        && table.deletesOf(filter).size() != entry.lines().size()) {
+        && table.deletesOf(filter).size() != entry.lines().stream().filter(Line::isPlain).count()) {
       var write = new Action.Write(table.deletesOf(filter), Action.Path.LOG, at);
       var asLines = new Draft.Entry(false, write, entry.lines(), 0);
       drafts.forEach(

@@ -60,13 +60,20 @@ public record Table(
     return table;
   }
 
-  /** Those of the lines that would not be ignored, without their conditions. */
+  /**
+   * Those of the lines that would not be ignored, without their conditions. A delete is followed by
+   * one that names the revision that it leaves.
+   */
   List<Line> outcomeOf(List<Line> lines) {
     var outcome = new ArrayList<Line>();
     Table table = this;
     for (Line line : lines) {
       if (!table.ignores(line)) {
         outcome.add(line.withoutCondition());
+        long left = table.revisions.getOrDefault(line.id(), 0L);
+        if (line.kind() == Line.Kind.DELETE && line.revision() < left) {
+          outcome.add(new Line(line.write(), Line.Kind.DELETE, line.id(), Map.of(), left, null));
+        }
       }
       table = table.after(line);
     }
@@ -168,12 +175,17 @@ public record Table(
         : withSources(Maps.with(sources, position.source(), position.at()));
   }
 
-  /** With the revisions of the other's deleted rows, for ids that have no row or revision here. */
-  Table withTombstonesOf(Table other) {
+  /** The revisions of the other's deleted rows, for ids that have no row or revision here. */
+  Map<String, Long> lackedTombstonesOf(Table other) {
     var tombstones = new TreeMap<>(other.revisions);
     tombstones.keySet().removeIf(id -> other.rows.containsKey(id) || rows.containsKey(id));
-    return new Table(
-        shards, fields, analyzers, rows, Maps.overlaid(tombstones, revisions), sources);
+    tombstones.keySet().removeAll(revisions.keySet());
+    return tombstones;
+  }
+
+  Table withTombstonesOf(Table other) {
+    Map<String, Long> all = Maps.overlaid(lackedTombstonesOf(other), revisions);
+    return new Table(shards, fields, analyzers, rows, all, sources);
   }
 
   Table withRevision(String id, long least) {

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker passes what the docs allow, and blames the right call for what they do not. */
 class CheckerTest {
@@ -39,6 +41,22 @@ class CheckerTest {
     assertThat(afterReading(3, "a", "2", "b", "3")).isEmpty();
     assertThat(afterReading(3, "a", "3", "b", "3"))
         .contains("row a is {stock=3}, not {stock=2} from [0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletedRowsRevisionMustOutliveAPublish(boolean deletedBeforeTheDraft) {
+    call(LIVE, line(Line.Kind.PUT, 9), Reply.done(1));
+    if (!deletedBeforeTheDraft) {
+      call("x", EMPTY, DONE);
+    }
+    call(LIVE, line(Line.Kind.DELETE, 0), Reply.done(2));
+    call("x", EMPTY, DONE);
+    call("x", PUBLISH, Reply.done(3));
+    call(LIVE, line(Line.Kind.PUT, 5), Reply.done(4));
+
+    assertThat(afterReading(4)).isEmpty();
+    assertThat(afterReading(4, "a", "1")).contains("row a is {stock=1}, not null");
   }
 
   @Test
@@ -117,6 +135,11 @@ class CheckerTest {
 
   private static Action.Write put(String id, String stock) {
     var line = new Line(0, Line.Kind.PUT, id, Map.of(Schema.STOCK, stock), 0, null);
+    return new Action.Write(List.of(line), Action.Path.LOG, null);
+  }
+
+  private static Action.Write line(Line.Kind kind, long revision) {
+    var line = new Line(0, kind, "a", Map.of(Schema.STOCK, "1"), revision, null);
     return new Action.Write(List.of(line), Action.Path.LOG, null);
   }
 

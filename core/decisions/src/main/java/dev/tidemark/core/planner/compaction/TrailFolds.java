@@ -47,11 +47,12 @@ final class TrailFolds {
       }
     }
     CollectionSpec spec = rules.spec().inEdition(rules.spec().edition(), trail.source());
-    // The run has no gap, so an id's plain writes in it cannot have an edit between them.
+    // The run has no gap, so an id's plain writes in it cannot have an edit between them. The last
+    // stands for them all, unless a delete among them has a revision to take along (RebuildTest).
     return isDue(run, logDue)
         ? Optional.of(
             new Job.Fold(
-                rules.withSpec(spec).withEdits(false),
+                rules.withSpec(spec).withEdits(!trail.noRevisions()),
                 segmentsOf(run.reversed()),
                 bytes <= LogRoom.COLLECTION_BYTES))
         : Optional.empty();
