@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -260,6 +262,34 @@ class MemoryTest extends Script {
         .isLessThan(2 * SECOND);
     settle();
     assertNoSearchWasRefused();
+  }
+
+  @Test
+  void aNewPlannerThatHasNotHeardFromAFullNodeAcknowledgesNothingForIt() {
+    cluster(1, GB);
+    collection(SHOP, 100, 1, 9 * MB);
+    var held = new ArrayList<Runnable>();
+    sim.network.tap =
+        new Network.Tap() {
+          @Override
+          public void fromPeer(String from, String to, FromPeer message, Consumer<FromPeer> send) {
+            if (from.equals("n1")) {
+              held.add(() -> send.accept(message));
+            } else {
+              send.accept(message);
+            }
+          }
+        };
+    failOver();
+
+    Client.Write tooLarge = write(SHOP, IntStream.range(100, 200), 2 * MB);
+    until(SECOND, "a refusal", tooLarge::ended);
+    assertThat(tooLarge.refusal).hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
+    long fits = seal(SHOP);
+
+    sim.network.tap = Network.UNTAPPED;
+    held.forEach(Runnable::run);
+    served(SHOP, fits, 10 * SECOND);
   }
 
   /** Has a seal saved with its room in hand, and then takes that room away. */

@@ -7,11 +7,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A backup is a read of everything. It fits a state if the calls after the restore have an order
  * that starts from that state, which a second checker looks for.
+ *
+ * <p>A draft's state has the order of all its writes, so there are very many. Before the search
+ * goes on from a state, it therefore tries an {@link #outline} of what is left, which has far
+ * fewer.
  */
 final class Checker {
   private static final String ALLOWS = "the model allows ";
@@ -66,6 +73,9 @@ final class Checker {
 
   /** Whether each visit led to an order of all the steps. */
   private final Map<Visit, Boolean> visited = new LinkedHashMap<>();
+
+  /** The same for outlines. */
+  private final Map<Visit, Boolean> outlined = new LinkedHashMap<>();
 
   private Checker(List<Event> history, Answers answers) {
     this.answers = answers;
@@ -179,14 +189,49 @@ final class Checker {
   }
 
   private boolean completes(Visit visit) {
-    Boolean known = visited.get(visit);
+    return mayComplete(visit) && leadsOn(visit, visited, this::completes);
+  }
+
+  private boolean mayComplete(Visit visit) {
+    return leadsOn(outline(visit), outlined, this::mayComplete);
+  }
+
+  private boolean leadsOn(Visit visit, Map<Visit, Boolean> memory, Predicate<Visit> rest) {
+    Boolean known = memory.get(visit);
     if (known == null) {
       known =
           visit.taken.cardinality() == steps.size()
-              || (!hasGivenUp() && choices(visit).stream().anyMatch(this::completes));
-      visited.put(visit, known);
+              || (!hasGivenUp() && choices(visit).stream().anyMatch(rest));
+      memory.put(visit, known);
     }
     return known;
+  }
+
+  /**
+   * The visit without the backups, and without the drafts that no later step publishes and their
+   * calls. The other steps depend on none of those, so if they have no order here they have none.
+   */
+  private Visit outline(Visit visit) {
+    var published = new HashSet<String>();
+    for (int at = 0; at < steps.size(); at++) {
+      Step step = steps.get(at);
+      if (!visit.taken.get(at)
+          && step.event.action() instanceof Action.Publish
+          && !step.changesNothing()) {
+        published.add(step.event.request().draft());
+      }
+    }
+    var taken = (BitSet) visit.taken.clone();
+    for (int at = 0; at < steps.size(); at++) {
+      Request request = steps.get(at).event.request();
+      if (request.action() instanceof Action.Backup
+          || !(request.isLive() || published.contains(request.draft()))) {
+        taken.set(at);
+      }
+    }
+    Saved saved = visit.state.saved;
+    return new Visit(
+        taken, new State(saved == null ? null : saved.withOnly(published), visit.state.selected));
   }
 
   private boolean hasGivenUp() {
@@ -261,13 +306,12 @@ final class Checker {
 
   /** The call to blame is the first to end that no order has room for. */
   private Optional<Failure> blame() {
-    int stuck =
-        visited.keySet().stream().mapToInt(each -> each.taken.nextClearBit(0)).max().orElseThrow();
+    Set<Visit> tried = (visited.isEmpty() ? outlined : visited).keySet();
+    int stuck = tried.stream().mapToInt(each -> each.taken.nextClearBit(0)).max().orElseThrow();
     if (restored != null && steps.get(stuck).event.action() instanceof Action.Backup) {
       return restored.blame();
     }
-    List<Visit> ends =
-        visited.keySet().stream().filter(end -> end.taken.nextClearBit(0) == stuck).toList();
+    List<Visit> ends = tried.stream().filter(end -> end.taken.nextClearBit(0) == stuck).toList();
     var placed = new BitSet();
     ends.forEach(end -> placed.or(end.taken));
     // Any call that no order took may be at fault: the stuck one, or one that it had to follow.

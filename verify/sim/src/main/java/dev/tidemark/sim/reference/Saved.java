@@ -3,6 +3,7 @@ package dev.tidemark.sim.reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -81,6 +82,12 @@ record Saved(
 
   Saved withoutDraft(String name) {
     return new Saved(table, copies, synonyms, Maps.without(drafts, name), checkpoints, keyed);
+  }
+
+  Saved withOnly(Set<String> someDrafts) {
+    var kept = new TreeMap<>(drafts);
+    kept.keySet().retainAll(someDrafts);
+    return new Saved(table, copies, synonyms, kept, checkpoints, keyed);
   }
 
   Saved withCheckpoints(Map<String, Table> all) {

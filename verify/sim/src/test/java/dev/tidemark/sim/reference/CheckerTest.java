@@ -92,6 +92,37 @@ class CheckerTest {
     assertThat(afterReading(2, "a", "2")).isPresent();
   }
 
+  /**
+   * The checkpoint is tried first, which proves wrong only after 2^30 orders of the draft's rows.
+   */
+  @Test
+  void aDraftsOrdersAreNotTriedBehindAWrongChoiceInItsCollection() {
+    call("x", new Action.CreateDraft(true, true, null, null, null), DONE);
+    together(LIVE, new Action.Checkpoint("p"), put("a", "1"), 1);
+    for (int change = 2; change < 32; change++) {
+      together("x", put("b", "1"), put("c", "1"), change);
+    }
+    call(LIVE, new Action.Rollback("p"), Reply.done(32));
+
+    assertThat(afterReading(32, "a", "1")).isEmpty();
+    assertThat(afterReading(32, "a", "2").orElseThrow()).doesNotContain("undecided");
+  }
+
+  /** A call that overlaps a write to the collection, and ends first. */
+  private void together(String draft, Action action, Action write, long change) {
+    int at = time;
+    history.add(
+        new Event(new Request(at + 1, draft, action, at + 1, false), at + 1, at + 3, DONE, false));
+    history.add(
+        new Event(
+            new Request(at + 2, LIVE, write, at + 2, false),
+            at + 2,
+            at + 4,
+            Reply.done(change),
+            false));
+    time += 4;
+  }
+
   @Test
   void aBackupHasAllThatWasAcknowledgedBeforeItAndNothingAfter() {
     call(LIVE, put("a", "1"), Reply.done(1));
