@@ -249,6 +249,27 @@ class CellsTest {
     assertThat(status.exitCode()).isNotZero();
   }
 
+  /** The other cell's lines reach them first, and must not pass for a node or worker of theirs. */
+  @Test
+  @Order(Order.DEFAULT + 4)
+  void theFirstCellsCoordinatorsAreReadyBeforeItsNodesAfterItWasStoppedWhole() {
+    List<LocalProcess> first =
+        cluster.processes().stream().filter(process -> process.cell().equals(FIRST)).toList();
+    first.forEach(LocalProcess::pause);
+    first.forEach(LocalProcess::kill);
+
+    List<LocalProcess> coordinators = cluster.processes(FIRST, Role.COORDINATOR);
+    try {
+      coordinators.forEach(LocalProcess::start);
+      coordinators.forEach(LocalProcess::awaitReady);
+    } finally {
+      cluster.startAll();
+    }
+
+    Eventually.holds(
+        () -> assertThat(search(inSecond, "old", "").ok().get("total").asInt()).isEqualTo(3));
+  }
+
   @Test
   @Order(Order.DEFAULT + 3)
   void aRestartKeepsEveryNameInItsCell() {
