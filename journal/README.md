@@ -67,7 +67,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md).
 - [Drafts are collections, and a publish is a seal](drafts-and-editions.md) †: publishing, resharding and rollback at one instant. See [A publish carries the collection's history over](carrying-a-publish-over.md).
 - [A publish carries the collection's history over](carrying-a-publish-over.md): a draft's trail, and rollbacks that load first.
-- [What a publish still got wrong](what-a-publish-still-got-wrong.md): deleted rows' revisions, deletes by filter, and a breach that was not traced.
+- [What a publish still got wrong](what-a-publish-still-got-wrong.md): deleted rows' revisions, partly filled copies, deletes by filter, and a breach that was not traced.
 - [Importing files](import.md) †: order under parallel batches, and types that lose nothing. See [Types that leave room for tomorrow's file](types-for-tomorrow.md).
 - [Types that leave room for tomorrow's file](types-for-tomorrow.md): import takes the wide type, and reads conventions from the file.
 

@@ -14,7 +14,29 @@
 | Work the deleted rows out again after each carried delete. | Each round reads the collection and the draft, one after another. Beside a stream the publish might never find its gap. |
 | **Let the delete take the row's revision along.** | Chosen. The job that works out a patch's outcome has the row at hand. |
 
-Only the last was built. A plain delete now needs that job, but only if some segment has edits or says that it has settled revisions, so other collections pay nothing. A delete by filter may spare the draft's row, so it is followed by one round of the second kind, which also raises the revision of a row that it deleted in both. **Segments of 0.3.0 do not say.** If all of a collection's revisions are in those, and it has had no patch or revision that is still uncompacted, a plain delete beside a draft still loses its row's revision.
+Only the last was built. A plain delete now needs that job, unless the collection is known to have no revisions, so other collections pay nothing. A delete by filter may spare the draft's row, so it is followed by one round of the second kind, which also raises the revision of a row that it deleted in both.
+
+That first left three holes, each a special case of the rule:
+
+- **A segment said that it had settled revisions,** so those of 0.3.0 passed for having none. It now says that it has none, and silence means that it may. The price is that job for deletes during the first rebuild after the upgrade. Asking the user to compact first was no fix, and a 409 would have refused every such rebuild beside a delete.
+- **A copy was taken to have every revision.** One that has deleted a row ignores the collection's later patch of it, and that patch's revision.
+- **A fold of the trail kept only an id's last plain write,** and so dropped a delete with the revision that it takes along. It now keeps every step if there may be revisions, as it always did for edits.
+
+The trail keeps the answer as it grows. Looking through all its pieces for each delete had been work on the promoting thread that grew with the collection.
+
+The model used to allow a publish with or without these revisions. It now requires them. It still allows both where the id was a row of the draft for part of the time, since it then matters when a publish was first tried.
+
+## A copy that is not filled yet
+
+A copy for other shards arrives one old shard at a time, and even one for the same shards begins with an empty version. Searches, the status's `rows` and a pipeline's list of pieces were answered from those. The manual warned of it and both checkers allowed it, but promise 2 does not.
+
+| option | why not |
+| --- | --- |
+| Let all the shards enter one version. | The first, empty version would still answer. Nothing could be loaded or compacted until the last shard was converted. |
+| Offer routes without copies. | Searches would be refused at once, as if a node were down. |
+| **Keep in the catalog where the filling ends, and let a route say whether it is past that.** | Chosen. A search waits as it does for `min_change`. |
+
+The mark is in backups, so a restore resumes the filling and stays closed. A publish already waited for it. No call makes a checkpoint or a draft of a draft. A copy of 0.3.0 has no mark, and takes its newest own write as one.
 
 ## A delete by filter belongs to the rows that it searched
 
@@ -54,6 +76,6 @@ With those mended, 5 of 51,500 further seeds failed, all by the model's fault: i
 
 Four seeds of `simulate` ended in a `NullPointerException` of the history. In the three that could be replayed, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
 
-One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. One simulated seed in 40,500, number 300950, still ends so: the model tries each prefix of a trail that an opaque draft's swap may have adopted. With those left out that lack the swap's file, it passes in seconds, but that came too late for this release. At c5034a12, seed 7087 of 13,000 was undecided too, and that pruning does not decide it in 100 s. Its trace shows that the reply which the search was stuck on is right.
+One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. Two simulated seeds, 300950 and 7087, ended so. The first tried each prefix of a trail that an opaque draft's swap may have adopted, and those that lack the swap's file are now left out. The second had put a checkpoint on the wrong side of a compaction, and tried every order of a draft's later writes before it went back. The search now first asks whether the rest has an order without the drafts that are never published. That can only rule states out, and both seeds take seconds.
 
 A pipeline's compaction got a final 400 if its collection's first patch came while it was built. It now gets the 409 that says to build again.
