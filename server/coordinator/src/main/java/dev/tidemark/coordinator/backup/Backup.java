@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
@@ -117,7 +118,9 @@ public final class Backup {
         last.lastCollectionId(),
         last.revision(),
         List.of(),
-        all.stream().flatMap(family -> copied.get(idOf(family)).stream()).toList(),
+        all.stream()
+            .flatMap(family -> Objects.requireNonNull(copied.get(idOf(family))).stream())
+            .toList(),
         last.receipts().stream()
             .map(it -> it.where((key, family) -> !names.contains(family) || calls.contains(key)))
             .toList(),
