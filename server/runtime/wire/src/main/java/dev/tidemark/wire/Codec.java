@@ -50,8 +50,7 @@ public interface Codec<T> {
   /** See {@link Positional}. */
   @SuppressWarnings("unchecked") // The class of a generic type cannot say more.
   static <T> Codec<T> positional(Class<? super T> type) {
-    return of(
-        (value, out) -> Positional.write(type, value, out), in -> (T) Positional.read(type, in));
+    return (Codec<T>) Positional.of(type);
   }
 
   static <T> Codec<T> cbor(Class<? super T> type) {

@@ -93,8 +93,8 @@ class CborTest {
   private static void assertSurvives(Object value, Class<?> type) {
     assertThat((Object) Cbor.read(Cbor.write(value), type)).isEqualTo(value);
     ByteBuf bytes = Unpooled.buffer();
-    Positional.write(type, value, bytes);
-    assertThat(Positional.read(type, bytes)).isEqualTo(value);
+    Positional.of(type).write(value, bytes);
+    assertThat(Positional.of(type).read(bytes)).isEqualTo(value);
     assertThat(bytes.isReadable()).isFalse();
   }
 }
