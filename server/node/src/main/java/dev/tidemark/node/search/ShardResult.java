@@ -1,7 +1,5 @@
 package dev.tidemark.node.search;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
 import dev.tidemark.engine.Partial;
 import java.util.List;
 import java.util.Objects;
@@ -40,13 +38,11 @@ public final class ShardResult {
     return fromBytes(partials.stream().map(Partial::toBytes).toList());
   }
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  public static ShardResult fromBytes(List<byte[]> bytes) {
+  static ShardResult fromBytes(List<byte[]> bytes) {
     return new ShardResult(null, bytes);
   }
 
-  @JsonValue
-  public List<byte[]> toBytes() {
+  List<byte[]> toBytes() {
     return packed != null ? packed : packed(unpack()).toBytes();
   }
 

@@ -1,6 +1,5 @@
 package dev.tidemark.node.search;
 
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.SearchCall;
@@ -16,6 +15,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.ParkedSlices;
 import dev.tidemark.node.load.View;
+import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.Method;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,14 +31,13 @@ public final class ShardServer implements Turns.Cores {
       String collection,
       List<SliceId> views,
       Lease.@Nullable Id lease,
-      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
-          SearchCall search,
+SearchCall search,
       long timeoutMs) {}
 
   /** One part for each of the views, and how many searches wait here. */
   public record Reply(List<Part<ShardResult>> parts, int backlog) {}
 
-  public static final Method<Request, Reply> SEARCH = Method.cbor(40, Request.class, Reply.class);
+  public static final Method<Request, Reply> SEARCH = new Method<>(40, Codec.positional(Request.class), PackedReply.CODEC);
 
   public static final Method<Lease, Boolean> LEASE = Method.cbor(46, Lease.class, Boolean.class);
 

@@ -43,6 +43,8 @@ final class Positional implements Codec<Object> {
     SHARDS,
     ENUM,
     SEALED,
+    /** Declared as an {@code Object}, as a filter's value is. */
+    ANY,
     RECORD,
     LIST,
     SET,
@@ -52,24 +54,25 @@ final class Positional implements Codec<Object> {
   }
 
   private static final Map<Class<?>, Kind> KINDS =
-      Map.of(
-          long.class, Kind.LONG,
-          int.class, Kind.INT,
-          double.class, Kind.DOUBLE,
-          boolean.class, Kind.BOOLEAN,
-          byte[].class, Kind.BYTES,
-          String.class, Kind.STRING,
-          ShardSet.class, Kind.SHARDS,
-          List.class, Kind.LIST,
-          Set.class, Kind.SET,
-          Map.class, Kind.MAP);
+      Map.ofEntries(
+          Map.entry(long.class, Kind.LONG),
+          Map.entry(int.class, Kind.INT),
+          Map.entry(double.class, Kind.DOUBLE),
+          Map.entry(boolean.class, Kind.BOOLEAN),
+          Map.entry(byte[].class, Kind.BYTES),
+          Map.entry(String.class, Kind.STRING),
+          Map.entry(ShardSet.class, Kind.SHARDS),
+          Map.entry(Object.class, Kind.ANY),
+          Map.entry(List.class, Kind.LIST),
+          Map.entry(Set.class, Kind.SET),
+          Map.entry(Map.class, Kind.MAP));
 
   private static final Map<Type, Positional> KNOWN = new ConcurrentHashMap<>();
 
   private final Class<?> type;
   private final Kind kind;
 
-  /** An enum's constants, or the classes that a sealed type permits. */
+  /** An enum's constants, or the usual classes of a value. Any other goes as CBOR. */
   private final List<?> choices;
 
   /** The types of its components, items, keys and values, or choices. */
@@ -91,11 +94,12 @@ final class Positional implements Codec<Object> {
         switch (kind) {
           case ENUM -> List.of(type.getEnumConstants());
           case SEALED -> permittedBy(type).distinct().toList();
+          case ANY -> List.of(String.class, Long.class, Integer.class, Double.class, Boolean.class);
           default -> List.of();
         };
     partTypes =
         switch (kind) {
-          case SEALED -> choices.stream().map(Type.class::cast).toArray(Type[]::new);
+          case SEALED, ANY -> choices.stream().map(Type.class::cast).toArray(Type[]::new);
           case RECORD ->
               Stream.of(type.getRecordComponents())
                   .map(RecordComponent::getGenericType)
@@ -154,9 +158,14 @@ final class Positional implements Codec<Object> {
         out.writeLong(set.w0()).writeLong(set.w1()).writeLong(set.w2()).writeLong(set.w3());
       }
       case ENUM -> out.writeByte(((Enum<?>) value).ordinal());
-      case SEALED -> {
+      case SEALED, ANY -> {
         int place = choices.indexOf(value.getClass());
-        part(place).write(value, out.writeByte(place));
+        out.writeByte(place);
+        if (place < 0) {
+          writeBytes(Cbor.write(value), out);
+        } else {
+          part(place).write(value, out);
+        }
       }
       case RECORD -> {
         @Nullable Object[] values = Objects.requireNonNull(components).split(value);
@@ -194,7 +203,10 @@ final class Positional implements Codec<Object> {
       case STRING -> new String(readBytes(in), UTF_8);
       case SHARDS -> new ShardSet(in.readLong(), in.readLong(), in.readLong(), in.readLong());
       case ENUM -> choices.get(in.readByte());
-      case SEALED -> part(in.readUnsignedByte()).read(in);
+      case SEALED, ANY -> {
+        int place = in.readByte();
+        yield place < 0 ? Cbor.read(readBytes(in), type) : part(place).read(in);
+      }
       case RECORD -> readRecord(in);
       case LIST -> readItems(new ArrayList<>(), in);
       case SET -> readItems(new LinkedHashSet<>(), in);
