@@ -1,6 +1,7 @@
 package dev.tidemark.engine.flat;
 
 import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.BitUtil;
 
@@ -102,14 +103,25 @@ final class Numbers {
   /** Reads a run of neighbours. */
   void read(int from, int count, int[] into, int at) {
     for (int i = 0; i < count; i++) {
-      into[at + i] = get(from + i);
+      into[at + i] = from + i;
     }
+    gather(into, at, at + count, into);
   }
 
-  /** Reads those at some of {@code indexes} into the same places of {@code into}. */
+  /**
+   * Reads those at some of {@code indexes} into the same places of {@code into}. Mapped bytes have
+   * a loop of their own, which the compiler can rid of the checks for the kind of buffer.
+   */
   void gather(int[] indexes, int from, int to, int[] into) {
-    for (int i = from; i < to; i++) {
-      into[i] = get(indexes[i]);
+    if (bytes instanceof MappedByteBuffer mapped && indexMask == 0) {
+      int first = endOf(0) - Integer.BYTES;
+      for (int i = from; i < to; i++) {
+        into[i] = narrowed(mapped.getInt(first + width * indexes[i]));
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        into[i] = get(indexes[i]);
+      }
     }
   }
 }
