@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
@@ -31,28 +29,10 @@ public final class Format {
       Cbor.MAPPER
           .rebuild()
           .addModule(Sharing.module())
+          .addModule(QuickGzip.module())
           .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
           .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
           .build();
-
-  /** Most of a large snapshot is receipts and rows, on which more effort gains little. */
-  private static final class QuickGzip extends GZIPOutputStream {
-    QuickGzip(OutputStream out) throws IOException {
-      super(out, BUFFER_BYTES);
-      def.setLevel(Deflater.BEST_SPEED);
-    }
-
-    /** Leaves the stream that it writes to open. */
-    @Override
-    public void close() throws IOException {
-      try {
-        finish();
-        out.flush();
-      } finally {
-        def.end();
-      }
-    }
-  }
 
   private Format() {}
 
@@ -94,9 +74,9 @@ public final class Format {
 
   /** As {@link #pack(Object, OutputStream)}, but leaves {@code out} open. */
   public static void packInto(Object value, OutputStream out) throws IOException {
-    try (var gzip = new QuickGzip(out)) {
+    try (var gzip = new QuickGzip(out, BUFFER_BYTES)) {
       gzip.write(VERSION);
-      Sharing.once(CBOR.writer()).writeValue(gzip, value);
+      gzip.steering(Sharing.once(CBOR.writer())).writeValue(gzip, value);
     }
   }
 

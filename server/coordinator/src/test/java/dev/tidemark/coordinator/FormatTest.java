@@ -1,0 +1,39 @@
+package dev.tidemark.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.Receipts;
+import dev.tidemark.wire.Cbor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FormatTest {
+  record Mixed(String before, List<Receipts.Packed> receipts, String after) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9_999, 10_002, 65_535, 900_000})
+  void receiptsOfAnyNumberAreStoredWholeAndWhatSurroundsThemIsCompressed(int hashes)
+      throws IOException {
+    var random = new Random(hashes);
+    var epochs =
+        List.of(
+            new Receipts.Packed(random.longs(hashes).toArray()),
+            new Receipts.Packed(random.longs(3).toArray()),
+            new Receipts.Packed(random.longs(hashes).toArray()));
+    var value = new Mixed("oak ".repeat(250_000), epochs, "elm ".repeat(250_000));
+
+    byte[] packed = Format.pack(value);
+
+    assertThat(Format.unpack(packed, Mixed.class)).isEqualTo(value);
+    assertThat(packed.length).isLessThan(19 * hashes + 100_000);
+    byte[] plain = new GZIPInputStream(new ByteArrayInputStream(packed)).readAllBytes();
+    assertThat(Arrays.copyOfRange(plain, 1, plain.length)).isEqualTo(Cbor.write(value));
+  }
+}
