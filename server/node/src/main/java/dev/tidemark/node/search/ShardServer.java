@@ -31,13 +31,14 @@ public final class ShardServer implements Turns.Cores {
       String collection,
       List<SliceId> views,
       Lease.@Nullable Id lease,
-SearchCall search,
+      SearchCall search,
       long timeoutMs) {}
 
   /** One part for each of the views, and how many searches wait here. */
   public record Reply(List<Part<ShardResult>> parts, int backlog) {}
 
-  public static final Method<Request, Reply> SEARCH = new Method<>(40, Codec.positional(Request.class), PackedReply.CODEC);
+  public static final Method<Request, Reply> SEARCH =
+      new Method<>(40, Codec.positional(Request.class), PackedReply.CODEC);
 
   public static final Method<Lease, Boolean> LEASE = Method.cbor(46, Lease.class, Boolean.class);
 

@@ -16,7 +16,8 @@ record Components(MethodHandle accessors, MethodHandle constructor) {
       MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
       var each = new MethodHandle[count];
       for (int i = 0; i < count; i++) {
-        each[i] = lookup.unreflect(declared[i].getAccessor()).asType(MethodType.genericMethodType(1));
+        each[i] =
+            lookup.unreflect(declared[i].getAccessor()).asType(MethodType.genericMethodType(1));
       }
       MethodHandle intoArray =
           MethodHandles.identity(Object[].class).asCollector(Object[].class, count);

@@ -157,7 +157,7 @@ final class Positional implements Codec<Object> {
         var set = (ShardSet) value;
         out.writeLong(set.w0()).writeLong(set.w1()).writeLong(set.w2()).writeLong(set.w3());
       }
-      case ENUM -> out.writeByte(((Enum<?>) value).ordinal());
+      case ENUM -> out.writeByte(choices.indexOf(value));
       case SEALED, ANY -> {
         int place = choices.indexOf(value.getClass());
         out.writeByte(place);
