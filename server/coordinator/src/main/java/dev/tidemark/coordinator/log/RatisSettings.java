@@ -45,6 +45,10 @@ final class RatisSettings {
     Log.setLogMetadataEnabled(p, false);
     // Receiver takes appends one at a time, so Ratis need not hand them to another thread.
     Log.setAppendEntriesComposeEnabled(p, false);
+    // A full write queue makes the thread that appends wait. So it is bounded where entries come
+    // in: by Receiver on a follower, and by the planner's few entries in flight on a leader.
+    Log.setQueueElementLimit(p, Integer.MAX_VALUE);
+    Log.setQueueByteLimit(p, SizeInBytes.valueOf(Long.MAX_VALUE));
     Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(2L * Parts.MAX_BYTES));
     Log.Appender.setSnapshotChunkSizeMax(p, SizeInBytes.valueOf(Parts.MAX_BYTES));
     Log.setWriteBufferSize(p, SizeInBytes.valueOf(3L * Parts.MAX_BYTES));

@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.coordinator.group.Roster;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -19,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands other members' requests to Ratis, if the roster and the gate allow. Votes, snapshots and
  * changes of role run on other threads. A follower's entries are appended on the event loop, where
- * Ratis waits if its write queue is full, so a disk that is far behind stalls the connections of
- * that loop.
+ * a wait for the disk would stall every connection. So a follower whose disk is far behind refuses
+ * entries, and the leader sends them again ({@code ReceiverTest}).
  */
 final class Receiver {
+  /** Several times what one leader sends without a reply. */
+  static final long MAX_UNSYNCED_BYTES = 32L * Parts.MAX_BYTES;
+
   private final RaftServer.Division division;
   private final ReplicaMachine machine;
   private final Roster roster;
@@ -38,6 +42,9 @@ final class Receiver {
    * {@link #writing}. See {@code ReplicatedLogTest#anEntryIsConfirmedOnlyOnceAFollowerHasSyncedIt}.
    */
   private CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
+
+  /** Of the requests whose entries are not all on disk. */
+  private final AtomicLong unsyncedBytes = new AtomicLong();
 
   Receiver(
       RaftServer.Division division,
@@ -110,9 +117,19 @@ final class Receiver {
         return division.getRaftServer().appendEntriesAsync(request).handle(this::confirmation);
       }
       checkNotInstalling();
+      long bytes = request.getSerializedSize();
+      if (unsyncedBytes.get() + bytes > MAX_UNSYNCED_BYTES) {
+        throw new IOException("its disk is far behind");
+      }
       CompletableFuture<AppendEntriesReplyProto> reply =
           division.getRaftServer().appendEntriesAsync(request).thenCombine(synced, (own, _) -> own);
-      synced = reply.handle((_, _) -> true);
+      unsyncedBytes.addAndGet(bytes);
+      synced =
+          reply.handle(
+              (_, _) -> {
+                unsyncedBytes.addAndGet(-bytes);
+                return true;
+              });
       return reply.handle(this::confirmation);
     } finally {
       writing.unlock();

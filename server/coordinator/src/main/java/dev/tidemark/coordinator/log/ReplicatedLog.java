@@ -52,7 +52,7 @@ public final class ReplicatedLog implements Closeable {
     void failed(IOException cause);
   }
 
-  private static final RaftGroupId GROUP =
+  static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("74696465-6d61-726b-0000-000000000001"));
 
   private final Roster roster;
