@@ -2,7 +2,9 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.Hit;
 import dev.tidemark.api.RowParser;
+import dev.tidemark.api.SearchRequest;
 import dev.tidemark.model.IndexSettings;
 import java.util.List;
 import java.util.Map;
@@ -191,6 +193,14 @@ class SpellingTest extends ShelfTest {
     assertThat(find(other)).contains(one);
     assertThat(find(one.replace("l'", ""))).contains(other);
     assertThat(find(plain)).contains(one);
+  }
+
+  @Test
+  void aSizeDoesNotMakeItsRowCountAsShorter() {
+    save("folded@2", List.of("Rug 2 x 3 x 4", "Rug wool grey", "Rug of soft thick red wool"));
+    List<Hit> hits = shelf.search(shelf.slice(), SearchRequest.builder().query("rug").build()).hits();
+    assertThat(hits.getFirst().id()).isEqualTo("Rug wool grey");
+    assertThat(hits.get(1).score()).isEqualTo(hits.get(2).score());
   }
 
   @Test

@@ -35,6 +35,7 @@ final class TextTerms implements Analysis.Sink {
   /** By term: its stem's number plus one, or 0 if that is not known yet. */
   private int[] stems = {};
 
+  private String analysed = "";
   private int words;
 
   TextTerms(Analysis analysis, Counter counter) {
@@ -78,14 +79,15 @@ final class TextTerms implements Analysis.Sink {
     keep(0);
     keep(0);
     words = 0;
-    analysis.split(new String(utf8, from, to - from, StandardCharsets.UTF_8), this);
+    analysed = new String(utf8, from, to - from, StandardCharsets.UTF_8);
+    analysis.split(analysed, this);
     kept[at] = words;
     kept[at + 1] = keptSize - at - 2;
   }
 
   @Override
   public void add(CharSequence text, Analysis.Role role, int start, int end) {
-    words += role == Analysis.Role.WORD ? 1 : 0;
+    words += role == Analysis.Role.WORD ? wordsWritten(start, end) : 0;
     int term = numberOf(text);
     keep(term);
     if (analysis.stems() && role != Analysis.Role.STEM) {
@@ -97,6 +99,18 @@ final class TextTerms implements Analysis.Sink {
         keep(stems[term] - 1);
       }
     }
+  }
+
+  /**
+   * A size such as 4 x 3 is one term, but takes the room of three words. Counted as one, it would
+   * lift its row above others in searches that have nothing to do with sizes.
+   */
+  private int wordsWritten(int start, int end) {
+    int written = 1;
+    for (int at = start + 1; at < end; at++) {
+      written += analysed.charAt(at - 1) == ' ' && analysed.charAt(at) != ' ' ? 1 : 0;
+    }
+    return written;
   }
 
   private int numberOf(CharSequence text) {
