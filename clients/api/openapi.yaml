@@ -1670,8 +1670,8 @@ components:
         kind:
           type: string
           enum:
-            [cell_down, no_worker, no_room, over_quota, blocked, coordinator_down, node_down, warning,
-             copy_missing, lagging, slow_freshness]
+            [cell_down, no_worker, no_room, over_quota, blocked, backlog, coordinator_down, node_down,
+             warning, copy_missing, lagging, slow_freshness]
         subject: {type: string, description: "The collection, process or cell that it is about, or empty."}
         message: {type: string}
         remedy: {type: string, description: What would help.}
@@ -1810,7 +1810,7 @@ components:
           type: array
           items:
             type: object
-            required: [stage, process, ms]
+            required: [stage, process, ms, meaning]
             properties:
               stage:
                 type: string
@@ -1819,6 +1819,9 @@ components:
                    room, load, open, offer]
               process: {type: string}
               ms: {type: number}
+              meaning:
+                description: What the time went to, in words that may change.
+                type: string
 
     SlowChanges:
       type: object

@@ -93,6 +93,21 @@ tests:
         eval_time: 8m
         exp_samples: [{labels: '{alertname="TidemarkOverQuota"}', value: 1}]
 
+  - name: writers that are held up for longer than a bulk load takes
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x40
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="backlog"}'
+        values: 1+0x40
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 32m
+        exp_samples: [{labels: '{alertname="TidemarkWritersHeldUp"}', value: 1}]
+
   - name: a missing copy, unless it is soon replaced
     interval: 1m
     input_series:

@@ -55,6 +55,13 @@ groups:
         annotations:
           summary: A collection's writes are refused for its quota.
           description: tidemark status names it. Delete rows, or raise its quota.
+      - alert: TidemarkWritersHeldUp
+        expr: max by (job) (tidemark_cluster_problems{kind="backlog"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: Writes keep arriving faster than they can be served or compacted.
+          description: tidemark status names the collections, and says what would help.
       - alert: TidemarkCopyMissing
         expr: max by (job) (tidemark_cluster_problems{kind="copy_missing"}) > 0
         for: 10m

@@ -7,7 +7,7 @@ export function clusterView(cluster) {
   const members = coordinators.length;
   const membersUp = coordinators.filter((member) => member.up).length;
   const { counts } = cluster.health;
-  const refusing = (counts.no_room ?? 0) + (counts.over_quota ?? 0);
+  const refusing = (counts.no_room ?? 0) + (counts.over_quota ?? 0) + (counts.backlog ?? 0);
   const cellsUp = cluster.cells?.length ?? 0;
   const cells = cellsUp + (cluster.unreachable?.length ?? 0);
   const nodes = cluster.nodes_up + cluster.nodes_down;

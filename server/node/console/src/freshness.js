@@ -78,10 +78,11 @@ export function traceView({ collection, change, served, total_ms, stages }) {
   let from = 0;
   /** @param {number} ms */
   const percent = (ms) => `${(100 * Math.max(ms, 0)) / Math.max(total_ms, 0.001)}%`;
-  const rows = stages.map(({ stage, process, ms }) => {
+  const rows = stages.map(({ stage, process, ms, meaning }) => {
     const bar = h("rect", { x: percent(from), width: percent(ms), height: "100%" });
     from += ms;
-    const cells = [stage, process, `${ms.toFixed(1)} ms`, h("svg", { class: "current" }, bar)];
+    const time = `${ms.toFixed(1)} ms`;
+    const cells = [stage, process, time, meaning, h("svg", { class: "current" }, bar)];
     return h(
       "tr",
       {},

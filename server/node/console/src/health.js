@@ -17,6 +17,7 @@ export const KINDS = {
   no_room: { label: "refusing writes", tone: "trouble", ofCollection: true },
   over_quota: { label: "over quota", tone: "trouble", ofCollection: true },
   blocked: { label: "blocked", tone: "trouble", ofCollection: true },
+  backlog: { label: "slowing writers", tone: "warning", ofCollection: true },
   coordinator_down: { label: "coordinator down", tone: "trouble" },
   node_down: { label: "node down", tone: "trouble" },
   warning: { label: "warning", tone: "warning" },

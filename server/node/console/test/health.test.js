@@ -84,7 +84,7 @@ test("a slow write is listed first, and its trace opens on a click", async (t) =
   await page.getByRole("button", { name: `slow, change ${change}` }).click();
   await page
     .getByRole("dialog")
-    .getByRole("row", { name: /upload w1 \d{4}/ })
+    .getByRole("row", { name: /upload w1 \d{4}.* writing to the object store/ })
     .waitFor();
   await page.screenshot({ path: "screenshots/trace.png" });
   const explained = await cluster.cli("explain", "slow", "--change", `${change}`);

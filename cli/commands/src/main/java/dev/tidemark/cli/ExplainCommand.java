@@ -6,7 +6,6 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.Problem;
-import dev.tidemark.model.status.Stage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -88,26 +87,9 @@ final class ExplainCommand extends ClientCommand {
             .map(
                 span ->
                     "Its longest stage is %s, at %s: %s.%n"
-                        .formatted(span.stage().label(), span.process(), meaning(span.stage())))
+                        .formatted(span.stage().label(), span.process(), span.meaning()))
             .orElse("");
     return "Change %d of %s %s %.1f ms.%n%s%n%s"
         .formatted(trace.change(), trace.collection(), outcome, trace.totalMs(), longest, table);
-  }
-
-  private static String meaning(Stage stage) {
-    return switch (stage) {
-      case RECEIVE -> "reading the client's body, or finding the rows to delete";
-      case RETRY -> "waiting for a worker that failed or was silent";
-      case NETWORK -> "the way to that process, or a pause in it";
-      case WAIT -> "waiting for room to build in";
-      case RULES, QUEUE -> "waiting for the leading coordinator";
-      case PARSE, BUILD -> "the worker's CPU";
-      case UPLOAD -> "writing to the object store";
-      case COMMIT -> "waiting for the coordinators' log, or for an election";
-      case BEHIND -> "an earlier write was still loading";
-      case ROOM -> "waiting for memory on the nodes";
-      case LOAD, OPEN -> "fetching and opening it on that node";
-      case OFFER -> "waiting for that node to take the new version";
-    };
   }
 }

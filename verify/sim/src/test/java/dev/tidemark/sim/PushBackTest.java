@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.status.Problem;
 import java.util.ArrayList;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -27,6 +28,10 @@ class PushBackTest extends Script {
     assertThat(writes.stream().map(write -> write.refusal).filter(Objects::nonNull))
         .isNotEmpty()
         .allMatch(refusal -> refusal.code() == ErrorCode.BACKLOG);
+    assertThat(status(SHOP).problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.BACKLOG)
+        .singleElement()
+        .satisfies(problem -> assertThat(problem.message()).contains("being refused", "compacted"));
     saved(sim.client.write(SHOP, sim.client.rows(IntStream.of(1), Row.BYTES, true)));
 
     for (SimWorker worker : sim.workers) {
@@ -37,5 +42,7 @@ class PushBackTest extends Script {
     }
     settle();
     served(SHOP, seal(SHOP), SECOND);
+    run(5 * SECOND);
+    assertThat(status(SHOP).problems()).isEmpty();
   }
 }

@@ -23,6 +23,10 @@ record Submissions(PlannerState planner, Trails trails) {
   private static final int MAX_WAITING = 3 * PushBack.MAX_WAITING_SEALS;
 
   Call.Saved submit(CollectionRuntime runtime, Call.Submit call) {
+    return runtime.gate().notingBacklog(() -> save(runtime, call));
+  }
+
+  private Call.Saved save(CollectionRuntime runtime, Call.Submit call) {
     CollectionState state = runtime.state();
     Optional<Call.Saved> earlier = CallRules.earlier(planner.catalog(), state.newestSpec(), call);
     if (earlier.isPresent()) {
@@ -61,6 +65,10 @@ record Submissions(PlannerState planner, Trails trails) {
 
   /** Refuses a write now, rather than once it has been built. */
   Call.Admitted admit(CollectionRuntime runtime, Call.Admit call) {
+    return runtime.gate().notingBacklog(() -> check(runtime, call));
+  }
+
+  private Call.Admitted check(CollectionRuntime runtime, Call.Admit call) {
     Optional<Call.Saved> earlier =
         CallRules.earlier(planner.catalog(), runtime.state().spec(), call.write());
     if (earlier.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.model.status;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 
@@ -24,5 +25,10 @@ public record ChangeTrace(
       Comparator.comparingDouble(ChangeTrace::totalMs).reversed();
 
   /** A stretch of the path, and the process that held the seal or that it was on its way to. */
-  public record Span(Stage stage, String process, double ms) {}
+  public record Span(Stage stage, String process, double ms) {
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public String meaning() {
+      return stage.meaning();
+    }
+  }
 }

@@ -25,6 +25,8 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     NO_ROOM,
     OVER_QUOTA,
     BLOCKED,
+    /** Writers are told to wait for earlier writes to be served or compacted. */
+    BACKLOG,
     COORDINATOR_DOWN,
     NODE_DOWN,
     /** A process says so of itself, as when its store fails. */
@@ -35,7 +37,7 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     SLOW_FRESHNESS;
 
     public boolean refusesWrites() {
-      return this == NO_ROOM || this == OVER_QUOTA;
+      return this == NO_ROOM || this == OVER_QUOTA || this == BACKLOG;
     }
 
     @JsonValue

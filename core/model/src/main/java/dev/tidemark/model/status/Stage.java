@@ -52,4 +52,22 @@ public enum Stage {
   public String label() {
     return name().toLowerCase(Locale.ROOT);
   }
+
+  /** What the time went to, in words for an operator. */
+  String meaning() {
+    return switch (this) {
+      case RECEIVE -> "reading the client's body, or finding the rows to delete";
+      case RETRY -> "waiting for a worker that failed or was silent";
+      case NETWORK -> "the way to that process, or a pause in it";
+      case WAIT -> "waiting for room to build in";
+      case RULES, QUEUE -> "waiting for the leading coordinator";
+      case PARSE, BUILD -> "the worker's CPU";
+      case UPLOAD -> "writing to the object store";
+      case COMMIT -> "waiting for the coordinators' log, or for an election";
+      case BEHIND -> "an earlier write was still loading";
+      case ROOM -> "waiting for memory on the nodes";
+      case LOAD, OPEN -> "fetching and opening it on that node";
+      case OFFER -> "waiting for that node to take the new version";
+    };
+  }
 }

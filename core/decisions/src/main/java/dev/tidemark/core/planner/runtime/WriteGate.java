@@ -8,6 +8,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Problem;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ public final class WriteGate {
 
   private static final long REMEMBERED_MS = 60_000;
 
+  /** A backlog passes by itself, and a writer that is still held up tries again sooner than this. */
+  private static final long BACKLOG_SHOWN_MS = 5_000;
+
   private record Refused(List<String> keys, List<Content> contents, boolean onlyDeletes) {}
 
   private final ReplicaSet collection;
@@ -30,6 +34,8 @@ public final class WriteGate {
 
   private @Nullable Refused last;
   private long refusedAt;
+  private @Nullable String backlog;
+  private long backlogAt;
 
   WriteGate(ReplicaSet collection, Quota quota, WriteAdmission room) {
     this.collection = collection;
@@ -47,7 +53,7 @@ public final class WriteGate {
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
   public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
-    if (problem().isEmpty()) {
+    if (lackOfRoom().isEmpty()) {
       last = null; // Or it would come back as later rows fill the room.
     }
     try {
@@ -76,8 +82,36 @@ public final class WriteGate {
     room.admitAgain(key);
   }
 
+  /** Runs a step of a write, and remembers if that refuses it for a backlog. */
+  public <T> T notingBacklog(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (TidemarkException refusal) {
+      if (refusal.code() == ErrorCode.BACKLOG) {
+        backlog = refusal.getMessage();
+        backlogAt = collection.now();
+      }
+      throw refusal;
+    }
+  }
+
   /** Why writes are refused, if they are. */
   public Optional<Problem> problem() {
+    return lackOfRoom().or(this::recentBacklog);
+  }
+
+  private Optional<Problem> recentBacklog() {
+    return Optional.ofNullable(backlog)
+        .filter(_ -> collection.now() - backlogAt < BACKLOG_SHOWN_MS)
+        .map(
+            why ->
+                problem(
+                    Problem.Kind.BACKLOG,
+                    why,
+                    "nothing if it is brief, since clients retry; otherwise send fewer, larger batches, or add a worker"));
+  }
+
+  private Optional<Problem> lackOfRoom() {
     if (last == null) {
       return Optional.empty();
     }
