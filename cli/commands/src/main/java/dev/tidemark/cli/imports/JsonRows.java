@@ -16,7 +16,8 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.JacksonIOException;
 
-/** JSON objects: one a line, spread over many lines, or in one array, which an object may wrap. */
+/** JSON objects: one a line, spread over many lines, or in one array or {@link KeyedObject}, which
+ * an object may wrap. */
 final class JsonRows implements RowReader {
   private final ReadOptions options;
   private final Consumer<String> doubts;
@@ -25,19 +26,31 @@ final class JsonRows implements RowReader {
   /** The key of the array that holds the rows, if they are wrapped. */
   private final @Nullable String wrapped;
 
+  private final @Nullable KeyedObject keyed;
+
   JsonRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
     this.options = options;
     this.doubts = doubts;
-    Wrapper wrapper = Wrapper.of(text, options, JsonRows::lookAtFirstObject);
-    wrapped = wrapper.hasId(List.of()) && options.rows == null ? null : wrapper.rows();
+    var wrapper = new Wrapper(options);
+    lookAtFirstObject(text, first -> lookInto(first, List.of(), false, wrapper));
+    boolean isRow = wrapper.hasId(List.of()) && options.rows == null;
+    keyed = isRow ? null : KeyedObject.in(text, options, wrapper);
+    wrapped = isRow || keyed != null ? null : wrapper.rows();
+    if (keyed != null) {
+      doubts.accept(keyed.describe());
+    }
     in = Json.MAPPER.createParser(text);
   }
 
   /** The first object is a row itself if it has the id. An array at the top holds rows anyway. */
-  private static void lookAtFirstObject(Reader start, Wrapper wrapper) throws IOException {
+  static void lookAtFirstObject(BufferedReader text, Consumer<JsonParser> look) throws IOException {
+    Wrapper.peek(text, start -> lookAt(start, look));
+  }
+
+  private static void lookAt(Reader start, Consumer<JsonParser> look) throws IOException {
     try (JsonParser in = Json.MAPPER.createParser(start)) {
       if (in.nextToken() == JsonToken.START_OBJECT) {
-        lookInto(in, List.of(), false, wrapper);
+        look.accept(in);
       }
     } catch (JacksonIOException e) {
       throw e.getCause();
@@ -101,11 +114,29 @@ final class JsonRows implements RowReader {
     return null;
   }
 
+  private @Nullable JsonToken nextValueOf(KeyedObject object) {
+    for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
+      TokenStreamContext context = in.streamReadContext();
+      if (token == JsonToken.PROPERTY_NAME && object.is(context)) {
+        return in.nextToken();
+      } else if (token == JsonToken.START_OBJECT
+          && context.getParent().inRoot()
+          && context.getParent().getCurrentIndex() > 0
+          && options.rows == null) {
+        throw new ImportException(
+            "the objects have no key %s. Name the one that identifies a row with --id"
+                .formatted(Checks.quote(options.id)));
+      }
+    }
+    return null;
+  }
+
   @Override
   public @Nullable RawRow next() throws IOException {
     long line = 0;
     try {
-      JsonToken token = wrapped == null ? nextStart() : nextStartIn(wrapped);
+      JsonToken token =
+ keyed != null ? nextValueOf(keyed) : wrapped != null ? nextStartIn(wrapped) : nextStart();
       if (token == null) {
         return null;
       }
@@ -114,6 +145,9 @@ final class JsonRows implements RowReader {
         throw new ImportException(line, "expected a JSON object");
       }
       var row = new RowBuilder();
+      if (keyed != null && keyed.keysAreIds()) {
+        row.add(options.id, in.currentName());
+      }
       for (String name = in.nextName(); name != null; name = in.nextName()) {
         row.add(name, nextValue());
       }

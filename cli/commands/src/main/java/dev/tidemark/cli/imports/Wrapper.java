@@ -21,9 +21,9 @@ final class Wrapper {
   private static final Set<String> USUAL =
       Set.of("item", "items", "entry", "product", "products", "offer", "offers", "row", "rows");
 
-  /** Reads the start of a document, and tells of each thing that could be a row. */
+  /** Reads the start of a document. */
   interface Look {
-    void at(Reader start, Wrapper wrapper) throws IOException;
+    void at(Reader start) throws IOException;
   }
 
   private static final class Place {
@@ -36,17 +36,21 @@ final class Wrapper {
   /** By the names from the top of the document down. */
   private final Map<List<String>, Place> places = new LinkedHashMap<>();
 
-  private Wrapper(ReadOptions options) {
+  Wrapper(ReadOptions options) {
     this.options = options;
   }
 
   /** Consumes nothing of the text. */
-  static Wrapper of(BufferedReader text, ReadOptions options, Look look) throws IOException {
-    var wrapper = new Wrapper(options);
+  static void peek(BufferedReader text, Look look) throws IOException {
     text.mark(LOOK_CHARS + 1);
-    look.at(new Start(text), wrapper);
+    look.at(new Start(text));
     text.reset();
-    return wrapper;
+  }
+
+  static ImportException unclear(List<String> names) {
+    return new ImportException(
+        "the rows could be any of %s: name them with --rows"
+            .formatted(names.stream().map(Checks::quote).collect(Collectors.joining(", "))));
   }
 
   static boolean isUsual(String name) {
@@ -69,6 +73,11 @@ final class Wrapper {
     return place(path).hasId;
   }
 
+  /** The places below the top whose members have ids. */
+  List<List<String>> withIds() {
+    return places.keySet().stream().filter(path -> !path.isEmpty() && hasId(path)).toList();
+  }
+
   private Place place(List<String> path) {
     return places.computeIfAbsent(List.copyOf(path), _ -> new Place());
   }
@@ -89,9 +98,7 @@ final class Wrapper {
     paths = preferring(paths, path -> isUsual(path.getLast()));
     List<String> names = paths.stream().map(List::getLast).distinct().toList();
     if (names.size() > 1 && hasId(paths.getFirst())) {
-      throw new ImportException(
-          "the rows could be any of %s: name them with --rows"
-              .formatted(names.stream().map(Checks::quote).collect(Collectors.joining(", "))));
+      throw unclear(names);
     }
     return names.isEmpty() ? null : names.getFirst();
   }

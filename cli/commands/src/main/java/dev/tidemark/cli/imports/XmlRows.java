@@ -28,7 +28,9 @@ final class XmlRows implements RowReader {
 
   XmlRows(BufferedReader text, ReadOptions options) throws IOException {
     this.options = options;
-    element = Wrapper.of(text, options, XmlRows::lookAtElements).rows();
+    var wrapper = new Wrapper(options);
+    Wrapper.peek(text, start -> lookAtElements(start, wrapper));
+    element = wrapper.rows();
     try {
       in = open(text);
     } catch (XMLStreamException e) {
