@@ -198,7 +198,8 @@ class SpellingTest extends ShelfTest {
   @Test
   void aSizeDoesNotMakeItsRowCountAsShorter() {
     save("folded@2", List.of("Rug 2 x 3 x 4", "Rug wool grey", "Rug of soft thick red wool"));
-    List<Hit> hits = shelf.search(shelf.slice(), SearchRequest.builder().query("rug").build()).hits();
+    List<Hit> hits =
+        shelf.search(shelf.slice(), SearchRequest.builder().query("rug").build()).hits();
     assertThat(hits.getFirst().id()).isEqualTo("Rug wool grey");
     assertThat(hits.get(1).score()).isEqualTo(hits.get(2).score());
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.cli.imports;
 
-import dev.tidemark.api.Row;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.io.ByteArrayOutputStream;
@@ -51,13 +50,13 @@ final class Batches {
     this.parallel = parallel;
   }
 
-  void add(long line, Row row) {
+  void add(Line line) {
     if (rows++ == 0) {
-      firstLine = line;
+      firstLine = line.number();
     }
-    lastLine = line;
-    ids.add(row.id());
-    body.writeBytes(row.line());
+    lastLine = line.number();
+    ids.add(line.id());
+    body.writeBytes(line.json());
     body.write('\n');
     if (rows >= maxRows || body.size() >= MAX_BYTES) {
       send();

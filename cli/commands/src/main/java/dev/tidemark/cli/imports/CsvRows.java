@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ final class CsvRows implements RowReader {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
       if (isSum(cells)) {
         doubts.accept("Line " + line + " is a sum of the others, and is left out.");
-      } else if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
+      } else if (any(cells, cell -> !cell.isBlank()) && !cells.equals(header.names())) {
         doubtQuotes(line, cells);
         previous = cells;
         return row(line, cells);
@@ -101,7 +102,7 @@ final class CsvRows implements RowReader {
     if (idAt < 0
         || cells.size() != previous.size()
         || idAt >= cells.size()
-        || !RowConverter.TOTAL.matcher(cells.get(idAt)).matches()) {
+        || !RowConverter.isTotal(cells.get(idAt))) {
       return false;
     }
     boolean lacksWords = false;
@@ -114,13 +115,23 @@ final class CsvRows implements RowReader {
     return lacksWords;
   }
 
+  /** Setting up a stream costs more than looking at a row's cells does. */
+  private static boolean any(List<String> cells, Predicate<String> test) {
+    for (String cell : cells) {
+      if (test.test(cell)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean hasWords(String cell) {
     return cell.codePoints().anyMatch(Character::isLetter) && Money.read(cell, true) == null;
   }
 
   /** A stray quote that a later one closes is valid CSV, and joins the rows between into one. */
   private void doubtQuotes(long line, List<String> cells) {
-    if (doubtedQuote || cells.size() < 2 || cells.stream().noneMatch(c -> c.contains("\n"))) {
+    if (doubtedQuote || cells.size() < 2 || !any(cells, cell -> cell.indexOf('\n') >= 0)) {
       return;
     }
     List<String> lines = String.join("" + header.separator(), cells).lines().toList();

@@ -25,11 +25,11 @@ public final class Import {
     try {
       source.forEach(
           spec,
-          (row, line) -> {
+          line -> {
             if (source.patches()) {
-              unknownIds.add(row);
+              unknownIds.add(line);
             }
-            batches.add(line, row);
+            batches.add(line);
           },
           batches::flush,
           addField);

@@ -16,8 +16,10 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
 import tools.jackson.core.exc.JacksonIOException;
 
-/** JSON objects: one a line, spread over many lines, or in one array or {@link KeyedObject}, which
- * an object may wrap. */
+/**
+ * JSON objects: one a line, spread over many lines, or in one array or {@link KeyedObject}, which
+ * an object may wrap.
+ */
 final class JsonRows implements RowReader {
   private final ReadOptions options;
   private final Consumer<String> doubts;
@@ -136,7 +138,7 @@ final class JsonRows implements RowReader {
     long line = 0;
     try {
       JsonToken token =
- keyed != null ? nextValueOf(keyed) : wrapped != null ? nextStartIn(wrapped) : nextStart();
+          keyed != null ? nextValueOf(keyed) : wrapped != null ? nextStartIn(wrapped) : nextStart();
       if (token == null) {
         return null;
       }

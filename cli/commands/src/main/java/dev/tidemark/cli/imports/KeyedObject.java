@@ -1,7 +1,6 @@
 package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Checks;
-import dev.tidemark.api.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,11 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.TokenStreamContext;
-import tools.jackson.core.exc.JacksonIOException;
 
 /**
  * A JSON object whose values are the rows, as in {@code {"A-1": {"title": "Oak"}, "A-2": ...}}.
@@ -75,10 +72,15 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
   }
 
   private static void collect(
-      Shape shape, List<String> path, ReadOptions options, Wrapper arrays, List<KeyedObject> found) {
+      Shape shape,
+      List<String> path,
+      ReadOptions options,
+      Wrapper arrays,
+      List<KeyedObject> found) {
     String name = nameOf(path);
     boolean named = name.equals(options.rows);
-    if ((named || options.rows == null) && shape.holdsRows(named || Wrapper.isUsual(name) ? 1 : 2)) {
+    if ((named || options.rows == null)
+        && shape.holdsRows(named || Wrapper.isUsual(name) ? 1 : 2)) {
       boolean ownIds =
           shape.objects.values().stream()
               .anyMatch(row -> row.plain.stream().anyMatch(field -> arrays.isId(field.getKey())));
@@ -90,7 +92,11 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
     shape.objects.forEach(
         (key, inner) ->
             collect(
-                inner, Stream.concat(path.stream(), Stream.of(key)).toList(), options, arrays, found));
+                inner,
+                Stream.concat(path.stream(), Stream.of(key)).toList(),
+                options,
+                arrays,
+                found));
   }
 
   /** An array of objects with ids comes first, unless a name or a place speaks for an object. */
@@ -112,8 +118,7 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
     boolean rivalled = usual.isEmpty() && first.keysAreIds && !lists.isEmpty();
     if (likely.size() > 1 || rivalled) {
       throw Wrapper.unclear(
-          Stream.concat(
-                  likely.stream().map(KeyedObject::name), lists.stream().map(List::getLast))
+          Stream.concat(likely.stream().map(KeyedObject::name), lists.stream().map(List::getLast))
               .distinct()
               .toList());
     }

@@ -49,7 +49,8 @@ public final class ReadOptions {
   @Option(
       names = "--rows",
       paramLabel = "NAME",
-      description = "The XML element, or JSON array or object, that holds the rows, if several could.")
+      description =
+          "The XML element, or JSON array or object, that holds the rows, if several could.")
   @Nullable String rows;
 
   @Option(

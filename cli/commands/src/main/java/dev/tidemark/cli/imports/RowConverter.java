@@ -4,7 +4,6 @@ import dev.tidemark.api.Checks;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.Row;
-import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
@@ -24,7 +23,7 @@ import java.util.regex.Pattern;
 
 /** Gives a file's rows their fields' types, and checks them as the cluster will. */
 final class RowConverter {
-  static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
+  private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum");
 
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("\\d+\\.0");
 
@@ -73,17 +72,19 @@ final class RowConverter {
     return false;
   }
 
-  Row convert(RawRow raw) {
+  Line convert(RawRow raw) {
     try {
       String id = idOf(raw);
-      if (TOTAL.matcher(id).matches()) {
+      if (isTotal(id)) {
         totalLine = raw.line();
       }
       if (id.endsWith(".0") && pointLine == 0 && WHOLE_WITH_POINT.matcher(id).matches()) {
         pointLine = raw.line();
       }
-      if (raw.values().keySet().stream().anyMatch(c -> c.equals("_if") || c.startsWith("_if."))) {
-        throw Checks.bad("import takes no \"_if\": post such lines to .../rows");
+      for (String column : raw.values().keySet()) {
+        if (column.equals("_if") || column.startsWith("_if.")) {
+          throw Checks.bad("import takes no \"_if\": post such lines to .../rows");
+        }
       }
       boolean delete = isSet(raw, Columns.DELETE);
       boolean patch = !delete && (options.patch || isSet(raw, Columns.PATCH));
@@ -100,27 +101,19 @@ final class RowConverter {
               patch && raw.nullsAreWritten() ? emptied : List.of(),
               revisionOf(raw),
               List.of());
-      row = (delete ? Row.deleteOf(id) : row).with(edit);
-      if (mayBeTooLong(row) && row.line().length > Limits.MAX_ROW_BYTES) {
+      Line line = Line.of(raw.line(), (delete ? Row.deleteOf(id) : row).with(edit));
+      if (line.json().length > Limits.MAX_ROW_BYTES) {
         throw Checks.bad("a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
       }
-      return row;
+      return line;
     } catch (TidemarkException | Misfit e) {
       throw new ImportException(raw.line(), String.valueOf(e.getMessage()), e);
     }
   }
 
-  /** No character takes over six bytes of JSON, so a short row need not be written to tell. */
-  private static boolean mayBeTooLong(Row row) {
-    long chars = row.id().length();
-    for (byte field : row.values().shape()) {
-      Object value = row.values().at(RowFields.placeOf(field));
-      if (value instanceof List<?> || value instanceof float[]) {
-        return true;
-      }
-      chars += value instanceof String text ? text.length() : 0;
-    }
-    return 6 * chars > Limits.MAX_ROW_BYTES / 2;
+  /** Whether an id is what a spreadsheet calls a line of sums. Most are spared the pattern. */
+  static boolean isTotal(String id) {
+    return !id.isEmpty() && "gstGST".indexOf(id.charAt(0)) >= 0 && TOTAL.matcher(id).matches();
   }
 
   /** Tells what is valid about the rows so far, but may not be meant. */

@@ -1,6 +1,7 @@
 package dev.tidemark.cli.imports;
 
 import dev.tidemark.api.Row;
+import dev.tidemark.api.RowParser;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import java.io.Closeable;
@@ -21,8 +22,9 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a file or a stream, in bounded memory. A file is read whole for each look at it. A
- * stream can be read only once, so a look at it sees just its first rows.
+ * The rows of a file or a stream, in bounded memory. A file is read whole for each look at it, and
+ * again to save it unless its checked lines could be kept. A stream can be read only once, so a
+ * look at it sees just its first rows.
  */
 public final class RowSource implements Closeable {
   private static final int STREAM_PREVIEW_ROWS = 10_000;
@@ -44,7 +46,11 @@ public final class RowSource implements Closeable {
   private final @Nullable Stream stream;
   private @Nullable Inference survey;
   private @Nullable Conventions conventions;
+  private @Nullable CheckedLines checked;
   private boolean isNew;
+
+  /** How much of the heap a file's checked lines may take. */
+  long keptBytes = Runtime.getRuntime().maxMemory() / 8;
 
   /**
    * Opens {@code file}, where {@code -} stands for standard input.
@@ -137,19 +143,27 @@ public final class RowSource implements Closeable {
 
   Checked check(CollectionSpec spec) {
     RowConverter converter = converter(spec);
-    var bytes = new AtomicLong();
-    long rows =
-        look("Checking", raw -> bytes.addAndGet(converter.convert(raw).json().bytes().length));
+    var lines = new CheckedLines(spec, keptBytes);
+    long rows = look("Checking", raw -> lines.add(converter.convert(raw)));
     if (rows == 0) {
       throw new ImportException("the input has no rows");
     }
     converter.finish();
-    return new Checked(spec.fields(), rows, bytes.get());
+    checked = stream == null ? lines : null;
+    return new Checked(spec.fields(), rows, lines.jsonBytes());
   }
 
-  /** Hands over every row, under a definition that is not to change. */
+  /**
+   * Hands over every row as the cluster will read it, with its line, under a definition that is not
+   * to change.
+   */
   public void forEach(CollectionSpec spec, ObjLongConsumer<Row> action, Runnable onPause) {
-    forEach(spec, action, onPause, _ -> spec);
+    var parser = new RowParser(spec);
+    forEach(
+        spec,
+        line -> action.accept(parser.storedLine(line.json()), line.number()),
+        onPause,
+        _ -> spec);
   }
 
   /** Whether its lines change fields of rows that exist. */
@@ -158,18 +172,26 @@ public final class RowSource implements Closeable {
   }
 
   /**
-   * Hands over every row with its line. A stream allows this once.
+   * Hands over every row. A stream allows this once.
    *
    * @param onPause run before each wait for more of a stream
    * @param addField adds a field that a stream's later rows need, and gives the new definition
    */
-  public void forEach(
+  void forEach(
       CollectionSpec spec,
-      ObjLongConsumer<Row> action,
+      Consumer<Line> action,
       Runnable onPause,
       Function<Field, CollectionSpec> addField) {
+    List<Line> lines = checked == null ? null : checked.allFor(spec);
+    if (lines != null) {
+      for (int at = 0; at < lines.size(); at++) {
+        action.accept(lines.get(at));
+        progress.update("Saving", at + 1, (at + 1.0) / lines.size());
+      }
+      return;
+    }
     RowConverter converter = converter(spec);
-    Consumer<RawRow> convert = raw -> action.accept(converter.convert(raw), raw.line());
+    Consumer<RawRow> convert = raw -> action.accept(converter.convert(raw));
     var rows = new AtomicLong(look("Saving", convert));
     Consumer<RawRow> save =
         convert.andThen(_ -> progress.update("Saving", rows.incrementAndGet(), Double.NaN));

@@ -3,7 +3,6 @@ package dev.tidemark.cli.imports;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Limits;
-import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.TidemarkException;
@@ -34,10 +33,10 @@ public final class UnknownIds {
     this.collection = collection;
   }
 
-  public void add(Row row) {
-    if (row.edit().patch()) {
+  void add(Line line) {
+    if (line.patch()) {
       patches++;
-      ids.add(row.id());
+      ids.add(line.id());
       if (ids.size() == Limits.MAX_IDS) {
         lookUp();
       }

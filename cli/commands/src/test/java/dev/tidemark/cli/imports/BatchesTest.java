@@ -44,7 +44,7 @@ class BatchesTest {
       String id = "\"" + random.nextInt(150);
       Row row = line % 7 == 0 ? Row.deleteOf(id) : PARSER.row(id, Map.of("line", line));
       expected.put(id, row);
-      batches.add(line, row);
+      batches.add(Line.of(line, row));
     }
     batches.flush();
 
@@ -70,7 +70,7 @@ class BatchesTest {
             .iterator();
     var batches = new Batches(_ -> outcomes.next(), 2, 4);
     for (int line = 1; line <= 8; line++) {
-      batches.add(line, PARSER.row("r" + line, Map.of()));
+      batches.add(Line.of(line, PARSER.row("r" + line, Map.of())));
     }
 
     assertThatThrownBy(batches::flush).hasMessage("a batch failed: TIMEOUT");

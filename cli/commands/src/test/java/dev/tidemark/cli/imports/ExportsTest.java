@@ -7,6 +7,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,70 @@ class ExportsTest extends FilesTest {
     assertThatThrownBy(() -> read(twoLists))
         .hasMessageContaining("\"shirts\", \"hats\": name them with --rows");
     assertThat(read(twoLists, "--rows=hats")).containsExactly("b {'t':'y'}");
+  }
+
+  @Test
+  void anObjectKeyedByIdsHoldsRows() throws IOException {
+    String rows = "{'a':{'t':'x','size':{'w':'s'}},'b':{'t':'y'}}";
+    List<String> meant = List.of("a {'t':'x','size.w':'s'}", "b {'t':'y'}");
+    assertThat(read(rows)).isEqualTo(meant);
+    assertThat(doubts)
+        .contains("The rows are the values of the object, and its keys are their ids.");
+    assertThat(read(rows, "--id=sku")).isEqualTo(meant);
+    assertThat(read("{'meta':{'n':2},'data':" + rows + ",'more':{'a':{'t':'z'}}}"))
+        .isEqualTo(meant);
+    assertThat(read("{'brands':[{'id':'k'}],'products':" + rows + "}")).isEqualTo(meant);
+    assertThat(read("{'products':{'a':{'t':'x'}}}")).containsExactly("a {'t':'x'}");
+    assertThat(read("{'-Nx':{'id':'a','v':[{'id':'s'}]},'-Ny':{'id':'b'}}"))
+        .containsExactly("a {'v.id':'s'}", "b {}");
+  }
+
+  @Test
+  void anObjectOfAnyLengthIsReadToItsEnd() throws IOException {
+    var file = new StringBuilder("{");
+    for (int i = 1; i <= 3_000; i++) {
+      file.append("'p%d':{'t':'%s'},".formatted(i, "x".repeat(500)));
+    }
+    assertThat(read(file + "'last':{'t':'y'}}")).hasSize(3_001).endsWith("last {'t':'y'}");
+    assertThatThrownBy(() -> read(file + "\n'count':3000}"))
+        .hasMessage("line 2: expected a JSON object");
+  }
+
+  @Test
+  void keysThatMayNotBeIdsAreNotTakenForThem() throws IOException {
+    String positions = "{'0':{'sku':'a'},'1':{'sku':'b'}}";
+    assertThat(read(positions, "--id=sku")).containsExactly("a {}", "b {}");
+    for (String file :
+        List.of(
+            positions,
+            "{'sku':{'0':'a','1':'b'},'t':{'0':'x','1':'y'}}",
+            "{'t':{'a':'x','b':'y'},'price':{'a':1,'b':2}}",
+            "{'net':{'eur':1},'gross':{'eur':2}}\n{'net':{'eur':3},'gross':{'eur':4}}")) {
+      assertThatThrownBy(() -> read(file)).as(file).hasMessageContaining("--id");
+    }
+    String two = "{'en':{'a':{'t':'x'},'b':{'t':'y'}},'de':{'a':{'t':'u'},'b':{'t':'v'}}}";
+    assertThatThrownBy(() -> read(two)).hasMessageContaining("\"en\", \"de\": name them");
+    assertThat(read(two, "--rows=de")).containsExactly("a {'t':'u'}", "b {'t':'v'}");
+    String nested = "{'a':{'t':'x','skus':[{'id':'s'}]},'b':{'t':'y'}}";
+    assertThatThrownBy(() -> read(nested)).hasMessageContaining("\".\", \"skus\": name them");
+    assertThat(read(nested, "--rows=."))
+        .containsExactly("a {'t':'x','skus.id':'s'}", "b {'t':'y'}");
+    assertThat(read("{'data':[{'id':'a'}],'links':{'up':{'to':'x'},'next':{'to':'y'}}}"))
+        .containsExactly("a {}");
+  }
+
+  @Test
+  void aFileIsSavedAlikeWhetherOrNotItsCheckedLinesFitInMemory() throws IOException {
+    for (long keptBytes : List.of(0L, 150L, 1L << 20)) {
+      try (RowSource source = open("id,t\na,x\n\nb,y\na,z\n")) {
+        source.keptBytes = keptBytes;
+        var spec = specOf(source);
+        source.check(spec);
+        var rows = new ArrayList<String>();
+        source.forEach(spec, (row, line) -> rows.add(line + " " + shown(row)), () -> {});
+        assertThat(rows).containsExactly("2 a {'t':'x'}", "4 b {'t':'y'}", "5 a {'t':'z'}");
+      }
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.RowParser;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.io.ByteArrayInputStream;
@@ -58,7 +59,7 @@ class LaterRowsTest extends FilesTest {
       var fields = new ArrayList<>(source.inferFields(List.of()));
       source.forEach(
           define(fields),
-          (row, _) -> rows.add(shown(row)),
+          line -> rows.add(shown(new RowParser(define(fields)).storedLine(line.json()))),
           () -> {},
           field -> {
             fields.add(field);

@@ -105,7 +105,8 @@ class ReceiverTest {
                 .setIndex(last + i)
                 .setStateMachineLogEntry(data));
       }
-      var append = new GroupRequest.Raft(self, GroupRequest.Kind.APPEND, request.build().toByteArray());
+      var append =
+          new GroupRequest.Raft(self, GroupRequest.Kind.APPEND, request.build().toByteArray());
       CompletableFuture<byte[]> reply = log.serve(append.encode());
       last += reply.isCompletedExceptionally() ? 0 : entries;
       return reply;

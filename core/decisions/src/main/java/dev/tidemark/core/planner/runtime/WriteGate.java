@@ -23,7 +23,9 @@ public final class WriteGate {
 
   private static final long REMEMBERED_MS = 60_000;
 
-  /** A backlog passes by itself, and a writer that is still held up tries again sooner than this. */
+  /**
+   * A backlog passes by itself, and a writer that is still held up tries again sooner than this.
+   */
   private static final long BACKLOG_SHOWN_MS = 5_000;
 
   private record Refused(List<String> keys, List<Content> contents, boolean onlyDeletes) {}
