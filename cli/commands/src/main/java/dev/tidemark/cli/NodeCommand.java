@@ -1,6 +1,5 @@
 package dev.tidemark.cli;
 
-import dev.tidemark.node.HeapLimit;
 import dev.tidemark.node.NodeConfig;
 import dev.tidemark.node.NodeProcess;
 import dev.tidemark.node.http.HttpConfig;
@@ -105,7 +104,6 @@ final class NodeCommand extends ServerCommand {
                 wireOptions(),
                 eventLog,
                 engines.settings()));
-    HeapLimit.enforce(node);
     return new Running(node::close);
   }
 }

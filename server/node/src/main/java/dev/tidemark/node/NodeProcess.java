@@ -126,15 +126,6 @@ public final class NodeProcess implements AutoCloseable {
     return entry.runningSearches();
   }
 
-  void beforeLargeSearches(Runnable awaitHeap) {
-    threads.beforeLarge(awaitHeap);
-  }
-
-  /** The heap that its resident objects are charged for in its budget. */
-  long chargedHeapBytes() {
-    return loader.chargedHeapBytes();
-  }
-
   private final class EntryIo implements QueryRouter.Io {
     @Override
     public void confirm(Call.Confirm call, Consumer<Call.Confirmed> reply) {

@@ -29,16 +29,10 @@ public final class SearchThreads implements AutoCloseable {
   private final SearchPool pool;
   private final SearchPool large = new SearchPool("search-large", LARGE_AT_ONCE);
   private final long allowedBytes;
-  private volatile Runnable awaitHeap = () -> {};
 
   public SearchThreads(int cores) {
     pool = new SearchPool("search", cores);
     allowedBytes = POOL_BYTES / (cores + 1);
-  }
-
-  /** Has each search that needs much heap run this first, which may block. */
-  public void beforeLarge(Runnable wait) {
-    awaitHeap = wait;
   }
 
   /**
@@ -84,10 +78,7 @@ public final class SearchThreads implements AutoCloseable {
   private <T> CompletableFuture<T> runLarge(
       String collection, long usualMicros, long deadlineNanos, Function<Attempt, T> search) {
     return CompletableFuture.supplyAsync(
-        () -> {
-          awaitHeap.run();
-          return search.apply(new Attempt(deadlineNanos, HeapAllowance.unlimited()));
-        },
+        () -> search.apply(new Attempt(deadlineNanos, HeapAllowance.unlimited())),
         task -> large.submit(collection, usualMicros, task));
   }
 
