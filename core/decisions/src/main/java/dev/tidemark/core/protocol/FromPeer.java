@@ -49,7 +49,7 @@ public sealed interface FromPeer {
       boolean catchingUp)
       implements FromPeer {
     /** A node is hot when searches use this share of its cores. */
-    public static final double HOT_SHARE = 0.25;
+    public static final double HOT_SHARE = 0.4;
   }
 
   /**

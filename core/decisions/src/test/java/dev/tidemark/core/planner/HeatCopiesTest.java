@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ShardSet;
@@ -43,11 +44,11 @@ class HeatCopiesTest {
   }
 
   @Test
-  void aNodeIsHotOverAQuarterOfItsCoresAndGetsCopiesForAFifthOfEach() {
+  void aNodeIsHotOverTwoFifthsOfItsCoresAndGetsCopiesForThreeTenthsOfEach() {
     start(10);
-    search(0.24, 1_000);
+    search(0.39, 1_000);
     assertThat(copies()).isOne();
-    search(0.95, 1_000);
+    search(1.45, 1_000);
     assertThat(copies()).isEqualTo(5);
   }
 
@@ -69,24 +70,72 @@ class HeatCopiesTest {
     rig.nodes
         .values()
         .forEach(node -> node.loadsBefore = node.id.equals(home) ? Long.MAX_VALUE : 0);
-    search(9, 1_000);
+    search(13, 1_000);
     assertThat(copies()).isEqualTo(5);
 
     rig.nodes.values().forEach(node -> node.loadsBefore = Long.MAX_VALUE);
-    search(9, 3_000);
+    search(13, 3_000);
     assertThat(copies()).isEqualTo(32);
   }
 
   @Test
-  void copiesGoOnlyOnceTheyHaveLongBeenWellUnderUsed() {
+  void copiesGoAfterHalfAMinuteByItsMeanLoadAndNotItsHighest() {
     start(10);
-    search(0.95, 1_000);
-    search(0.55, 40_000);
+    search(1.45, 1_000);
+    for (int rounds = 0; rounds < 7; rounds++) {
+      search(0.5, 3_000);
+      search(1.1, 1_000);
+    }
     assertThat(copies()).isEqualTo(5);
-    search(0.1, 25_000);
-    assertThat(copies()).isEqualTo(5);
-    search(0.1, 7_000);
+    search(0.1, 3_000);
+    assertThat(copies()).isEqualTo(3);
+    search(0.1, 30_000);
     assertThat(copies()).isOne();
+  }
+
+  @Test
+  void aCollectionThatLacksRoomForMoreCopiesDropsNoneAtALowReading() {
+    start(3);
+    rig.addNodes(3, 10 * MB);
+    search(1.45, 1_000);
+    assertThat(copies()).isEqualTo(3);
+    search(0.5, 1_000);
+    assertThat(copies()).isEqualTo(3);
+  }
+
+  @Test
+  void aCollectionThatHasCooledGivesWayAtOnceToOneThatLacksRoom() {
+    rig.checks = false;
+    rig.addNodes(4, 1_000 * MB);
+    for (String name : List.of("hot", "next", "third", "fourth")) {
+      rig.create(name, 32, 1);
+      rig.write(name, 10 * MB);
+    }
+    search(1.15, 1_000);
+    assertThat(copies()).isEqualTo(4);
+
+    search(0, 1_000);
+    rig.nodes.get(rig.state("next").placement().entries().getFirst()).heat =
+        Map.of("next", 8_000_000L);
+    rig.pass(3_000);
+
+    assertThat(copies()).isOne();
+    assertThat(rig.state("next").placement().entries()).hasSize(4);
+  }
+
+  @Test
+  void theRestOfACopyGoesWithAPartThatItHasLost() {
+    start(1);
+    rig.write("hot", 9 * MB);
+    rig.addNodes(4, 100 * MB);
+    rig.addNodes(8, 35 * MB);
+    search(0.45, 2_000);
+    assertThat(rig.state("hot").placement().entries()).hasSize(5);
+
+    rig.call(new Call.Drain("n2", true));
+    search(0.45, 2_000);
+
+    assertThat(rig.state("hot").placement().entries()).hasSize(1);
   }
 
   @Test
@@ -94,11 +143,11 @@ class HeatCopiesTest {
     start(1);
     rig.write("hot", 9 * MB);
     rig.addNodes(8, 70 * MB);
-    search(0.3, 2_000);
+    search(0.45, 2_000);
     assertThat(copies()).isOne();
 
     rig.addNodes(2, 130 * MB);
-    search(0.3, 2_000);
+    search(0.45, 2_000);
     assertThat(copies()).isEqualTo(2);
     assertThat(rig.state("hot").placement().serving().size()).isLessThanOrEqualTo(6);
   }
@@ -109,15 +158,15 @@ class HeatCopiesTest {
     FakeNode sick = rig.nodes.get("n2");
     sick.stalls = true;
     sick.loadsBefore = 0;
-    search(4, 10_000);
+    search(5.95, 10_000);
     assertThat(rig.state("hot").placement().entries()).hasSize(20).contains("n2");
 
-    search(4, 25_000);
+    search(5.95, 25_000);
     for (int seconds = 0; seconds < 50; seconds++) {
-      search(4, 1_000);
+      search(5.95, 1_000);
       assertThat(rig.state("hot").placement().entries()).hasSize(19).doesNotContain("n2");
     }
-    search(4, 10_000);
+    search(5.95, 10_000);
     assertThat(rig.state("hot").placement().entries()).contains("n2");
   }
 
@@ -125,7 +174,7 @@ class HeatCopiesTest {
   void laterWavesLeaveEachNodeAStepForTheNextCollectionToTurnHot() {
     start(1);
     rig.addNodes(10, 35 * MB);
-    search(4, 3_000);
+    search(5.95, 3_000);
     assertThat(rig.state("hot").placement().serving())
         .filteredOn(copy -> copy.shards().size() == 32)
         .hasSize(5);
@@ -143,7 +192,7 @@ class HeatCopiesTest {
     rig.write("ballast", 20 * MB);
     rig.addNodes(1, 1_000 * MB);
     rig.create("shop", 50, 1);
-    search(0.3, 1_000);
+    search(0.45, 1_000);
     assertThat(copies()).isEqualTo(2);
 
     rig.write("shop", 18 * MB);

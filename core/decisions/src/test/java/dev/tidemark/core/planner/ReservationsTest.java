@@ -49,7 +49,7 @@ class ReservationsTest {
     IntStream.range(0, 15).forEach(_ -> rig.write("hot", 10 * MB));
     rig.create("other", 1, 1);
     IntStream.range(0, 70).forEach(_ -> rig.write("other", 10 * MB));
-    rig.nodes.get("n1").heat = Map.of("hot", 3_000_000L);
+    rig.nodes.get("n1").heat = Map.of("hot", 4_000_000L);
     rig.report(rig.nodes.get("n1"));
     rig.addNodes(1, 200 * MB);
     rig.pass(1_000);

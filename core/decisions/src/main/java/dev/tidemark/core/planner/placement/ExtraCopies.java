@@ -30,7 +30,11 @@ final class ExtraCopies {
     this.heat = heat;
   }
 
-  /** Drops the extra copies that are in trouble, and then the newest while there are too many. */
+  /**
+   * Drops the extra copies that are in trouble, and then the newest while there are too many. The
+   * rest of a copy goes with a part that it has lost. Filling such gaps with ever smaller parts gave
+   * four copies two dozen entries ({@code HeatCopiesTest}).
+   */
   void trim(CollectionPlan collection) {
     if (collection.asked().size() == collection.serving().size()) {
       return;
@@ -38,7 +42,9 @@ final class ExtraCopies {
     var staying = new ArrayList<>(collection.serving());
     var dropped = new ArrayList<Copy>();
     for (boolean troubled : List.of(true, false)) {
-      int least = troubled ? collection.copies() : heat.wantedCopies(collection);
+      int whole = Coverage.of(staying).fewest(collection.spec().allShards());
+      int least =
+          Math.clamp(troubled ? 0 : whole, collection.copies(), heat.wantedCopies(collection));
       for (Copy copy : List.copyOf(staying.reversed())) {
         NodePlan node = cluster.node(copy);
         if (collection.askedOn(node).isEmpty()

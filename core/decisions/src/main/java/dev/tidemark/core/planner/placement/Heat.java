@@ -12,28 +12,31 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Says how many copies beyond its spec's a hot collection should have. */
+/**
+ * Says how many copies a hot collection should have. Each one loads every seal and adds entries, so
+ * it gets as few as its load needs: more at once when a node is hot, and fewer by the mean of a
+ * period. {@code HeatCopiesTest} has a case for each number, and journal/heat-and-freshness.md their
+ * measurements.
+ */
 final class Heat {
   /** A node whose searches use this share of its cores sheds load, if the others are calmer. */
   private static final double HOT = FromPeer.Report.HOT_SHARE;
 
   private static final double ABOVE_MEAN = 1.3;
 
-  /**
-   * A hot collection gets enough copies to use this share of each of its nodes. Every copy loads
-   * every seal and is an entry, so more would cost freshness (journal/heat-and-freshness.md).
-   */
-  private static final double WARM = 0.2;
+  /** A hot collection gets enough copies to use this share of each of its nodes. */
+  private static final double WARM = 0.3;
 
-  /** Copies go if those that stay would then use less than this share of their nodes. */
-  private static final double COOL = 0.12;
-
-  private static final long COOL_FOR_MS = 30_000;
-
+  private static final long PERIOD_MS = 30_000;
   private static final int MAX_COPIES = 32;
 
-  /** {@code askedCopies} is what the spec had then. A user who changes that starts afresh. */
-  private record Widened(int askedCopies, int copies, long hotAt) {}
+  /**
+   * A collection that wants more copies than its spec has.
+   *
+   * @param askedCopies what the spec had then. A user who changes that starts afresh.
+   * @param loads the readings of its load since the period began
+   */
+  private record Widened(int askedCopies, int copies, long since, DoubleSummaryStatistics loads) {}
 
   private final Cluster cluster;
   private final Map<CollectionPlan, Widened> widened = new LinkedHashMap<>();
@@ -67,19 +70,19 @@ final class Heat {
   /**
    * Follows the nodes' reports, and returns the collections that are hot or just were.
    *
-   * @param roomWanted whether a hot collection lacks room, so that others keep only what they need
+   * @param lackingRoom the hot ones whose next copy fits nowhere. For their sake, the others give
+   *     up at once what they no longer need.
    */
-  Set<CollectionPlan> review(boolean roomWanted) {
+  Set<CollectionPlan> review(Set<CollectionPlan> lackingRoom) {
     var concerned = new LinkedHashSet<>(widened.keySet());
-    concerned.forEach(collection -> cool(collection, roomWanted));
+    concerned.forEach(each -> cool(each, !lackingRoom.isEmpty() && !lackingRoom.contains(each)));
     List<NodePlan> nodes = cluster.nodes().stream().filter(NodePlan::isOpen).toList();
-    double calm = ABOVE_MEAN * nodes.stream().mapToDouble(Heat::load).average().orElse(0);
+    double calm = ABOVE_MEAN * nodes.stream().mapToDouble(Heat::loadOf).average().orElse(0);
     markBusy(nodes, calm);
     for (NodePlan node : nodes) {
-      if (load(node) > Math.max(HOT, calm)) {
+      if (loadOf(node) > Math.max(HOT, calm)) {
         node.collections().stream()
             .max(Comparator.comparingDouble(node::loadOf))
-            .filter(hottest -> node.loadOf(hottest) > COOL)
             .ifPresent(hottest -> widen(hottest, nodes.size()));
       }
     }
@@ -87,41 +90,48 @@ final class Heat {
     return concerned;
   }
 
-  /** Goes straight to as many copies as the heat needs. */
   private void widen(CollectionPlan collection, int nodes) {
-    int copies = Math.min(needed(collection, WARM), Math.min(nodes, MAX_COPIES));
-    want(collection, Math.max(copies, wantedCopies(collection)));
-  }
-
-  private void cool(CollectionPlan collection, boolean roomWanted) {
-    Widened old = Objects.requireNonNull(widened.get(collection));
-    if (old.askedCopies() != collection.copies()) {
-      forget(collection);
-    } else if (roomWanted && needed(collection, WARM) < collection.placedCopies()) {
-      want(collection, needed(collection, WARM));
-    } else if (needed(collection, COOL) >= old.copies()) {
-      want(collection, old.copies());
-    } else if (cluster.now() - old.hotAt() >= COOL_FOR_MS) {
-      want(collection, needed(collection, COOL));
+    int copies = Math.min(copiesFor(load(collection)), Math.min(nodes, MAX_COPIES));
+    if (copies > wantedCopies(collection)) {
+      want(collection, copies);
     }
   }
 
+  /** Readings differ by half from second to second, and the highest would keep too many copies. */
+  private void cool(CollectionPlan collection, boolean atOnce) {
+    Widened old = Objects.requireNonNull(widened.get(collection));
+    double load = load(collection);
+    old.loads().accept(load);
+    if (old.askedCopies() != collection.copies()) {
+      forget(collection);
+    } else if (atOnce && copiesFor(load) < old.copies()) {
+      want(collection, copiesFor(load));
+    } else if (cluster.now() - old.since() >= PERIOD_MS) {
+      want(collection, Math.min(old.copies(), copiesFor(old.loads().getAverage())));
+    }
+  }
+
+  /** Begins a period. */
   private void want(CollectionPlan collection, int copies) {
     if (copies > collection.copies()) {
-      widened.put(collection, new Widened(collection.copies(), copies, cluster.now()));
+      var loads = new DoubleSummaryStatistics();
+      widened.put(collection, new Widened(collection.copies(), copies, cluster.now(), loads));
     } else {
       forget(collection);
     }
   }
 
-  /** How many copies would each use {@code share} of their nodes. */
-  private int needed(CollectionPlan collection, double share) {
-    // The parts of a split copy count as one, at their mean load.
+  private static int copiesFor(double load) {
+    return (int) Math.ceil(load / WARM);
+  }
+
+  /** How many nodes its searches would fill. A split copy counts once, at its parts' mean load. */
+  private double load(CollectionPlan collection) {
     double total = 0;
     for (Copy copy : collection.serving()) {
       total += cluster.node(copy).loadOf(collection) * copy.shards().size();
     }
-    return (int) Math.ceil(total / collection.spec().shards() / share);
+    return total / collection.spec().shards();
   }
 
   /** Nodes that share a machine share its cores, whatever each was told that it has. */
@@ -130,20 +140,20 @@ final class Heat {
         nodes.stream()
             .collect(
                 Collectors.groupingBy(
-                    Domain.MACHINE::of, Collectors.summarizingDouble(Heat::load)));
+                    Domain.MACHINE::of, Collectors.summarizingDouble(Heat::loadOf)));
     busy =
         nodes.stream()
             .filter(
                 node -> {
                   DoubleSummaryStatistics loads =
                       Objects.requireNonNull(machines.get(Domain.MACHINE.of(node)));
-                  return load(node) > Math.max(HOT, calm)
+                  return loadOf(node) > Math.max(HOT, calm)
                       || (loads.getSum() > HOT && loads.getAverage() > calm);
                 })
             .collect(Collectors.toSet());
   }
 
-  private static double load(NodePlan node) {
+  private static double loadOf(NodePlan node) {
     return node.view().load();
   }
 }
