@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.compaction;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Trail;
@@ -146,12 +147,17 @@ public final class Conversions {
     };
   }
 
+  /** They are listed by the thread that sends the job, if it is ever started. */
   private List<Piece> rowsBefore(long seal) {
-    List<Waiting> earlier =
-        collection.state().waiting().stream()
-            .filter(change -> change instanceof Waiting.Seal && change.number() < seal)
-            .toList();
-    return Step.from(collection.state().current(), 0, earlier).version().rowPieces();
+    CollectionState state = collection.state();
+    return new LazyList<>(
+        () -> {
+          List<Waiting> earlier =
+              state.waiting().stream()
+                  .filter(change -> change instanceof Waiting.Seal && change.number() < seal)
+                  .toList();
+          return Step.from(state.current(), 0, earlier).version().rowPieces();
+        });
   }
 
   private static boolean joins(Waiting.Seal seal, Transfer run, Set<Long> taken) {
