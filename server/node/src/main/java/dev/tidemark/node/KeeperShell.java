@@ -1,5 +1,6 @@
 package dev.tidemark.node;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.keeper.Opened;
@@ -220,6 +221,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   public void open(PinnedSnapshot<View> slice) {
     events.log(Kind.OPEN, slice);
     traces.opening(slice.spec().name(), slice.id());
+    var patchBytes = new AtomicLong();
     var _ =
         CompletableFuture.completedFuture(slice.spec())
             .thenCompose(
@@ -230,14 +232,15 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
                             slice,
                             keeper.predecessor(slice),
                             loader::get,
-                            (piece, objects) -> keepPatched(slice, piece, objects)))
-            .whenComplete((opened, failure) -> post(() -> openEnded(slice, opened, failure)));
+                            (piece, objects) -> keepPatched(slice, piece, objects, patchBytes)))
+            .whenComplete((opened, failure) -> post(() -> openEnded(slice, opened, failure, patchBytes.get())));
   }
 
   /** Charges a patched segment before it is kept. Any thread may call it. */
   private List<OpenObject> keepPatched(
-      PinnedSnapshot<View> opening, Piece piece, List<byte[]> objects) throws IOException {
+      PinnedSnapshot<View> opening, Piece piece, List<byte[]> objects, AtomicLong inAll) throws IOException {
     long charge = piece.content().charge();
+    inAll.addAndGet(charge);
     if (!keeper.tryCharge(charge)) {
       throw new TidemarkException(
           ErrorCode.NO_ROOM, "its budget has no room for the rows that patches give");
@@ -253,14 +256,16 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   }
 
   private void openEnded(
-      PinnedSnapshot<View> slice, Opened<View> opened, @Nullable Throwable failure) {
+      PinnedSnapshot<View> slice, Opened<View> opened, @Nullable Throwable failure, long patchBytes) {
     if (failure == null) {
       keeper.opened(slice, opened);
       nameEngine(slice);
     } else {
       LOG.error("Cannot open {} of {}", slice.id(), slice.spec().name(), failure);
       events.log(Kind.CLOSE, slice);
-      keeper.openFailed(slice, null, String.valueOf(Failures.unwrap(failure).getMessage()));
+      Throwable cause = Failures.unwrap(failure);
+      boolean full = cause instanceof TidemarkException why && why.code() == ErrorCode.NO_ROOM;
+      keeper.openFailed(slice, null, String.valueOf(cause.getMessage()), full ? patchBytes : 0);
     }
   }
 

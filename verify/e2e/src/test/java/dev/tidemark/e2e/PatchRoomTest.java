@@ -112,4 +112,47 @@ class PatchRoomTest {
       Eventually.settled(client, "shop");
     }
   }
+
+  /** Rows of under 8 KiB count by their average, so this patch is saved although it cannot fit. */
+  @Test
+  void oneThatPicksTheLargestOfSmallRowsIsServedOnceItsOwnRowsAreDeleted() {
+    int large = 4_500;
+    try (LocalCluster cluster = Clusters.named("patch-skew").nodes(1).memory(32 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      List<Field> fields =
+          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+      client.admin().create("shop", CreateRequest.of(4, 1, fields));
+      var random = new Random(1);
+      for (int from = 0; from < large; from += 100) {
+        var batch = new Batch();
+        for (int id = from; id < from + 100; id++) {
+          var details = new byte[2_000];
+          random.nextBytes(details);
+          batch.put("p" + id, Map.of("details", HexFormat.of().formatHex(details)));
+          for (int tiny = 0; tiny < 10; tiny++) {
+            batch.put("t" + id + "-" + tiny, Map.of("stock", 0));
+          }
+        }
+        client.write("shop", batch);
+      }
+      Eventually.settled(client, "shop");
+
+      client.write("shop", patches(0, large, 2));
+      Eventually.holds(
+          () -> assertThat(client.admin().status("shop").toString()).contains("BLOCKED", "lacks"));
+      var deletes = new Batch();
+      IntStream.range(100, large).forEach(id -> deletes.delete("p" + id));
+      long change = client.write("shop", deletes);
+
+      SearchRequest patched =
+          SearchRequest.builder()
+              .filter(List.of(Filter.eq("stock", 2)))
+              .limit(0)
+              .minChange(change)
+              .timeoutMs(Limits.MAX_TIMEOUT_MS)
+              .build();
+      assertThat(client.search("shop", patched).total()).isEqualTo(100);
+      Eventually.settled(client, "shop");
+    }
+  }
 }

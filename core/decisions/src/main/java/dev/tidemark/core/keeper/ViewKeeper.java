@@ -241,12 +241,18 @@ public final class ViewKeeper<S> {
 
   /** A slice did not open. {@code culprit} is the object that is unfit for it, if one is. */
   public void openFailed(PinnedSnapshot<S> slice, @Nullable StoredObject culprit, String detail) {
+    openFailed(slice, culprit, detail, 0);
+  }
+
+  /** The same for one that found no room for so many bytes of patched rows. */
+  public void openFailed(
+      PinnedSnapshot<S> slice, @Nullable StoredObject culprit, String detail, long patchBytes) {
     List<Piece> pieces = slice.pieces();
     StoredObject blamed =
         culprit != null || pieces.isEmpty() ? culprit : pieces.getLast().content().rows();
     slice.owner.openFailed(
         slice,
-        blamed == null ? null : new ReplicaReport.Trouble(blamed, culprit != null, detail),
+        blamed == null ? null : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes),
         nowMs);
     slice.owner.collection.reachedMilestone();
   }

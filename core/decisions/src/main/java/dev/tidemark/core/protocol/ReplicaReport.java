@@ -62,6 +62,12 @@ public record ReplicaReport(
    * @param lost true if the store lacks the object or has it corrupt; false if it has been failing
    *     or hanging for {@link Timing#STALL_MS}. Waiting for a turn on the link or for room is
    *     neither.
+   * @param patchBytes if an open found no room for the rows that patches give, what those come to
+   *     at least
    */
-  public record Trouble(StoredObject object, boolean lost, String detail) {}
+  public record Trouble(StoredObject object, boolean lost, String detail, long patchBytes) {
+    public Trouble(StoredObject object, boolean lost, String detail) {
+      this(object, lost, detail, 0);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.stream.Stream;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
@@ -42,6 +43,7 @@ final class FakeNode {
   boolean warming;
   long patchedBytes;
   long missingBytes;
+  List<ReplicaReport.Trouble> troubles = List.of();
   List<ReplicaReport.Waste> waste = List.of();
   List<String> workers = List.of();
   Map<String, Long> heat = Map.of();
@@ -116,15 +118,7 @@ final class FakeNode {
                 0,
                 name.equals("shop") ? patchedBytes : 0,
                 0,
-                stalls
-                    ? List.of(
-                        new ReplicaReport.Trouble(
-                            new StoredObject("1/0-f", 0, 1, 0), false, "hangs"))
-                    : held.staged().stream()
-                        .flatMap(it -> it.objects().stream())
-                        .filter(lost::contains)
-                        .map(it -> new ReplicaReport.Trouble(it, true, "missing"))
-                        .toList(),
+                troubles(held),
                 admitting.get(name),
                 pins.getOrDefault(name, List.of()),
                 name.equals("shop") ? waste : List.of(),
@@ -134,5 +128,18 @@ final class FakeNode {
     changed.clear();
     return new FromPeer.Report(
         session, reports++, applied, Memory.NONE, reported, emptied, 0, heat, warming, false);
+  }
+
+  private List<ReplicaReport.Trouble> troubles(Assignment held) {
+    if (stalls) {
+      return List.of(new ReplicaReport.Trouble(new StoredObject("1/0-f", 0, 1, 0), false, "hangs"));
+    }
+    return Stream.concat(
+            troubles.stream().filter(_ -> held.collection().equals("shop")),
+            held.staged().stream()
+                .flatMap(it -> it.objects().stream())
+                .filter(lost::contains)
+                .map(it -> new ReplicaReport.Trouble(it, true, "missing")))
+        .toList();
   }
 }

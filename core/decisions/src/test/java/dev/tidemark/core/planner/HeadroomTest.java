@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.model.Copy;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -64,6 +65,61 @@ class HeadroomTest {
     assertThatThrownBy(this::rollBack).hasMessageContaining("lacks");
     rig.pass(2_000);
     rollBack();
+  }
+
+  @Test
+  void aRollbackThatCanNeverFitMovesNothing() {
+    fillAndRewrite();
+    rig.addNodes(1, 1_000 * MB);
+    rig.create("third", 60, 1);
+    rig.write("third", 15 * MB);
+    rig.write("other", 3 * MB);
+    rig.pass(3_000);
+    long revision = rig.log.revision();
+
+    for (int retries = 0; retries < 5; retries++) {
+      assertThatThrownBy(this::rollBack).hasMessageContaining("lacks");
+    }
+
+    assertThat(rig.log.revision()).isEqualTo(revision);
+  }
+
+  @Test
+  void aRefusedPatchStartsTheMovesThatItsRowsNeed() {
+    rig.addNodes(2, 1_000 * MB);
+    List.of("shop", "other").forEach(name -> rig.create(name, 50, 1));
+    rig.write("shop", 16 * MB);
+    rig.write("other", 13 * MB);
+    rig.pass(3_000);
+    assertThatThrownBy(() -> rig.call(rig.submit("shop", rig.patches("shop", 800))))
+        .hasMessageContaining("lacks");
+
+    rig.pass(2_000);
+
+    rig.call(rig.submit("shop", rig.patches("shop", 800)));
+  }
+
+  /** By their estimates, the patches that wait behind the rows would fill both nodes. */
+  @Test
+  void theRoomForPatchesHoldsUpNoMoveForSavedRows() {
+    rig.addNodes(2, 1_000 * MB);
+    rig.create("shop", 50, 2);
+    rig.create("other", 50, 1);
+    rig.write("shop", 2 * MB);
+    rig.write("other", 6 * MB);
+    FakeNode home = rig.nodes.get(rig.state("other").placement().entries().getFirst());
+    rig.nodes.values().forEach(it -> it.loadsBefore = rig.state("shop").current().number() + 1);
+    home.silent = true;
+    rig.planner.disconnected(home.id);
+    rig.pass(1_000);
+    rig.write("shop", 8 * MB);
+    rig.call(rig.submit("shop", rig.patches("shop", 4_400)));
+
+    rig.restart(home.id, 700 * MB);
+    rig.nodes.get(home.id).loadsBefore = rig.state("shop").current().number() + 1;
+    rig.pass(2_000);
+
+    assertThat(rig.state("other").placement().servedBy(home.id).size()).isLessThan(30);
   }
 
   @Test

@@ -106,6 +106,13 @@ final class Rig implements Planner.Io {
     return new Change.Seal(List.of(new Content(ShardSet.of(shard), 3, 0, rows, List.of())));
   }
 
+  /** Patches of so many rows of any shards, in few bytes. */
+  Change.Seal patches(String name, int rows) {
+    ShardSet all = state(name).spec().allShards();
+    StoredObject lines = content(name, all, rows, 10_000).rows();
+    return new Change.Seal(List.of(new Content(all, rows, 0, lines, List.of(), rows)));
+  }
+
   Content content(String name, ShardSet shards, int rows, long bytes) {
     var file = new FileName(state(name).spec().id(), log.uploadEpoch(), "f" + ++files);
     var indexes = new ArrayList<Index>();

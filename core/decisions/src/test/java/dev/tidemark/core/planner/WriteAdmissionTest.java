@@ -73,11 +73,23 @@ class WriteAdmissionTest {
     patch(2_500);
   }
 
+  @Test
+  void theRoomForPatchesIsNotKeptFromDeletes() {
+    rig.write("shop", 9 * MB);
+    rig.nodes.get("n1").patchedBytes = 400 * MB;
+    rig.report(rig.nodes.get("n1"));
+    rig.pass(500);
+    assertThatThrownBy(() -> offer("key")).hasMessageContaining("lacks");
+
+    StoredObject ids = rig.content("shop", ShardSet.of(0), 10, 100).rows();
+    var deletes = new Content(ShardSet.of(0), 10, 10, ids, List.of());
+    rig.call(rig.submit("shop", new Change.Seal(List.of(deletes))));
+
+    assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
   /** A hundred of the rows take 9 MB. */
   private void patch(int rows) {
-    ShardSet all = ShardSet.all(50);
-    StoredObject lines = rig.content("shop", all, rows, 10_000).rows();
-    var content = new Content(all, rows, 0, lines, List.of(), rows);
-    rig.call(rig.submit("shop", new Change.Seal(List.of(content))));
+    rig.call(rig.submit("shop", rig.patches("shop", rows)));
   }
 }

@@ -62,11 +62,8 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
       long patched = Footprint.patched(replica);
       long steady =
           footprint.steady(active, ahead, replacements) + (active.isEmpty() ? 0 : patched);
-      long saved =
-          footprint.saved(kept)
-              + (kept.isEmpty()
-                  ? 0
-                  : Footprint.PATCHED_COPIES * (patched + footprint.patchEstimate(kept)));
+      long patchRoom = kept.isEmpty() ? 0 : footprint.patchRoom(patched, kept);
+      long saved = kept.isEmpty() ? 0 : footprint.saved(kept) + patched + patchRoom;
       // What a replacement will free is counted on only once it is in next.
       long growth = 0;
       for (Waiting change : replacements) {
@@ -80,6 +77,7 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
               steady,
               kept.isEmpty() ? steady : 0,
               saved + growth,
+              patchRoom,
               Math.max(0, footprint.expected(kept) - saved)));
     }
   }

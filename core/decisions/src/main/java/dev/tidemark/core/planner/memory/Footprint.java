@@ -41,7 +41,7 @@ public final class Footprint {
    * is one step however many rows it has. With no room for that, a node that patches had filled
    * took no write again ({@code PatchRoomTest}).
    */
-  static final int PATCHED_COPIES = 2;
+  private static final int PATCHED_COPIES = 2;
 
   private final ReplicaSet collection;
 
@@ -232,11 +232,21 @@ public final class Footprint {
     return replica.patchedBytes();
   }
 
+  /** The room to keep for a seal's patches. */
+  long patchRoom(List<Content> contents, ShardSet placed) {
+    return PATCHED_COPIES * patchEstimate(contents, placed);
+  }
+
+  /** The room to keep for all of a copy's patches, beside the bytes that it has built of them. */
+  long patchRoom(long built, ShardSet placed) {
+    return PATCHED_COPIES * (built + patchEstimate(placed)) - built;
+  }
+
   /**
    * About what a copy's node will build from a seal's patches: a row for each, with what the patch
    * adds. Its reports correct that.
    */
-  long patchEstimate(List<Content> contents, ShardSet placed) {
+  private long patchEstimate(List<Content> contents, ShardSet placed) {
     double patches = 0;
     long added = 0;
     for (Content content : contents) {
@@ -251,7 +261,7 @@ public final class Footprint {
    * The same for all the seals that are not in service yet. Without it, each of several patches was
    * given the same room ({@code PatchRoomTest}).
    */
-  long patchEstimate(ShardSet placed) {
+  private long patchEstimate(ShardSet placed) {
     var contents = new ArrayList<Content>(0);
     for (Waiting change : collection.state().waiting()) {
       if (change instanceof Waiting.Seal seal && seal.transfer() == null) {

@@ -59,9 +59,6 @@ public final class Ledger {
 
   private long demandUntil;
 
-  /** The most that it could have kept and still have taken the last switch that it refused. */
-  private long keptForSwitch = Long.MAX_VALUE;
-
   private long unstuckAt;
 
   Ledger(PlannerState planner, NodeState node) {
@@ -82,9 +79,12 @@ public final class Ledger {
     };
   }
 
-  /** How much more can be kept. It is negative past the line. */
+  /**
+   * How much more can be kept. It is negative past the line. The room for patches is kept from new
+   * rows, but not from deletes, which may be what makes it ({@code WriteAdmissionTest}).
+   */
   public long room(Line line, long newSegment) {
-    return line(line, newSegment) - total.kept();
+    return line(line, newSegment) - (line == Line.DELETES ? total.firm() : total.kept());
   }
 
   /** What optional claims may still take. While it is negative, they are evicted. */
@@ -138,8 +138,11 @@ public final class Ledger {
     return capacity() - total.held();
   }
 
-  /** Has a claim wait here. Optional ones go if they are in its way. */
+  /** Has a claim wait here. Optional ones go if they are in its way, and waste for saved rows. */
   void await(Shortage waiter) {
+    if (waiter.blocks()) {
+      refused();
+    }
     long spare = spare();
     waitlist.add(waiter);
     waiter.replica().waitsForRoom(true);
@@ -149,16 +152,9 @@ public final class Ledger {
   /** A write found no room here, so the node's collections are to compact whatever they can. */
   void refused() {
     if (!isInDemand()) {
-      keptForSwitch = Long.MAX_VALUE;
       node.wakeCollections();
     }
     demandUntil = planner.now() + DEMAND_MS;
-  }
-
-  /** A publish or rollback lacked so many bytes here, so shards are to move away too. */
-  void refusedSwitch(long missing) {
-    refused();
-    keptForSwitch = total.kept() - missing;
   }
 
   /**
@@ -166,7 +162,7 @@ public final class Ledger {
    * which would follow its segment to the next node.
    */
   public long comfortable() {
-    return Math.min(budget() - 3 * step(), isInDemand() ? keptForSwitch : Long.MAX_VALUE);
+    return budget() - 3 * step();
   }
 
   public boolean isInDemand() {

@@ -54,6 +54,7 @@ public final class Reservations {
   private final ReplicaSet collection;
   private final Ledgers ledgers;
   private final Footprint footprint;
+  private final UnbuiltPatches unbuilt;
   private final Map<Long, Ticket> tickets = new HashMap<>();
 
   private @Nullable Shortage shortage;
@@ -62,6 +63,7 @@ public final class Reservations {
     this.collection = collection;
     this.ledgers = ledgers;
     this.footprint = new Footprint(collection);
+    this.unbuilt = new UnbuiltPatches(collection);
     collection
         .backlog()
         .inNext()
@@ -193,8 +195,9 @@ public final class Reservations {
         continue;
       }
       long largest = Footprint.largest(change.added(), shards);
-      long load = replica.held().bytesToAdd(objects);
-      var claim = new Claim(kind, Ledger.Line.DELETES, load, growth, largest, queues);
+      long toBuild = unbuilt.bytes(change, shards);
+      long load = replica.held().bytesToAdd(objects) + toBuild;
+      var claim = new Claim(kind, Ledger.Line.DELETES, load, growth + toBuild, largest, queues);
       if (collection.isDraft()) {
         claims.put(replica, claim.asOptional());
       } else if (!kept.isOptional(replica)) {
@@ -309,6 +312,7 @@ public final class Reservations {
         claim.growth(),
         claim.kind() == Claim.Kind.OPTIONAL ? claim.growth() : 0,
         claim.kind() == Claim.Kind.PASSING ? Math.max(0, claim.growth()) : 0,
+        0,
         0);
   }
 
@@ -384,6 +388,10 @@ public final class Reservations {
 
   public Footprint footprint() {
     return footprint;
+  }
+
+  public UnbuiltPatches unbuiltPatches() {
+    return unbuilt;
   }
 
   public void checkInvariants() {

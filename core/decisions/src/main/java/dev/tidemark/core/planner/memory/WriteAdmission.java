@@ -20,15 +20,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a write, a publish or a rollback only with its room in hand. A refused write counts as
+ * Saves a write, a publish or a rollback only with its room in hand. A refusal counts as
  * demand for a while: its nodes compact what they can, and shards move as if it had been saved.
  */
 public final class WriteAdmission {
   /** Bounds the refusals that are remembered. */
   private static final int MAX_REFUSED = 16;
 
-  /** A write that found no room. */
-  private record Refused(List<String> keys, List<Content> contents, Ledger.Line line, long until) {}
+  /** Stands for the keys of a publish or rollback, since no write has an empty one. */
+  private static final List<String> SWITCH = List.of("");
+
+  /** A write or a switch that found no room. */
+  private record Refused(List<String> keys, Demand demand, Ledger.Line line, long until) {}
 
   private final ReplicaSet collection;
   private final Footprint footprint;
@@ -51,15 +54,15 @@ public final class WriteAdmission {
     requireRoom(keys, contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS);
     if (!refused.isEmpty()) {
       // This may be one of them under a new key, which would then weigh twice (sim HeatTest).
-      refused.removeIf(each -> charge(each.contents()) <= charge(contents));
+      long saved = charge(demandOf(contents));
+      refused.removeIf(each -> charge(each.demand()) <= saved);
     }
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
-      long bytes =
-          Footprint.charge(contents, inNewest(kept.on(replica)))
-              + Footprint.PATCHED_COPIES * footprint.patchEstimate(contents, kept.on(replica));
+      long bytes = Footprint.charge(contents, inNewest(kept.on(replica)));
       if (bytes > 0) {
-        ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes));
+        long patchRoom = footprint.patchRoom(contents, kept.on(replica));
+        ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes, patchRoom));
       }
     }
   }
@@ -73,7 +76,7 @@ public final class WriteAdmission {
     refused.stream()
         .filter(each -> each.keys().equals(List.of(key)))
         .findFirst()
-        .ifPresent(earlier -> requireRoom(earlier.keys(), earlier.contents(), earlier.line()));
+        .ifPresent(it -> requireRoom(it.keys(), it.demand().contents(), it.line()));
   }
 
   private void requireRoom(List<String> keys, List<Content> contents, Ledger.Line line) {
@@ -86,17 +89,26 @@ public final class WriteAdmission {
     }
     String lack = lack(contents, line, Ledger::refused);
     if (lack != null) {
-      if (refused.size() == MAX_REFUSED) {
-        refused.removeFirst();
-      }
-      refused.add(new Refused(keys, contents, line, collection.now() + Ledger.DEMAND_MS));
-      collection.wake();
+      remember(keys, demandOf(contents), line);
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
           lack
               + "; compactions and moves are making what room they can. If this lasts, add a node,"
               + " delete rows, or write smaller batches");
     }
+  }
+
+  private void remember(List<String> keys, Demand demand, Ledger.Line line) {
+    if (refused.size() == MAX_REFUSED) {
+      refused.removeFirst();
+    }
+    refused.add(new Refused(keys, demand, line, collection.now() + Ledger.DEMAND_MS));
+    collection.wake();
+  }
+
+  private Demand demandOf(List<Content> contents) {
+    ShardSet all = collection.allShards();
+    return new Demand(contents, Math.ceilDiv(footprint.patchRoom(contents, all), all.size()));
   }
 
   /** Which node would lack the room for these rows now, and how much. It changes nothing. */
@@ -109,10 +121,7 @@ public final class WriteAdmission {
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = inNewest(kept.on(replica));
-      long bytes =
-          line == Ledger.Line.ROWS
-              ? Footprint.PATCHED_COPIES * footprint.patchEstimate(contents, kept.on(replica))
-              : 0;
+      long bytes = line == Ledger.Line.ROWS ? footprint.patchRoom(contents, kept.on(replica)) : 0;
       long largest = 0;
       for (Content content : contents) {
         long charge = content.shards().intersects(shards) ? content.charge() : 0;
@@ -142,20 +151,20 @@ public final class WriteAdmission {
     return placed.scaled(state.spec().shards(), state.newestSpec().shards());
   }
 
-  private static long charge(List<Content> contents) {
-    return contents.stream().mapToLong(Content::charge).sum();
+  private long charge(Demand demand) {
+    return demand.charge(collection.allShards());
   }
 
-  /** The segments of the largest write that was lately refused, which may be none. */
-  public List<Content> demand() {
+  /** The most that was lately refused. */
+  public Demand demand() {
     if (refused.isEmpty()) {
-      return List.of();
+      return Demand.NONE;
     }
     refused.removeIf(each -> each.until() <= collection.now());
     return refused.stream()
-        .map(Refused::contents)
-        .max(Comparator.comparingLong(WriteAdmission::charge))
-        .orElse(List.of());
+        .map(Refused::demand)
+        .max(Comparator.comparingLong(this::charge))
+        .orElse(Demand.NONE);
   }
 
   /**
@@ -165,7 +174,9 @@ public final class WriteAdmission {
    * @throws TidemarkException with NO_ROOM otherwise
    */
   public void admitEdition(Waiting.Seal edition) {
+    refused.removeIf(each -> each.keys().equals(SWITCH));
     String lack = null;
+    long bytesPerShard = 0;
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       Ledger ledger = ledgers.of(replica.node());
@@ -185,11 +196,13 @@ public final class WriteAdmission {
               growth <= 0 ? 0 : growth - ledger.room(Ledger.Line.ROWS, largest),
               beside - ledger.room(Ledger.Line.BUDGET, 0));
       if (missing > 0 && !shards.isEmpty()) {
-        ledger.refusedSwitch(missing);
+        ledger.refused();
+        bytesPerShard = Math.max(bytesPerShard, Math.ceilDiv(beside, shards.size()));
         lack = "node %s lacks %d bytes".formatted(replica.node().id(), missing);
       }
     }
     if (lack != null) {
+      remember(SWITCH, new Demand(List.of(), bytesPerShard), Ledger.Line.ROWS);
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
           lack

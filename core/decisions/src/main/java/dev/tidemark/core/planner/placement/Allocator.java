@@ -129,7 +129,7 @@ public final class Allocator {
         ledger.line(Ledger.Line.ROWS, 0),
         ledger.comfortable(),
         ledger.step(),
-        ledger.total().kept(),
+        ledger.total().firm(),
         ledger.lacking(),
         ledger.stuckMs() >= STUCK_MS && ledger.isCornered(),
         node.heat(),
@@ -157,7 +157,8 @@ public final class Allocator {
         collection.routable(),
         troubles,
         runtime.footprint().expected(collection.allShards()),
-        runtime.writes().demand());
+        runtime.writes().demand(),
+        runtime.reservations().unbuiltPatches().bytesPerShard());
   }
 
   private void take(@Nullable Advice advice) {
@@ -206,7 +207,10 @@ public final class Allocator {
         collection.find(copy.node()).map(ReplicaState::activeShards).orElse(served).union(served);
     long bytes =
         runtime.footprint().saved(has.union(copy.shards())) - runtime.footprint().saved(has);
-    return overdraws || bytes == 0 || bytes <= ledgers.of(node).room(Ledger.Line.ROWS, 0);
+    Ledger ledger = ledgers.of(node);
+    return overdraws
+        || bytes == 0
+        || bytes <= ledger.line(Ledger.Line.ROWS, 0) - ledger.total().firm();
   }
 
   private void take(String name, Advice.Verdict verdict) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.model.Content;
@@ -24,6 +25,7 @@ record Briefing(
    * @param lost whether it has been down for so long that its copies are made again elsewhere
    * @param line how much it may keep
    * @param comfortable how much it should keep at most, so that no write is refused
+   * @param kept without the room for patches, which holds up no move ({@code HeadroomTest})
    * @param lacking the most that a waiting change or copy lacks there for good
    * @param cornered whether it has long lacked room for a shard's only copy, or for any compaction
    * @param heat by collection, the CPU microseconds a second that its searches take
@@ -50,7 +52,8 @@ record Briefing(
    * @param inSync those of them that serve current, or are about to
    * @param troubles what is wrong with any copy that has something wrong
    * @param expectedBytes what its creator expects one copy to grow to
-   * @param demand the segments of a write that was refused for lack of room
+   * @param demand what it was lately refused for lack of room
+   * @param unbuiltPerShard what a saved patch has turned out to need, which no ledger has
    */
   record CollectionView(
       CollectionState state,
@@ -58,7 +61,8 @@ record Briefing(
       List<Copy> inSync,
       Map<Copy, Trouble> troubles,
       long expectedBytes,
-      List<Content> demand) {}
+      Demand demand,
+      long unbuiltPerShard) {}
 
   /** Why a copy on a live node does not serve. */
   enum Trouble {

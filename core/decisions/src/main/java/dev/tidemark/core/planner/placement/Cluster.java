@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
@@ -69,7 +70,7 @@ final class Cluster {
           collections.computeIfAbsent(view.state().spec().name(), _ -> new CollectionPlan(view));
       List<Copy> before = collection.placement().following();
       collection.update(view);
-      if (!view.demand().isEmpty() && hasRoomFor(collection)) {
+      if (!view.demand().equals(Demand.NONE) && hasRoomFor(collection)) {
         collection.countDemand();
       }
       book(collection, before);
@@ -96,12 +97,12 @@ final class Cluster {
    * does not count, since moves into it would only have that node's writes refused instead.
    */
   private boolean hasRoomFor(CollectionPlan collection) {
-    List<Content> demand = collection.view().demand();
+    Demand demand = collection.view().demand();
     ShardSet all = collection.spec().allShards();
     long largestShard =
         all.stream()
             .mapToObj(ShardSet::of)
-            .mapToLong(shard -> collection.saved(shard) + Footprint.charge(demand, shard))
+            .mapToLong(shard -> collection.saved(shard) + demand.charge(shard))
             .max()
             .orElseThrow();
     long room = 0;
@@ -113,7 +114,7 @@ final class Cluster {
       largeEnough += largestShard <= view.line() ? 1 : 0;
     }
     return largeEnough >= collection.copies()
-        && collection.copies() * Footprint.charge(demand, all) <= room;
+        && collection.copies() * demand.charge(all) <= room;
   }
 
   private void unbook(CollectionPlan collection) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.planner.memory.Footprint;
@@ -20,7 +21,7 @@ final class CollectionPlan {
   private Briefing.CollectionView view;
   private Placement placement;
   private List<Copy> asked = List.of();
-  private List<Content> demand = List.of();
+  private Demand demand = Demand.NONE;
 
   CollectionPlan(Briefing.CollectionView view) {
     this.view = view;
@@ -30,7 +31,7 @@ final class CollectionPlan {
   void update(Briefing.CollectionView newer) {
     view = newer;
     saved.clear();
-    demand = List.of();
+    demand = Demand.NONE;
     place(newer.state().placement());
   }
 
@@ -113,7 +114,12 @@ final class CollectionPlan {
     return shards.isEmpty()
         ? 0
         : saved.computeIfAbsent(shards, _ -> Footprint.saved(view.state(), shards))
-            + Footprint.charge(demand, shards);
+            + uncharged(shards);
+  }
+
+  /** The part of that which is in no ledger. */
+  private long uncharged(ShardSet shards) {
+    return demand.charge(shards) + view.unbuiltPerShard() * shards.size();
   }
 
   /** That, or what they are expected to grow to. */
@@ -131,7 +137,7 @@ final class CollectionPlan {
     }
     return new NodePlan.Load(
         saved(held),
-        Footprint.charge(demand, held),
+        uncharged(held),
         saved(held) - saved(served),
         planned(served) - saved(served),
         0,

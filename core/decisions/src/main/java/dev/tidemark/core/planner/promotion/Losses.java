@@ -216,6 +216,11 @@ public final class Losses {
                     .toList())) {
       return;
     }
+    if (reservations.unbuiltPatches().noteIfLacking()) {
+      promotion.abandon(List.of());
+      reservations.reservedSeals().forEach(seal -> promotion.unstage(seal, 0));
+      return;
+    }
     List<Waiting> culprits =
         collection.backlog().inNext().stream()
             .filter(change -> stallsShard(change::objectsFor))

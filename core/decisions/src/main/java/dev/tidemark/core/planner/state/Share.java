@@ -8,13 +8,14 @@ package dev.tidemark.core.planner.state;
  * @param steady what is left once all that is reserved is current, and the rest has been freed
  * @param optional how much of {@code steady} can be evicted
  * @param kept what the other replicas come to with every saved seal, loaded yet or not
+ * @param patchRoom how much of {@code kept} is set aside for rows that patches are yet to give
  * @param expected what their creators expect them to grow by, which keeps no room from anything
  */
-public record Share(long held, long staged, long steady, long optional, long kept, long expected) {
-  public static final Share NONE = new Share(0, 0, 0, 0, 0, 0);
+public record Share(long held, long staged, long steady, long optional, long kept, long patchRoom, long expected) {
+  public static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0);
 
-  public static Share ofSaved(long bytes) {
-    return new Share(0, 0, 0, 0, bytes, 0);
+  public static Share ofSaved(long bytes, long patchRoom) {
+    return new Share(0, 0, 0, 0, bytes + patchRoom, patchRoom, 0);
   }
 
   public Share plus(Share other, int sign) {
@@ -24,7 +25,13 @@ public record Share(long held, long staged, long steady, long optional, long kep
         steady + sign * other.steady,
         optional + sign * other.optional,
         kept + sign * other.kept,
+        patchRoom + sign * other.patchRoom,
         expected + sign * other.expected);
+  }
+
+  /** What is kept for rows that exist. */
+  public long firm() {
+    return kept - patchRoom;
   }
 
   /** What the node is meant to keep. */

@@ -43,7 +43,7 @@ class LedgerTest {
 
   private void hold(long steady, long superseded, long optional) {
     ledger.book(
-        replica, new Share(steady + superseded, 0, steady, optional, steady - optional, 0), 0);
+        replica, new Share(steady + superseded, 0, steady, optional, steady - optional, 0, 0), 0);
   }
 
   private static Claim replacement(long bytes) {
@@ -90,7 +90,7 @@ class LedgerTest {
     assertThat(ledger.spare()).isEqualTo(-10);
 
     ledger.waitlist().remove(replica.collection());
-    ledger.add(replica, Share.ofSaved(15));
+    ledger.add(replica, Share.ofSaved(15, 0));
     assertThat(ledger.spare()).isEqualTo(-5);
   }
 
@@ -105,10 +105,10 @@ class LedgerTest {
 
   @Test
   void replacementsLeaveSealsTwoStepsOrHalfOfLess() {
-    ledger.book(replica, new Share(900, 100, 800, 0, 800, 0), 0);
+    ledger.book(replica, new Share(900, 100, 800, 0, 800, 0, 0), 0);
     assertThat(ledger.delay(replacement(60), 1)).isZero();
     assertThat(ledger.delay(replacement(61), 1)).isOne();
-    ledger.book(replica, new Share(970, 10, 960, 0, 960, 0), 0);
+    ledger.book(replica, new Share(970, 10, 960, 0, 960, 0, 0), 0);
     assertThat(ledger.delay(replacement(10), 1)).isZero();
     assertThat(ledger.delay(replacement(11), 1)).isOne();
   }
