@@ -203,7 +203,7 @@ class CompactionPolicyTest {
     start(1_000 * MB);
     rig.write("shop", 200 * KB);
     rig.addNodes(2, 5 * MB / 2);
-    rig.nodes.get("n1").heat = Map.of("shop", 4_000_000L);
+    rig.nodes.get("n1").heat = Map.of("shop", 7_000_000L);
     rig.pass(1_000);
     assertThat(rig.state("shop").placement().serving())
         .as("one copy whole, and one split")

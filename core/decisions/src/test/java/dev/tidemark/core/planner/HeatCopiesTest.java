@@ -129,11 +129,11 @@ class HeatCopiesTest {
     rig.write("hot", 9 * MB);
     rig.addNodes(4, 100 * MB);
     rig.addNodes(8, 35 * MB);
-    search(0.45, 2_000);
+    search(0.81, 2_000);
     assertThat(rig.state("hot").placement().entries()).hasSize(5);
 
     rig.call(new Call.Drain("n2", true));
-    search(0.45, 2_000);
+    search(0.81, 2_000);
 
     assertThat(rig.state("hot").placement().entries()).hasSize(1);
   }
@@ -143,13 +143,29 @@ class HeatCopiesTest {
     start(1);
     rig.write("hot", 9 * MB);
     rig.addNodes(8, 70 * MB);
-    search(0.45, 2_000);
+    search(0.81, 2_000);
     assertThat(copies()).isOne();
 
     rig.addNodes(2, 130 * MB);
-    search(0.45, 2_000);
+    search(0.81, 2_000);
     assertThat(copies()).isEqualTo(2);
     assertThat(rig.state("hot").placement().serving().size()).isLessThanOrEqualTo(6);
+  }
+
+  @Test
+  void copiesAreSplitOnlyForAnOverloadAndOnlyUntilNoNodeIsHot() {
+    start(1);
+    rig.write("hot", 9 * MB);
+    rig.addNodes(12, 200 * MB);
+    search(0.79, 2_000);
+    assertThat(copies()).isOne();
+
+    search(1.1, 2_000);
+    assertThat(copies()).isEqualTo(3);
+    search(0.5, 31_000);
+    assertThat(copies()).isEqualTo(2);
+    search(0.35, 31_000);
+    assertThat(copies()).isOne();
   }
 
   @Test

@@ -42,11 +42,14 @@ final class ExtraCopies {
     var staying = new ArrayList<>(collection.serving());
     var dropped = new ArrayList<Copy>();
     for (boolean troubled : List.of(true, false)) {
-      int whole = Coverage.of(staying).fewest(collection.spec().allShards());
-      int least =
-          Math.clamp(troubled ? 0 : whole, collection.copies(), heat.wantedCopies(collection));
+      int complete = troubled ? 0 : Coverage.of(staying).fewest(collection.spec().allShards());
       for (Copy copy : List.copyOf(staying.reversed())) {
         NodePlan node = cluster.node(copy);
+        int wanted =
+            collection.isWhole(copy)
+                ? heat.wantedCopies(collection)
+                : heat.wantedEvenIfSplit(collection);
+        int least = Math.clamp(complete, collection.copies(), wanted);
         if (collection.askedOn(node).isEmpty()
             && (!troubled || isInTrouble(collection, copy))
             && isCoveredWithout(collection, staying, copy, least)) {
@@ -100,7 +103,8 @@ final class ExtraCopies {
       // Later waves leave room for the first wave of the next collection to turn hot (HeatTest).
       boolean later = placed >= first;
       ToLongFunction<NodePlan> room = node -> node.unusedRoom() - (later ? node.view().step() : 0);
-      List<Copy> parts = parts(collection, lacking, targets(collection), room);
+      int maxParts = placed < heat.wantedEvenIfSplit(collection) ? MAX_PARTS : 1;
+      List<Copy> parts = parts(collection, lacking, maxParts, targets(collection), room);
       if (parts.isEmpty()) {
         return false;
       }
@@ -130,6 +134,7 @@ final class ExtraCopies {
   private static List<Copy> parts(
       CollectionPlan collection,
       ShardSet shards,
+      int maxParts,
       List<NodePlan> targets,
       ToLongFunction<NodePlan> room) {
     var parts = new ArrayList<Copy>();
@@ -142,7 +147,7 @@ final class ExtraCopies {
               .findFirst()
               .or(() -> left.stream().max(Comparator.comparingLong(room)))
               .orElse(null);
-      if (node == null || parts.size() == MAX_PARTS) {
+      if (node == null || parts.size() == maxParts) {
         return List.of();
       }
       ShardSet run =

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import java.util.function.ToIntFunction;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.Copy;
 import java.util.Comparator;
@@ -27,6 +28,12 @@ final class Heat {
   /** A hot collection gets enough copies to use this share of each of its nodes. */
   private static final double WARM = 0.3;
 
+  /**
+   * A search that uses a split copy takes about three times the CPU, most of it for messages. So
+   * copies are split only if the others would be this busy, and only until no node is hot.
+   */
+  private static final double OVERLOADED = 0.8;
+
   private static final long PERIOD_MS = 30_000;
   private static final int MAX_COPIES = 32;
 
@@ -34,9 +41,11 @@ final class Heat {
    * A collection that wants more copies than its spec has.
    *
    * @param askedCopies what the spec had then. A user who changes that starts afresh.
+   * @param evenIfSplit how many of {@code copies} it wants although they fit on no one node
    * @param loads the readings of its load since the period began
    */
-  private record Widened(int askedCopies, int copies, long since, DoubleSummaryStatistics loads) {}
+  private record Widened(
+      int askedCopies, int copies, int evenIfSplit, long since, DoubleSummaryStatistics loads) {}
 
   private final Cluster cluster;
   private final Map<CollectionPlan, Widened> widened = new LinkedHashMap<>();
@@ -48,14 +57,22 @@ final class Heat {
 
   /** A new adviser takes the copies that it finds beyond a spec's to be there for heat. */
   void inherit(CollectionPlan collection) {
-    want(collection, collection.placedCopies());
+    want(collection, collection.placedCopies(), collection.placedCopies());
   }
 
   int wantedCopies(CollectionPlan collection) {
+    return wanted(collection, Widened::copies);
+  }
+
+  int wantedEvenIfSplit(CollectionPlan collection) {
+    return wanted(collection, Widened::evenIfSplit);
+  }
+
+  private int wanted(CollectionPlan collection, ToIntFunction<Widened> copies) {
     Widened extra = widened.get(collection);
     return extra == null || extra.askedCopies() != collection.copies()
         ? collection.copies()
-        : extra.copies();
+        : copies.applyAsInt(extra);
   }
 
   /** Whether searches keep a node or its machine so busy that new copies are better elsewhere. */
@@ -70,12 +87,12 @@ final class Heat {
   /**
    * Follows the nodes' reports, and returns the collections that are hot or just were.
    *
-   * @param lackingRoom the hot ones whose next copy fits nowhere. For their sake, the others give
-   *     up at once what they no longer need.
+   * @param roomWanted whether a hot collection lacks room, so that those which have cooled give up
+   *     their copies at once
    */
-  Set<CollectionPlan> review(Set<CollectionPlan> lackingRoom) {
+  Set<CollectionPlan> review(boolean roomWanted) {
     var concerned = new LinkedHashSet<>(widened.keySet());
-    concerned.forEach(each -> cool(each, !lackingRoom.isEmpty() && !lackingRoom.contains(each)));
+    concerned.forEach(collection -> cool(collection, roomWanted));
     List<NodePlan> nodes = cluster.nodes().stream().filter(NodePlan::isOpen).toList();
     double calm = ABOVE_MEAN * nodes.stream().mapToDouble(Heat::loadOf).average().orElse(0);
     markBusy(nodes, calm);
@@ -91,38 +108,52 @@ final class Heat {
   }
 
   private void widen(CollectionPlan collection, int nodes) {
-    int copies = Math.min(copiesFor(load(collection)), Math.min(nodes, MAX_COPIES));
-    if (copies > wantedCopies(collection)) {
-      want(collection, copies);
+    double load = load(collection);
+    int most = Math.min(nodes, MAX_COPIES);
+    boolean overloaded = load / (collection.copies() + collection.wholeExtraCopies()) > OVERLOADED;
+    int copies = Math.min(copiesFor(load, WARM), most);
+    int evenIfSplit = overloaded ? Math.min(copiesFor(load, HOT), most) : 0;
+    if (copies > wantedCopies(collection) || evenIfSplit > wantedEvenIfSplit(collection)) {
+      want(
+          collection,
+          Math.max(copies, wantedCopies(collection)),
+          Math.max(evenIfSplit, wantedEvenIfSplit(collection)));
     }
   }
 
   /** Readings differ by half from second to second, and the highest would keep too many copies. */
-  private void cool(CollectionPlan collection, boolean atOnce) {
+  private void cool(CollectionPlan collection, boolean roomWanted) {
     Widened old = Objects.requireNonNull(widened.get(collection));
     double load = load(collection);
     old.loads().accept(load);
-    if (old.askedCopies() != collection.copies()) {
+    if (old.askedCopies() != collection.copies()
+        || (roomWanted && copiesFor(load, WARM) <= collection.copies())) {
       forget(collection);
-    } else if (atOnce && copiesFor(load) < old.copies()) {
-      want(collection, copiesFor(load));
     } else if (cluster.now() - old.since() >= PERIOD_MS) {
-      want(collection, Math.min(old.copies(), copiesFor(old.loads().getAverage())));
+      double mean = old.loads().getAverage();
+      want(
+          collection,
+          Math.min(old.copies(), copiesFor(mean, WARM)),
+          Math.min(old.evenIfSplit(), copiesFor(mean, HOT)));
     }
   }
 
   /** Begins a period. */
-  private void want(CollectionPlan collection, int copies) {
-    if (copies > collection.copies()) {
+  private void want(CollectionPlan collection, int copies, int evenIfSplit) {
+    int asked = collection.copies();
+    if (copies > asked) {
       var loads = new DoubleSummaryStatistics();
-      widened.put(collection, new Widened(collection.copies(), copies, cluster.now(), loads));
+      widened.put(
+          collection,
+          new Widened(asked, copies, Math.max(asked, evenIfSplit), cluster.now(), loads));
     } else {
       forget(collection);
     }
   }
 
-  private static int copiesFor(double load) {
-    return (int) Math.ceil(load / WARM);
+  /** How many copies would each use {@code share} of their nodes. */
+  private static int copiesFor(double load, double share) {
+    return (int) Math.ceil(load / share);
   }
 
   /** How many nodes its searches would fill. A split copy counts once, at its parts' mean load. */

@@ -150,7 +150,7 @@ final class PlacementAdviser {
   }
 
   private void followHeat(boolean round) {
-    for (CollectionPlan collection : heat.review(unwidened)) {
+    for (CollectionPlan collection : heat.review(!unwidened.isEmpty())) {
       int proposals = cluster.proposals().size();
       if (hasTime()) {
         extras.trim(collection);
