@@ -28,6 +28,19 @@ The headroom is one step, not two. Moves that can wait already left that step al
 - Seals that lacked room were merged at once, into one that could never fit, where they would have passed in turn. That is now the last resort.
 - **A worker of 1 GiB ran out of memory** on 200,000 rows that each fill one field of 128, and on text whose words are all different. A body now weighs the most of its length, its cells and its words, a seal builds a 256th of the heap at a time, and a sparse row is stored sparsely. The first two alone were not enough for the sparse rows. Writes of up to 128 KB are still counted by their length.
 
+## Whatever is refused is demand
+
+Four stuck states had one cause: placement saw only the segments of refused writes, and took estimates for bytes.
+
+| state | cause | rule |
+| --- | --- | --- |
+| `simulate --patches --seed 1596` left a saved seal blocked, and no shard moved. | The room kept for waiting patches put all five nodes past their lines, though four had 10 MB free. | That room is kept from new rows only, and not from moves or deletes. |
+| A patch was refused for good, beside a node with room. | Its demand was its own few bytes. | A demand includes the rows that patches give. |
+| A rollback that could never fit shed shards at each retry. | It had a mechanism of its own, which never asked whether the cluster has the room. | It is a demand like any other, and that mechanism is gone. |
+| A patch of the largest of many small rows was saved, and its node failed to open it for ever. Nothing made room, and deletes waited behind it. | The planner saw only a stalled load. | The node says how many bytes it tried to build. The seal then waits for those like any seal that lacks room: waste is compacted, shards move, and later deletes are merged with it. |
+
+Such a patch is still acknowledged. Refusing it needs a bound on rows that the catalog does not know. Taking 8 KiB for each would refuse most patches on small nodes. Weighing all rows slowed compaction by a fifth, and does nothing for segments of 0.3.0.
+
 ## Taking each rule out
 
 We removed or disarmed each of the three packages' 68 named constants, and some 40 other numbers and rules, and ran the scripted tests. About thirty had no test that failed, and got one. One rule was deleted, and the regression seeds went.
@@ -58,7 +71,5 @@ On three machines `storefront` had searches of 220 to 240 ms in calm seconds too
 At `c5034a12`, on three shared cores, a stream of small batches made compaction write 2.8 bytes for each of theirs. A slow replacement of a whole collection took 1.1 times its slowest load, and all 300 pinned readers beside a compaction finished.
 
 ## Left as it is
-
-`simulate --patches --seed 1596` fails at `c5034a12`: its waiting seals are merged into one that lacks 12 MB on a node of 64 MiB, and no shard moves for it. Why none does was not traced.
 
 A segment stores its texts as words only from 4,096 rows, so 2 MB of long texts can take twice the bytes that they would in a larger segment. Lowering that changes the bytes that a pipeline's segments are checked against.

@@ -80,7 +80,7 @@ A patch was given room by its collection's average row. On a node of 32 MiB with
 | The sizes' variance. | Its bound grows with the root of the collection's rows. |
 | **Each segment counts its rows of 8 KiB or more by powers of two, and a batch is taken to meet the largest.** | Chosen. Usual collections have no such rows, and neither store nor pay anything. |
 
-The first two were only reasoned about. That patch now gets `no_room`, and is served in batches of five. Smaller rows, and those in segments of 0.3.0, still count by their average, so a batch that picks the largest of them on a nearly full node can still be `blocked` until there is more room.
+The first two were only reasoned about. That patch now gets `no_room`, and is served in batches of five. Smaller rows, and those in segments of 0.3.0, still count by their average, so a batch that picks the largest of them on a nearly full node can still be saved and not fit. [It then waits for that room](headroom.md#whatever-is-refused-is-demand).
 
 ## Not charged
 

@@ -1,6 +1,5 @@
 package dev.tidemark.node;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.keeper.Opened;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -233,12 +233,15 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
                             keeper.predecessor(slice),
                             loader::get,
                             (piece, objects) -> keepPatched(slice, piece, objects, patchBytes)))
-            .whenComplete((opened, failure) -> post(() -> openEnded(slice, opened, failure, patchBytes.get())));
+            .whenComplete(
+                (opened, failure) ->
+                    post(() -> openEnded(slice, opened, failure, patchBytes.get())));
   }
 
   /** Charges a patched segment before it is kept. Any thread may call it. */
   private List<OpenObject> keepPatched(
-      PinnedSnapshot<View> opening, Piece piece, List<byte[]> objects, AtomicLong inAll) throws IOException {
+      PinnedSnapshot<View> opening, Piece piece, List<byte[]> objects, AtomicLong inAll)
+      throws IOException {
     long charge = piece.content().charge();
     inAll.addAndGet(charge);
     if (!keeper.tryCharge(charge)) {
@@ -256,7 +259,10 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   }
 
   private void openEnded(
-      PinnedSnapshot<View> slice, Opened<View> opened, @Nullable Throwable failure, long patchBytes) {
+      PinnedSnapshot<View> slice,
+      Opened<View> opened,
+      @Nullable Throwable failure,
+      long patchBytes) {
     if (failure == null) {
       keeper.opened(slice, opened);
       nameEngine(slice);

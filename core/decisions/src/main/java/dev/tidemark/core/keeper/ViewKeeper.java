@@ -252,7 +252,9 @@ public final class ViewKeeper<S> {
         culprit != null || pieces.isEmpty() ? culprit : pieces.getLast().content().rows();
     slice.owner.openFailed(
         slice,
-        blamed == null ? null : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes),
+        blamed == null
+            ? null
+            : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes),
         nowMs);
     slice.owner.collection.reachedMilestone();
   }

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.stream.Stream;
 import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A node that has whatever it is told to hold, at once, and admits at whatever it is offered. */
 final class FakeNode {

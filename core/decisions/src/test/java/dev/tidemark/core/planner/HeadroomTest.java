@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.model.Copy;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a write, a publish or a rollback only with its room in hand. A refusal counts as
- * demand for a while: its nodes compact what they can, and shards move as if it had been saved.
+ * Saves a write, a publish or a rollback only with its room in hand. A refusal counts as demand for
+ * a while: its nodes compact what they can, and shards move as if it had been saved.
  */
 public final class WriteAdmission {
   /** Bounds the refusals that are remembered. */

@@ -1,9 +1,8 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.state.NodeState;
-import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
 import java.util.List;

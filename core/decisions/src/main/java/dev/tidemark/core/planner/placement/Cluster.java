@@ -1,8 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.planner.memory.Demand;
-import dev.tidemark.core.planner.memory.Footprint;
-import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
@@ -113,8 +111,7 @@ final class Cluster {
       room += Math.max(0, view.line() - view.step() - needed);
       largeEnough += largestShard <= view.line() ? 1 : 0;
     }
-    return largeEnough >= collection.copies()
-        && collection.copies() * demand.charge(all) <= room;
+    return largeEnough >= collection.copies() && collection.copies() * demand.charge(all) <= room;
   }
 
   private void unbook(CollectionPlan collection) {

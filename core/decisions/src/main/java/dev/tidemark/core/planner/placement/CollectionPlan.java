@@ -1,11 +1,10 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.planner.memory.Demand;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.model.CollectionSpec;
-import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.HashMap;

@@ -32,8 +32,8 @@ final class ExtraCopies {
 
   /**
    * Drops the extra copies that are in trouble, and then the newest while there are too many. The
-   * rest of a copy goes with a part that it has lost. Filling such gaps with ever smaller parts gave
-   * four copies two dozen entries ({@code HeatCopiesTest}).
+   * rest of a copy goes with a part that it has lost. Filling such gaps with ever smaller parts
+   * gave four copies two dozen entries ({@code HeatCopiesTest}).
    */
   void trim(CollectionPlan collection) {
     if (collection.asked().size() == collection.serving().size()) {

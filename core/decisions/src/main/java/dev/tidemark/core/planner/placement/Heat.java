@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.placement;
 
-import java.util.function.ToIntFunction;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.Copy;
 import java.util.Comparator;
@@ -11,13 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
  * Says how many copies a hot collection should have. Each one loads every seal and adds entries, so
  * it gets as few as its load needs: more at once when a node is hot, and fewer by the mean of a
- * period. {@code HeatCopiesTest} has a case for each number, and journal/heat-and-freshness.md their
- * measurements.
+ * period. {@code HeatCopiesTest} has a case for each number, and journal/heat-and-freshness.md
+ * their measurements.
  */
 final class Heat {
   /** A node whose searches use this share of its cores sheds load, if the others are calmer. */

@@ -11,7 +11,8 @@ package dev.tidemark.core.planner.state;
  * @param patchRoom how much of {@code kept} is set aside for rows that patches are yet to give
  * @param expected what their creators expect them to grow by, which keeps no room from anything
  */
-public record Share(long held, long staged, long steady, long optional, long kept, long patchRoom, long expected) {
+public record Share(
+    long held, long staged, long steady, long optional, long kept, long patchRoom, long expected) {
   public static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0);
 
   public static Share ofSaved(long bytes, long patchRoom) {
