@@ -240,6 +240,9 @@ allowed that only if the client had repeated the call. It now also does if the r
 an earlier attempt dropped the collection. That is **looser** by this one reply. The collection must
 still be gone. Another model read this (a6e29fad), and accepts it.
 
+The independent check did not: a final refusal must mean that nothing took effect, and here the
+catalog knew that it had. The repeat now gets 200, and the model is as strict as it was before.
+
 ## A pinned page while settled
 
 A chaos run on a busy machine said that a collection was `settled` while a node held old segments.

@@ -18,6 +18,7 @@ import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.Version;
 import java.util.function.Consumer;
 
@@ -139,10 +140,7 @@ final class Calls {
         CollectionRuntime runtime = runtimes.get(create.spec().name());
         lifecycle.whenSearchable(runtime, () -> reply.accept(statuses.status(runtime)), refuse);
       }
-      case Call.Drop drop ->
-          throw new TidemarkException(
-              ErrorCode.NOT_FOUND,
-              "an earlier attempt of this call has dropped collection " + drop.collection());
+      case Call.Drop drop -> reply.accept(CollectionStatus.dropped(drop.collection()));
       case Call.About about -> reply.accept(statuses.status(runtimes.get(about.collection())));
       case Call.OnNodes _ -> listings.list(CellView::nodes, new Outcome<>(reply, refuse));
       default -> reply.accept(membership.cells());

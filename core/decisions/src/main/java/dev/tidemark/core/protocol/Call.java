@@ -124,7 +124,7 @@ public sealed interface Call<R> {
   /** Has every segment saved so far rewritten. */
   record CompactAll(String collection) implements OnCollection, About {}
 
-  /** Answers with the collection's last status. */
+  /** Answers with the collection's last status, and a repeat with an empty one. */
   record Drop(String collection) implements OnCollection, About {}
 
   record Status(String collection) implements OnCollection, About {}

@@ -84,8 +84,6 @@ final class Exchanges {
           return response;
         }
       } else if (!response.isRetryable() || !mayTryAgain()) {
-        // A node repeats a call too, when the leader changes. Only a drop's reply shows it.
-        repeated |= response.status == 404 && response.message().startsWith("an earlier attempt");
         return response;
       } else {
         repeated |= !"none".equals(headers.get(TOKEN));
