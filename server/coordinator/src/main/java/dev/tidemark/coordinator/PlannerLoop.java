@@ -96,10 +96,9 @@ final class PlannerLoop implements AutoCloseable {
   private void run() {
     Urgency.claim();
     try {
-      while (!closed) {
-        turn(
-            inbox.takeBurst(
-                around.leadingTerm() > 0 || running != null ? Timing.TICK_MS : IDLE_MS));
+      for (boolean more = false; !closed; ) {
+        long restMs = around.leadingTerm() > 0 || running != null ? Timing.TICK_MS : IDLE_MS;
+        more = turn(inbox.takeBurst(more ? 0 : restMs));
         courier.dispatch();
       }
     } catch (InterruptedException _) {
@@ -111,7 +110,9 @@ final class PlannerLoop implements AutoCloseable {
     }
   }
 
-  private void turn(List<Inbox.Event> burst) {
+  /** Says whether another is due at once. */
+  private boolean turn(List<Inbox.Event> burst) {
+    boolean more = false;
     int taken = 0;
     try {
       PlannerTerm planner = currentTerm();
@@ -120,7 +121,7 @@ final class PlannerLoop implements AutoCloseable {
         while (taken < burst.size()) {
           planner.handle(burst.get(taken++));
         }
-        planner.advance(around.nowMs(), inbox.size() > 0);
+        more = planner.advance(around.nowMs(), inbox.size() > 0);
       }
     } catch (RuntimeException | AssertionError e) {
       LOG.error("The planner failed, and starts again from the committed catalog", e);
@@ -132,6 +133,7 @@ final class PlannerLoop implements AutoCloseable {
         PlannerTerm.refuseAsNotLeader(called);
       }
     }
+    return more;
   }
 
   private @Nullable PlannerTerm currentTerm() {

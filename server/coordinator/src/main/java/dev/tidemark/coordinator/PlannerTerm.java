@@ -161,11 +161,12 @@ final class PlannerTerm {
     }
   }
 
-  void advance(long nowMs, boolean behind) {
+  /** See {@link Planner#advance}. */
+  boolean advance(long nowMs, boolean behind) {
     for (int left = answered.size(); left > 0; left--) {
       answered.remove().conclude();
     }
-    leader.advance(nowMs, behind);
+    return leader.advance(nowMs, behind);
   }
 
   /** Sends the unanswered calls to the next planner, by way of their callers. */

@@ -62,7 +62,12 @@ final class SimCoordinator extends SimProcess {
     if (behind) {
       after(1, () -> {});
     }
-    tell(leader -> leader.advance(nowMs(), behind));
+    tell(
+        leader -> {
+          if (leader.advance(nowMs(), behind) && !behind) {
+            after(0, () -> {});
+          }
+        });
     if (planner != null) {
       planner.checkInvariants();
     }

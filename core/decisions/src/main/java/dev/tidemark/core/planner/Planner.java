@@ -24,10 +24,8 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.Set;
 
 /**
@@ -65,13 +63,11 @@ public final class Planner {
 
   private final Calls calls;
   private final Drafts drafts;
+  private final Chores chores;
   private final Set<String> peers = new LinkedHashSet<>();
 
   /** The collections that the last {@link #advance} looked at. */
   private final List<CollectionRuntime> advanced = new ArrayList<>();
-
-  /** When each is due for jobs. A busy collection is so once a tick, not once a version. */
-  private final SequencedMap<CollectionRuntime, Long> reviews = new LinkedHashMap<>();
 
   private long shellTime;
   private long tickedAt;
@@ -97,6 +93,7 @@ public final class Planner {
     calls =
         new Calls(
             state, runtimes, lifecycle, statuses, listings, drafts, new Membership(state, ledgers));
+    chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
   }
 
   public void connected(String peer) {
@@ -137,40 +134,37 @@ public final class Planner {
    * To be called after each burst of events, and at least every {@link Timing#TICK_MS}.
    *
    * @param behind whether more events wait, so that another turn follows at once
+   * @return whether another turn is due at once, even if no event comes
    */
-  public void advance(long nowMs, boolean behind) {
+  public boolean advance(long nowMs, boolean behind) {
     state.pass(Math.clamp(nowMs - shellTime, 0, MAX_STRIDE_MS));
     shellTime = nowMs;
     advanced.clear();
     drafts.advance();
-    state.agenda().pace(state.now(), behind);
+    state.agenda().turn(state.now(), behind);
     advanceCollections();
     boolean ticks = hasPassed(Timing.TICK_MS);
     if (ticks) {
       tick();
       tickedAt = state.now();
+      advanceCollections();
     }
-    state.agenda().turn();
-    advanceCollections();
+    boolean more = chores.advance(state.now(), !behind && !ticks && advanced.isEmpty());
     sessions.publishSingles();
-    review();
     jobs.dispatch();
-    allocator.consult();
     sessions.send(ticks);
     lifecycle.answerCreations();
-    listings.advance();
     state.output().flush();
+    return more;
   }
 
-  private void review() {
-    while (!reviews.isEmpty() && reviews.firstEntry().getValue() <= state.now()) {
-      CollectionRuntime runtime = reviews.pollFirstEntry().getKey();
-      if (!runtime.replicas().isDropped()) {
-        jobs.review(runtime.compaction());
-      }
-    }
+  private boolean advanceTicked() {
+    boolean any = state.agenda().takeTicked();
+    advanceCollections();
+    return any;
   }
 
+  /** What no seal waits for is left to a pass at the next tick, which serves many versions. */
   private void advanceCollections() {
     for (ReplicaSet due = state.agenda().poll(); due != null; due = state.agenda().poll()) {
       if (!due.isDropped()) {
@@ -178,9 +172,13 @@ public final class Planner {
         runtime.advance(statuses::served);
         allocator.advance(runtime);
         sessions.publish(runtime);
-        reviews.putIfAbsent(runtime, state.now() + Timing.TICK_MS);
-        listings.changed(runtime);
         advanced.add(runtime);
+        if (state.agenda().wasTicked(due)) {
+          jobs.review(runtime.compaction());
+          listings.changed(runtime);
+        } else {
+          due.wakeAtNextTick();
+        }
       }
     }
   }

@@ -228,11 +228,12 @@ final class Rig implements Planner.Io {
       FromPeer.Report report = node.report();
       planner.receive(node.id, report);
     }
-    planner.advance(now, behind);
+    boolean more = planner.advance(now, behind);
     if (checks) {
       planner.checkInvariants();
     }
-    return rounds > 0
+    return (more && !behind)
+        || rounds > 0
         || (!advisersStall && !questions.isEmpty())
         || !commanded.isEmpty()
         || (!logStalls && !appended.isEmpty());

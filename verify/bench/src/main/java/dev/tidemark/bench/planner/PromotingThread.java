@@ -81,19 +81,19 @@ final class PromotingThread implements AutoCloseable {
 
   private void run(Planner planner) {
     try {
-      while (true) {
+      for (boolean more = false; ; ) {
         var burst = new ArrayList<Event>();
-        Optional.ofNullable(events.poll(Timing.TICK_MS, TimeUnit.MILLISECONDS))
+        Optional.ofNullable(events.poll(more ? 0 : Timing.TICK_MS, TimeUnit.MILLISECONDS))
             .ifPresent(burst::add);
         events.drainTo(burst, BURST);
-        turn(planner, burst);
+        more = turn(planner, burst);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void turn(Planner planner, List<Event> burst) {
+  private boolean turn(Planner planner, List<Event> burst) {
     long startCpu = THREADS.getCurrentThreadCpuTime();
     long start = System.nanoTime();
     for (Event event : burst) {
@@ -102,9 +102,13 @@ final class PromotingThread implements AutoCloseable {
       }
       event.action().accept(planner);
     }
-    planner.advance(nowMs(), !events.isEmpty());
-    turns.recordValue(System.nanoTime() - start);
-    turnsCpu.recordValue(THREADS.getCurrentThreadCpuTime() - startCpu);
+    boolean more = planner.advance(nowMs(), !events.isEmpty());
+    // A turn that finds no event and no chore would only flatter the percentiles.
+    if (more || !burst.isEmpty()) {
+      turns.recordValue(System.nanoTime() - start);
+      turnsCpu.recordValue(THREADS.getCurrentThreadCpuTime() - startCpu);
+    }
+    return more;
   }
 
   /** Waits for the turn that is running, so that a freeze at the end is counted too. */

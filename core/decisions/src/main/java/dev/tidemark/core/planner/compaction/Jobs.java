@@ -144,12 +144,13 @@ public final class Jobs {
   public void dispatch() {
     takeTurns(quickTurns, true);
     takeTurns(longTurns, false);
-    if (!toSurvey.isEmpty() && adviser.isIdle()) {
-      survey();
-    }
   }
 
-  private void survey() {
+  /** Asks the adviser about some collections that have changed, and says whether there were any. */
+  public boolean survey() {
+    if (toSurvey.isEmpty() || !adviser.isIdle()) {
+      return false;
+    }
     var collections = new ArrayList<Compaction>();
     while (!toSurvey.isEmpty() && collections.size() < MAX_SURVEYED) {
       Compaction collection = toSurvey.removeFirst();
@@ -166,6 +167,7 @@ public final class Jobs {
             queue(collections.get(at));
           }
         });
+    return true;
   }
 
   /** A collection starts one job a turn, or as many as it likes while nobody else waits. */

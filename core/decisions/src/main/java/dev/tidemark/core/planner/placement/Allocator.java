@@ -90,10 +90,10 @@ public final class Allocator {
     due = true;
   }
 
-  /** To be called at the end of each turn. */
-  public void consult() {
+  /** Briefs the adviser if that is due, and says whether it was. */
+  public boolean consult() {
     if (!due || !adviser.isIdle()) {
-      return;
+      return false;
     }
     var views = new ArrayList<Briefing.CollectionView>();
     for (int replicas = 0; !changed.isEmpty() && replicas < MAX_BRIEFED; ) {
@@ -116,6 +116,7 @@ public final class Allocator {
             List.copyOf(dropped));
     dropped.clear();
     adviser.ask(() -> placement.advise(briefing, whole), this::take);
+    return true;
   }
 
   private Briefing.NodeView view(NodeState node) {

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * planner also visits every collection in turn, so a missed event delays a step and never stops it.
  */
 public final class Agenda {
-  /** So many of a tick's collections go into one turn, so that no seal waits behind them all. */
-  private static final int TICKED_PER_TURN = 8;
+  /** A tick's collections are taken about so many replicas at a time. */
+  private static final int TICKED_REPLICAS = 24;
 
   /** A pass takes about a tenth of the time that this allows for it. */
   private static final int REPLICAS_PER_MS = 4;
@@ -49,11 +49,12 @@ public final class Agenda {
   }
 
   /**
-   * Makes the collections due whose seals can go on. While other events wait for the thread, each
+   * Begins a turn, and makes the collections due whose seals can go on. While other events wait for the thread, each
    * has only its share of it, and its seals share fewer versions. A few hot collections with dozens
    * of replicas would otherwise fill the thread, and delay everyone's seals (PacingTest).
    */
-  public void pace(long now, boolean behind) {
+  public void turn(long now, boolean behind) {
+    turns++;
     paced.removeIf(
         collection -> {
           if (collection.paced
@@ -80,25 +81,35 @@ public final class Agenda {
     nextTick.forEach(action);
   }
 
-  /** An idle planner has few turns, so what the last tick has left is due at once. */
+  /** What a busy thread has left of the last tick can wait no longer. */
   public void tick() {
-    takeTicked(ticked.size());
+    take(Integer.MAX_VALUE);
     ticked.addAll(nextTick);
     nextTick.clear();
   }
 
-  /** To be called once in each turn. */
-  public void turn() {
-    turns++;
-    takeTicked(Math.min(ticked.size(), TICKED_PER_TURN));
+  /** Makes a few of the last tick's collections due, and says whether any were left. */
+  public boolean takeTicked() {
+    boolean any = !ticked.isEmpty();
+    take(TICKED_REPLICAS);
+    return any;
   }
 
-  private void takeTicked(int count) {
-    for (int left = count; left > 0; left--) {
+  private void take(int replicas) {
+    for (int left = replicas; left > 0 && !ticked.isEmpty(); ) {
       ReplicaSet collection = ticked.remove();
+      left -= 1 + collection.replicas().size();
       collection.awakeAtNextTick = false;
+      collection.ticked = true;
       add(collection);
     }
+  }
+
+  /** Whether a tick has called for this pass. It says so once. */
+  public boolean wasTicked(ReplicaSet collection) {
+    boolean was = collection.ticked;
+    collection.ticked = false;
+    return was;
   }
 
   public @Nullable ReplicaSet poll() {

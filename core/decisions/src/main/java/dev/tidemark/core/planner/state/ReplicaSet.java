@@ -46,6 +46,9 @@ public final class ReplicaSet {
   boolean paced;
   boolean awakeAtNextTick;
 
+  /** Whether that tick has come, and its pass has not. */
+  boolean ticked;
+
   /** When its last pass was, in which turn, and how many that turn has had. */
   long passedAt;
 
@@ -231,7 +234,7 @@ public final class ReplicaSet {
     planner.agenda().add(this);
   }
 
-  /** For the steps of a seal, which come as often as anyone likes. See {@link Agenda#pace}. */
+  /** For the steps of a seal, which come as often as anyone likes. See {@link Agenda#turn}. */
   public void wakeAtItsPace() {
     planner.agenda().addPaced(this);
   }

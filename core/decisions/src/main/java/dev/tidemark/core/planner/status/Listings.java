@@ -71,7 +71,7 @@ public final class Listings {
     stale = new LinkedHashSet<>(runtimes.all());
   }
 
-  /** To be called whenever the planner has looked at a collection, or dropped it. */
+  /** To be called when a collection may leave the agenda, and when it is dropped. */
   public void changed(CollectionRuntime runtime) {
     stale.add(runtime);
     dropped += runtime.replicas().isDropped() ? 1 : 0;
@@ -100,8 +100,8 @@ public final class Listings {
     return waiting < MAX_WAITING;
   }
 
-  /** To be called in every turn. */
-  public void advance() {
+  /** Takes the next step of a pass, and says whether one was due. */
+  public boolean advance() {
 
     if (pass == null && (!askers.isEmpty() || dropped > MAX_DROPPED)) {
       planner.agenda().forEach(due -> runtimes.find(due.name()).ifPresent(stale::add));
@@ -110,9 +110,11 @@ public final class Listings {
       stale = new LinkedHashSet<>();
       dropped = 0;
     }
-    if (pass != null && lister.isIdle()) {
-      goOn(pass);
+    if (pass == null || !lister.isIdle()) {
+      return false;
     }
+    goOn(pass);
+    return true;
   }
 
   private void goOn(Pass now) {

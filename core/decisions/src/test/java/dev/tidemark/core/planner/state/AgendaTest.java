@@ -35,7 +35,8 @@ class AgendaTest {
     assertThat(passes).isEqualTo(16);
 
     agenda.tick();
-    agenda.turn();
+    agenda.turn(0, false);
+    agenda.takeTicked();
     assertThat(agenda.poll()).as("the pass that was put off").isEqualTo(one);
   }
 }
