@@ -38,4 +38,25 @@ class TrustTest {
         .extracting(Copy::node)
         .containsExactly(stays);
   }
+
+  @Test
+  void aNodeThatIsSeveralCommandsBehindIsRoutedToWhileItsStepsAreQuick() {
+    rig.addNodes(2, 1_000 * MB);
+    rig.create("shop", 1, 1);
+    String first = rig.state("shop").placement().serving().getFirst().node();
+    FakeNode slow =
+        rig.nodes.values().stream().filter(node -> !node.id.equals(first)).findFirst().orElseThrow();
+    slow.loadsBefore = 0;
+    slow.closeBehind = List.of(ShardSet.of(0));
+    rig.call(new Call.SetCopies("shop", 2));
+    rig.pass(3_000);
+    assertThat(slow.assigned).containsKey("shop");
+
+    slow.silent = true;
+    for (int write = 0; write < 4; write++) {
+      rig.write("shop", MB);
+      rig.pass(Timing.TICK_MS);
+      assertThat(rig.nodes.get(first).routes.get("shop").copies()).hasSize(2);
+    }
+  }
 }

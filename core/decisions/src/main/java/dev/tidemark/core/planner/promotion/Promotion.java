@@ -130,13 +130,10 @@ public final class Promotion {
       return;
     }
     long now = collection.now();
-    // A publish finds its rows loaded only where its draft had room. Elsewhere they take long.
-    boolean switches = collection.state().opening() != null;
     for (ReplicaState replica : collection.replicas()) {
       var keepingUp = new ArrayList<Copy>(1);
       for (Copy copy : replica.active()) {
-        // One that was evicted or placed since has all of next's load ahead (PromotionTest).
-        if (!switches && replica.hasFollowed(next.version()) && keepsUp(replica, copy)) {
+        if (hasHadTimeToLoad(replica, next) && keepsUp(replica, copy)) {
           keepingUp.add(copy);
         }
       }
@@ -153,6 +150,15 @@ public final class Promotion {
     if (!marks.isEmpty()) {
       marks.keySet().retainAll(collection.waitingNumbers());
     }
+  }
+
+  /**
+   * Whether a follower has been loading next for as long as the leader that is ready. One that was
+   * evicted or placed since has not (PromotionTest). Nor need one have after a publish, whose
+   * leader may have had the draft's rows loaded already.
+   */
+  private boolean hasHadTimeToLoad(ReplicaState replica, Step next) {
+    return replica.hasFollowed(next.version()) && collection.state().opening() == null;
   }
 
   /** Whether a replica's report may be the one that lets next become current. */

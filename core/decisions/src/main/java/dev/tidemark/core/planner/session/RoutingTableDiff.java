@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +80,7 @@ final class RoutingTableDiff {
   }
 
   /** Moves on to the catalog's revision, once the log has it. Every change must have been noted. */
-  void announce(Supplier<Stream<NodeSession>> sessions) {
+  void announce(Stream<NodeSession> sessions) {
     List<String> live = liveWorkers.addresses();
     List<String> absent =
         planner.nodes().stream().filter(NodeState::isUnready).map(NodeState::id).toList();
@@ -104,7 +103,6 @@ final class RoutingTableDiff {
               });
       forgetDrops(
           sessions
-              .get()
               .filter(session -> session.node.isLive())
               .mapToLong(session -> session.directoryRevision)
               .min()

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.planner.compaction.Workers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.Activation;
 import dev.tidemark.core.planner.state.ByNode;
 import dev.tidemark.core.planner.state.HeldObjects;
 import dev.tidemark.core.planner.state.NodeState;
@@ -240,13 +241,13 @@ public final class Sessions {
     if (assignment != null) {
       Told told = replica.told();
       List<HeldObjects.Slice> slices = Objects.requireNonNull(told.last()).slices();
-      long changes = replica.activeChanges();
+      Activation activation = replica.activation();
       whenCommitted(
           session,
           replica,
           () -> {
             slices.forEach(slice -> slice.askedIn(session.nextCommand));
-            replica.toldIn(session.nextCommand, changes);
+            activation.toldIn(session.nextCommand);
             if (assignment.offer() != null) {
               runtime.barrier().offeredIn(replica, session.nextCommand);
             }
@@ -325,7 +326,7 @@ public final class Sessions {
    */
   public void send(boolean ticked) {
     if (ticked) {
-      routing.announce(sessions::values);
+      routing.announce(sessions.values());
     }
     for (NodeSession session : begun) {
       planner

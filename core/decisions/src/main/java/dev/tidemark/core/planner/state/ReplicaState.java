@@ -33,17 +33,7 @@ public final class ReplicaState {
   private HeldObjects held = new HeldObjects();
   private List<Copy> active = List.of();
   private ShardSet activeShards = ShardSet.EMPTY;
-
-  /** The last version number that had been given out when {@link #active} last changed. */
-  private long activeAfter;
-
-  private long activeChanges;
-
-  /**
-   * The first command since the last change. A slow node's slices may all have come in later ones.
-   */
-  private long activeToldIn = Long.MAX_VALUE;
-
+  private Activation activation = new Activation(0);
   private Role role = Role.NONE;
   private Share share = Share.NONE;
   private boolean waitsForRoom;
@@ -92,9 +82,7 @@ public final class ReplicaState {
     if (!active.equals(copies)) {
       active = List.copyOf(copies);
       activeShards = Copy.shardsOf(active);
-      activeAfter = collection.state().counters().version();
-      activeChanges++;
-      activeToldIn = Long.MAX_VALUE;
+      activation = new Activation(collection.state().counters().version());
       // One that comes back has closed its slices meanwhile (PromotionTest).
       expected = expected.stream().filter(active::contains).toList();
     }
@@ -102,7 +90,7 @@ public final class ReplicaState {
 
   /** Whether its copies have been active ever since a version was chosen. */
   public boolean hasFollowed(Version version) {
-    return activeAfter < version.number();
+    return activation.precedes(version.number());
   }
 
   public ShardSet activeShards() {
@@ -259,17 +247,11 @@ public final class ReplicaState {
   public boolean isCloseBehind(Copy copy) {
     return report != null
         && report.closeBehind().contains(copy.shards())
-        && activeToldIn <= node.applied();
+        && activation.isKnownTo(node);
   }
 
-  /** How often its active copies have changed. */
-  public long activeChanges() {
-    return activeChanges;
-  }
-
-  /** A command goes out with an assignment that was made after so many changes. */
-  public void toldIn(long command, long changes) {
-    activeToldIn = changes == activeChanges ? Math.min(activeToldIn, command) : activeToldIn;
+  public Activation activation() {
+    return activation;
   }
 
   /** Takes it on trust, for a while, that these copies are about to open a new current. */
