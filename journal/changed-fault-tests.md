@@ -261,3 +261,11 @@ workers to refuse as many. The node turns those back by itself. They passed beca
 refused 80 other attempts, for stale tokens. One run waited for one more and timed out, most likely
 because the planner's commands in the node's other socket passed for a write. Both cases now count
 the HTTP port and the node's own refusals. That is **stricter**: the copies themselves must be refused.
+
+## A first load that later writes had overtaken
+
+Seed 1755 waited for ever for its collection's first load, one batch of all 63 MB. Crashes had held
+it up for 10 s, in which other writes saved 29 MB of the same ids. Three copies of both need 275 MB,
+and the cluster had 268, so the refusal was right. The load's retry now leaves out the ids that have
+been saved since. Rows and batch together then come to the fill that the seed drew, which is what
+the run always asked for when nothing overtook its load.

@@ -52,7 +52,10 @@ public final class Admin {
     return changed(collection, onCollection("PUT", collection, "", definition));
   }
 
-  /** Drops it with all its rows, and returns its last status, or an empty one if the call had to be repeated. */
+  /**
+   * Drops it with all its rows, and returns its last status, or an empty one if the call had to be
+   * repeated.
+   */
   public CollectionStatus drop(String collection) {
     return changed(collection, onCollection("DELETE", collection, "", null));
   }

@@ -101,7 +101,11 @@ final class Client extends Peer {
 
   /** Offers a batch until there is room for it, as an import does while moves make some. */
   void load(String collection, Supplier<List<Row>> rows) {
-    Write write = write(collection, rows.get());
+    List<Row> batch = rows.get();
+    if (batch.isEmpty()) {
+      return;
+    }
+    Write write = write(collection, batch);
     unfinished++;
     sim.clock.repeat(
         () -> LOAD_RETRY_MS,

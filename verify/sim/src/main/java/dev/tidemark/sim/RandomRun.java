@@ -6,6 +6,8 @@ import dev.tidemark.model.IndexSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -27,10 +29,13 @@ final class RandomRun {
   /** Ids below {@code bulkIds} stand for {@code bulkBytes} each, and the rest for one row. */
   private record Shape(String name, int shards, int copies, int bulkIds, long bulkBytes) {}
 
+  private record BulkWrite(Shape shape, Client.Write write, List<Row> rows) {}
+
   final Simulation sim;
   private final Dice dice;
   private final Faults faults;
   private final List<Shape> shapes = new ArrayList<>();
+  private final List<BulkWrite> bulkWrites = new ArrayList<>();
   private final long budgetBytes;
   private final int nodeCount;
 
@@ -115,8 +120,7 @@ final class RandomRun {
       Shape shape = shapes.getLast();
       sim.call(creation(shape));
       if (dice.chance(0.7)) {
-        sim.client.load(
-            shape.name, () -> sim.client.rows(IntStream.range(0, bulkIds), shape.bulkBytes, false));
+        sim.client.load(shape.name, () -> sim.client.rows(unloaded(shape), shape.bulkBytes, false));
       }
     }
     sim.trace(
@@ -143,7 +147,26 @@ final class RandomRun {
     IntStream ids = IntStream.generate(() -> dice.between(first, last)).limit(count).distinct();
     String target = target(steering, shape);
     List<Row> rows = sim.client.rows(ids, bulk ? shape.bulkBytes : Row.BYTES, dice.chance(0.2));
-    sim.client.write(target, patches ? rows.stream().map(this::edited).toList() : rows);
+    Client.Write write =
+        sim.client.write(target, patches ? rows.stream().map(this::edited).toList() : rows);
+    if (bulk && target.equals(shape.name)) {
+      bulkWrites.add(new BulkWrite(shape, write, rows));
+    }
+  }
+
+  /**
+   * The ids for a collection's first load. Faults can hold that up until later writes have saved
+   * many of them. Both copies of those rows together could need more memory than the cluster has.
+   */
+  private IntStream unloaded(Shape shape) {
+    Set<Integer> saved =
+        bulkWrites.stream()
+            .filter(it -> it.shape.equals(shape) && it.write.ended() && it.write.refusal == null)
+            .flatMap(it -> it.rows.stream())
+            .filter(row -> row.kind() == Row.Kind.PUT)
+            .map(Row::id)
+            .collect(Collectors.toSet());
+    return IntStream.range(0, shape.bulkIds).filter(id -> !saved.contains(id));
   }
 
   /** Revisions rise with time, and stray so far that many come too late. */

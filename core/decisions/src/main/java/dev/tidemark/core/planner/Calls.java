@@ -18,8 +18,8 @@ import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.status.CollectionStatus;
 import java.util.function.Consumer;
 
 /** Answers calls. Every answer, even a refusal, waits until this planner is known still to lead. */

@@ -45,7 +45,10 @@ class TrustTest {
     rig.create("shop", 1, 1);
     String first = rig.state("shop").placement().serving().getFirst().node();
     FakeNode slow =
-        rig.nodes.values().stream().filter(node -> !node.id.equals(first)).findFirst().orElseThrow();
+        rig.nodes.values().stream()
+            .filter(node -> !node.id.equals(first))
+            .findFirst()
+            .orElseThrow();
     slow.loadsBefore = 0;
     slow.closeBehind = List.of(ShardSet.of(0));
     rig.call(new Call.SetCopies("shop", 2));

@@ -99,7 +99,26 @@ public record CollectionStatus(
 
   /** What is left of a dropped collection: its name, and nothing in any other field. */
   public static CollectionStatus dropped(String name) {
-    return new CollectionStatus(name, 0, 0, 0, List.of(), Map.of(), new Target(0, 0), null, 0, State.SETTLED, null, 0, 0, 0, List.of(), List.of(), 0, List.of(), List.of());
+    return new CollectionStatus(
+        name,
+        0,
+        0,
+        0,
+        List.of(),
+        Map.of(),
+        new Target(0, 0),
+        null,
+        0,
+        State.SETTLED,
+        null,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        0,
+        List.of(),
+        List.of());
   }
 
   public CollectionStatus in(String home) {

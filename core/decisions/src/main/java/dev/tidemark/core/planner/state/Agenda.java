@@ -49,9 +49,10 @@ public final class Agenda {
   }
 
   /**
-   * Begins a turn, and makes the collections due whose seals can go on. While other events wait for the thread, each
-   * has only its share of it, and its seals share fewer versions. A few hot collections with dozens
-   * of replicas would otherwise fill the thread, and delay everyone's seals (PacingTest).
+   * Begins a turn, and makes the collections due whose seals can go on. While other events wait for
+   * the thread, each has only its share of it, and its seals share fewer versions. A few hot
+   * collections with dozens of replicas would otherwise fill the thread, and delay everyone's seals
+   * (PacingTest).
    */
   public void turn(long now, boolean behind) {
     turns++;
