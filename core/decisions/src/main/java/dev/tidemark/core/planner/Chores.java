@@ -30,7 +30,9 @@ final class Chores {
     putOffAt = Math.min(putOffAt, now);
     if (now - putOffAt >= MAX_PUT_OFF_MS) {
       putOffAt = now;
-      steps.forEach(BooleanSupplier::getAsBoolean);
+      for (BooleanSupplier step : steps) {
+        var _ = step.getAsBoolean();
+      }
     }
     return true;
   }
