@@ -9,13 +9,12 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides which followers get each entry at once. A commit needs only the quickest half of them.
  * The others get at most one request in each {@link #GATHER_NANOS}, and so sync many entries at a
- * time. If a quick one stalls, a commit waits about {@link #REVIEW_NANOS} for another to be asked.
+ * time. If a quick one stalls, that is also the longest that a commit waits for another.
  *
  * <p>It affects only when entries are sent, never what counts as committed. One event loop uses it.
  */
 final class Pacing {
-  static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** The requests to one follower. They are answered in order. */
   final class Lane {
@@ -27,13 +26,13 @@ final class Pacing {
       lastSentAt = now - GATHER_NANOS;
     }
 
-    /** How long its next request should wait before it asks again. */
+    /** How long its next request should wait. */
     long delayNanos(long now) {
       int quicker = 0;
       for (Lane other : lanes) {
         quicker += other.expectedNanos(now) < expectedNanos(now) ? 1 : 0;
       }
-      return quicker < needed ? 0 : Math.clamp(lastSentAt + GATHER_NANOS - now, 0, REVIEW_NANOS);
+      return quicker < needed ? 0 : Math.max(0, lastSentAt + GATHER_NANOS - now);
     }
 
     private long expectedNanos(long now) {

@@ -28,8 +28,7 @@ class PacingTest {
   @Test
   void onlyTheSlowerFollowerWaitsAndOnlyWhileEntriesComeFast() {
     assertThat(near.delayNanos(now)).isZero();
-    assertThat(far.delayNanos(now)).isEqualTo(Pacing.REVIEW_NANOS);
-    assertThat(far.delayNanos(now + Pacing.GATHER_NANOS - 2 * MS)).isEqualTo(MS);
+    assertThat(far.delayNanos(now)).isEqualTo(Pacing.GATHER_NANOS - MS);
     assertThat(far.delayNanos(now + Pacing.GATHER_NANOS)).isZero();
   }
 
