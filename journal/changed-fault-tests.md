@@ -262,6 +262,9 @@ refused 80 other attempts, for stale tokens. One run waited for one more and tim
 because the planner's commands in the node's other socket passed for a write. Both cases now count
 the HTTP port and the node's own refusals. That is **stricter**: the copies themselves must be refused.
 
+Another model read this (1bef2cd7), and accepts it. The count only says when to look: the test still
+fails for any row that reaches the new collection.
+
 ## A first load that later writes had overtaken
 
 Seed 1755 waited for ever for its collection's first load, one batch of all 63 MB. Crashes had held
@@ -269,3 +272,21 @@ it up for 10 s, in which other writes saved 29 MB of the same ids. Three copies 
 and the cluster had 268, so the refusal was right. The load's retry now leaves out the ids that have
 been saved since. Rows and batch together then come to the fill that the seed drew, which is what
 the run always asked for when nothing overtook its load.
+
+Another model read this (b5e7bfb8), and accepts it: the earlier form asked for what cannot be done. It
+is **slightly looser**. An id that was saved and then deleted is left out too, so the fill is reached
+at most. And a load that was wrongly refused would shrink as other writes took its ids.
+
+## The last changes before 0.4.0
+
+A model that wrote none of them read these. Verdicts come from reading.
+
+| change | verdict |
+| --- | --- |
+| The model drops those forms of an opaque draft that lack a compaction's files (3ef9d1f0), and tries an outline of a history first (1cd4ff9f). | As strict. Both only take orders away, so a mistake in them would fail a right history. |
+| The model requires a deleted row's revision to outlive a publish (6fe7dab6). | Stricter. It is still optional for a row that was deleted before the draft began and that the draft has only part of the time, and for a deleted row at a delete by filter. |
+| The model and `History` allow no answer from a partly filled copy (ba85ebde), and no 404 for a drop that its node repeated (d5ecc790). | Stricter. |
+| `BackupTest` wants a key to count exactly if the backup has what its call did (5700b3fd). | Stricter. It covers settings too, and asks a restored catalog. |
+| `HeatCopiesTest` and two set-ups use higher loads (1fbffbc9, ce495101). | They follow the new thresholds, and ask for the same copies. |
+| `HeapLimitTest` went with its class (6e0a839c). | Nothing replaces it: **no test bounds a node's heap**, which only benchmarks measure. |
+| `bench planner` counts each step of a chore as a turn, and no turn that found nothing to do (14c974f0). | The longest turn and a seal's wait mean what they did. **The percentiles of turns are not comparable** with earlier ones, since there are more and shorter turns. |
