@@ -61,7 +61,7 @@ class LoadMutantsTest {
     var mutant =
         new Mutant(
             folder,
-            "planner/compaction/Workers.java",
+            "planner.jobs.Workers.java",
             "SICK_AFTER = 2",
             "SICK_AFTER = Integer.MAX_VALUE");
     assertFails(mutant.run(Trials.SickWorker.class), "DEADLINE");

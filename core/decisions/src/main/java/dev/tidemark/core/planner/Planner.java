@@ -4,9 +4,9 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.output.OutputBuffer;
 import dev.tidemark.core.planner.cells.Membership;
-import dev.tidemark.core.planner.compaction.Jobs;
-import dev.tidemark.core.planner.compaction.Workers;
 import dev.tidemark.core.planner.draft.Drafts;
+import dev.tidemark.core.planner.jobs.Jobs;
+import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -174,7 +174,7 @@ public final class Planner {
         sessions.publish(runtime);
         advanced.add(runtime);
         if (state.agenda().wasTicked(due)) {
-          jobs.review(runtime.compaction());
+          jobs.review(runtime.jobs());
           listings.changed(runtime);
         } else {
           due.wakeAtNextTick();

@@ -65,7 +65,7 @@ final class PushBack {
 
   /** Writers wait only for a job that is under way, so nothing can keep them out for good. */
   private static boolean isInDebt(CollectionRuntime runtime, int limit) {
-    return runtime.compaction().debt() >= limit && runtime.compaction().runningJobs() > 0;
+    return runtime.compaction().debt() >= limit && !runtime.jobs().running().isEmpty();
   }
 
   static String waiting(CollectionRuntime runtime) {

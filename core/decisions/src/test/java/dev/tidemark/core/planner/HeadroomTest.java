@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.core.catalog.*;
 import dev.tidemark.core.protocol.*;
 import dev.tidemark.model.*;
+import dev.tidemark.model.Piece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +120,31 @@ class HeadroomTest {
     rig.pass(2_000);
 
     assertThat(rig.state("other").placement().servedBy(home.id).size()).isLessThan(30);
+  }
+
+  @Test
+  void shardsMoveAwayForACompactionThatLacksTheRoomToSettlePatches() {
+    rig.addNodes(2, 1_000 * MB);
+    List.of("shop", "other").forEach(name -> rig.create(name, 50, 1));
+    rig.write("shop", 14 * MB);
+    rig.write("other", 13 * MB);
+    rig.call(rig.submit("shop", rig.patches("shop", 10)));
+    FakeNode home = rig.nodes.get(rig.state("shop").placement().entries().getFirst());
+    home.patchedBytes = 180 * MB;
+    rig.report(home);
+    rig.pass(2_000);
+    assertThat(rig.state("shop").placement().entries()).hasSize(1);
+
+    Piece patches = rig.state("shop").current().pieces().getLast();
+    List<Content> rows =
+        IntStream.range(0, 50)
+            .mapToObj(shard -> rig.content("shop", ShardSet.of(shard), 1, 180 * MB / 50))
+            .toList();
+    var input = new Change.Input(patches.id(), patches.shards());
+    rig.call(rig.submit("shop", new Change.Compact(List.of(input), rows, false)));
+    rig.pass(3_000);
+
+    assertThat(rig.state("shop").waiting()).isEmpty();
   }
 
   @Test

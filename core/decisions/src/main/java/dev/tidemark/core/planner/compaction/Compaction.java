@@ -7,7 +7,6 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
-import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -16,9 +15,9 @@ import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,19 +26,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One collection's jobs, on the promoting thread: those that run, and those that the last {@link
- * Survey} proposed. Only jobs for seals that still wait are chosen here, since a publish or a
- * blocked write waits for those, and choosing them reads no segment of current.
+ * Compaction's part on the promoting thread, for one collection. It chooses nothing: it tells the
+ * {@link Surveyor} how things stand, and checks each job that comes back before it starts.
  */
 public final class Compaction {
   /** Writers are stopped at this {@link #debt}. */
   public static final int MAX_DEBT = 512;
+
+  /** At this debt a collection goes first. So many segments fill one job. */
+  public static final int FAR_BEHIND = 64;
 
   /** A job that reads no more rows than this is quick. */
   static final int QUICK_ROWS = 5_000;
@@ -50,23 +52,13 @@ public final class Compaction {
   /** Eager minor compactions are this far apart. */
   private static final long MINOR_PAUSE_MS = 1_000;
 
-  /**
-   * A seal that follows so many bytes within so long is part of a bulk load. No run is then eager.
-   */
-  private static final long BULK_BYTES = 2 << 20;
-
-  private static final long BULK_MS = 2_000;
-  private static final long RETRY_MS = 1_000;
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final PlannerState planner;
   private final ReplicaSet collection;
   private final Losses losses;
-  private final BacklogMerges backlog;
-  private final Conversions conversions;
   private final Ledgers ledgers;
-  private final Workers workers;
-  private final List<Job> running = new ArrayList<>();
+  private final LongSupplier buildableBytes;
 
   /** Only the adviser's thread may touch it. */
   private final Surveyor surveyor = new Surveyor();
@@ -76,34 +68,32 @@ public final class Compaction {
   private final List<Situation.Unfit> unfit = new ArrayList<>();
   private boolean hasNews;
 
+  // The last survey, and those of its jobs that have not started.
   private @Nullable Situation asked;
   private boolean answered;
   private Survey survey = Survey.NOTHING;
   private final List<Job> proposed = new ArrayList<>();
 
-  private @Nullable String failure;
-  private long retryAt;
+  // When things last happened, which says what may wait.
+  private final BulkLoad bulkLoad = new BulkLoad();
   private long minorAt = LONG_AGO;
   private long summaryAt = LONG_AGO;
-  private long bulkUntil;
-  private long recentBytes;
-  private long sealedAt;
   private long overQuotaUntil = LONG_AGO;
 
+  /**
+   * @param buildableBytes the largest segment that every worker can build
+   */
   public Compaction(
       PlannerState planner,
       ReplicaSet collection,
-      Reservations reservations,
       Losses losses,
       Ledgers ledgers,
-      Workers workers) {
+      LongSupplier buildableBytes) {
     this.planner = planner;
     this.collection = collection;
     this.losses = losses;
-    this.backlog = new BacklogMerges(collection, reservations);
-    this.conversions = new Conversions(collection);
     this.ledgers = ledgers;
-    this.workers = workers;
+    this.buildableBytes = buildableBytes;
   }
 
   public BuildRules rules() {
@@ -119,7 +109,7 @@ public final class Compaction {
 
   /** A segment must fit the slot of each of its nodes, and the heap of any worker. */
   private long maxSegmentBytes() {
-    long cap = Math.min(planner.settings().maxSegmentBytes(), workers.buildableBytes());
+    long cap = Math.min(planner.settings().maxSegmentBytes(), buildableBytes.getAsLong());
     for (ReplicaState replica : collection.replicas()) {
       if (!replica.askedShards().isEmpty()) {
         cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.of(replica.node()).step()));
@@ -129,16 +119,12 @@ public final class Compaction {
   }
 
   public void sealed(long bytes) {
-    long now = collection.now();
-    recentBytes = recentBytes * Math.max(0, 2 * BULK_MS - (now - sealedAt)) / (2 * BULK_MS);
-    bulkUntil = recentBytes >= BULK_BYTES ? now + BULK_MS : bulkUntil;
-    recentBytes += bytes;
-    sealedAt = now;
+    bulkLoad.sealed(bytes, collection.now());
   }
 
   /** A writer was pushed back, so the pause in its writes is not their end. */
   public void pushedBack() {
-    bulkUntil = collection.now() + BULK_MS;
+    bulkLoad.prolong(collection.now());
   }
 
   /** A write was refused for the quota, so any waste at all is worth a rewrite for a while. */
@@ -174,9 +160,9 @@ public final class Compaction {
   }
 
   /** Whether the last survey is out of date. */
-  boolean needsSurvey() {
-    if (collection.state().spec().opaque() || collection.state().opening() != null) {
-      return false; // Its own pipeline compacts it, or its rows are all being replaced.
+  public boolean needsSurvey() {
+    if (!isCompactedHere()) {
+      return false;
     }
     Situation last = asked;
     return last == null
@@ -198,7 +184,7 @@ public final class Compaction {
   }
 
   /** Notes all that a survey reads. The work that it returns may be done on any thread. */
-  Supplier<Survey> beginSurvey() {
+  public Supplier<Survey> beginSurvey(List<Job> running) {
     long now = collection.now();
     var lost = new HashMap<StoredObject, Boolean>();
     losses.lost().keySet().forEach(object -> lost.put(object, losses.isGone(object)));
@@ -214,8 +200,8 @@ public final class Compaction {
             room(),
             keptLedgers().mapToLong(Ledger::step).min().orElse(Integer.MAX_VALUE),
             now - minorAt < MINOR_PAUSE_MS,
-            now < bulkUntil,
-            now - sealedAt,
+            bulkLoad.isOn(now),
+            bulkLoad.quietMs(now),
             now - summaryAt);
     waste.clear();
     unfit.clear();
@@ -226,7 +212,7 @@ public final class Compaction {
   }
 
   /** {@code result} is null if the adviser failed. */
-  void surveyed(@Nullable Survey result) {
+  public void surveyed(@Nullable Survey result) {
     boolean hadWork = survey.more() || !proposed.isEmpty();
     answered = true;
     hasNews |= result == null;
@@ -273,65 +259,19 @@ public final class Compaction {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** The jobs that may start now, most urgent first. Proposals have yet to be checked again. */
-  List<Job> candidates() {
-    if (collection.isDropped() || collection.state().spec().opaque()) {
-      return List.of();
-    } else if (collection.now() < retryAt) {
-      collection.wakeAtNextTick();
-      return List.of();
-    }
-    var jobs = new ArrayList<>(forWaitingSeals());
-    jobs.addAll(proposed);
-    return jobs;
+  /** The jobs of the last survey that have not started, most urgent first. */
+  public List<Job> proposed() {
+    return Collections.unmodifiableList(proposed);
   }
 
-  private List<Job> forWaitingSeals() {
-    Waiting.Seal opening = collection.state().opening();
-    if (opening == null
-        && !collection.isDraft()
-        && losses.lost().isEmpty()
-        && !backlog.mayHaveWork()) {
-      return List.of();
-    }
-    BuildRules rules = rules();
-    var jobs = new ArrayList<Job>();
-    for (Losses.Mend mend : losses.toMend()) {
-      if (!isSwapping(collection.state(), running, mend.segment().id(), mend.field())) {
-        jobs.add(new Job.Rebuild(rules, mend.segment(), mend.field(), false));
-      }
-    }
-    if (opening != null) {
-      jobs.addAll(conversions.trailJobs(rules, running));
-      return jobs;
-    }
-    jobs.addAll(conversions.jobs(rules, running));
-    if (running.stream().noneMatch(Job.Fold.class::isInstance)) {
-      boolean compacts = !running.isEmpty() || !proposed.isEmpty();
-      List<Segment> inputs =
-          backlog.choose(rules, workers.buildableBytes(), compacts).stream()
-              .flatMap(seal -> seal.segments().stream())
-              .toList();
-      if (!inputs.isEmpty()) {
-        jobs.add(new Job.Fold(rules, inputs, isQuick(inputs.stream().map(Piece::whole))));
-      }
-    }
-    if (conversions.oldest().isPresent()) {
-      collection.wakeAtNextTick();
-    }
-    return jobs;
-  }
-
-  /** Takes a candidate in order to start it, unless it is a proposal that has been overtaken. */
+  /** Notes that a job starts. False if it was proposed here, and has been overtaken since. */
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
-  boolean take(Job job) {
-    if (proposed.removeIf(each -> each == job) && !stillHolds(job)) {
+  public boolean take(Job job, List<Job> running) {
+    if (proposed.removeIf(each -> each == job) && !stillHolds(job, running)) {
       hasNews = true;
       collection.wakeAtNextTick();
       return false;
     }
-    running.add(job);
-    conversions.started(job);
     if (job instanceof Job.Summarize) {
       summaryAt = collection.now();
     } else if (job instanceof Job.Compact compact && compact.gather()) {
@@ -340,8 +280,12 @@ public final class Compaction {
     return true;
   }
 
+  public void jobEnded() {
+    hasNews = true;
+  }
+
   /** What a job reads must still be in current, and what it replaces must be free. */
-  private boolean stillHolds(Job job) {
+  private boolean stillHolds(Job job, List<Job> running) {
     CollectionState state = collection.state();
     Predicate<Piece> inCurrent = piece -> state.current().piece(piece.id()).isPresent();
     if (state.opening() != null
@@ -383,7 +327,8 @@ public final class Compaction {
     return taken;
   }
 
-  static boolean isSwapping(CollectionState state, List<Job> running, long segment, String field) {
+  public static boolean isSwapping(
+      CollectionState state, List<Job> running, long segment, String field) {
     return running.stream()
             .anyMatch(
                 job ->
@@ -398,24 +343,8 @@ public final class Compaction {
                         && swap.index().field().equals(field));
   }
 
-  static boolean isQuick(Stream<Piece> read) {
+  public static boolean isQuick(Stream<Piece> read) {
     return read.mapToLong(piece -> piece.content().rowCount()).sum() <= QUICK_ROWS;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
-  void ended(Job job, @Nullable String why, @Nullable StoredObject lost) {
-    running.removeIf(each -> each == job);
-    failure = why;
-    retryAt = why == null ? retryAt : collection.now() + RETRY_MS;
-    hasNews = true;
-    if (lost != null) {
-      losses.missed(lost);
-    }
-    collection.wake();
-  }
-
-  ReplicaSet collection() {
-    return collection;
   }
 
   /** See {@link Survey#debt}. */
@@ -424,37 +353,23 @@ public final class Compaction {
   }
 
   /** See {@link Survey#wantedBytes}. */
-  long wantedBytes() {
+  public long wantedBytes() {
     return proposed.isEmpty() ? 0 : survey.wantedBytes();
   }
 
-  /** Whether a job runs, or is known to be needed. */
+  /** Whether the last survey found something to do that has not started. */
   public boolean hasWork() {
-    boolean surveys = !collection.state().spec().opaque() && collection.state().opening() == null;
-    return !running.isEmpty()
-        || (surveys && (survey.more() || !proposed.isEmpty()))
-        || conversions.oldest().isPresent()
-        || (!collection.state().spec().opaque() && !forWaitingSeals().isEmpty());
+    return isCompactedHere() && (survey.more() || !proposed.isEmpty());
   }
 
   /** Whether {@link #hasWork} is known for the collection as it is now. */
   public boolean isSurveyed() {
     Situation last = asked;
-    return collection.state().spec().opaque()
-        || collection.state().opening() != null
-        || (last != null && answered && isOfPresentSegments(last));
+    return !isCompactedHere() || (last != null && answered && isOfPresentSegments(last));
   }
 
-  public Conversions conversions() {
-    return conversions;
-  }
-
-  public int runningJobs() {
-    return running.size();
-  }
-
-  /** Why the last job failed, if it did. */
-  public @Nullable String failure() {
-    return failure;
+  /** It is not if its own pipeline compacts it, or while its rows are all being replaced. */
+  private boolean isCompactedHere() {
+    return !collection.state().spec().opaque() && collection.state().opening() == null;
   }
 }

@@ -37,7 +37,7 @@ final class Groups {
   static List<ShardSet> bySize(List<ShardSet> runs, List<Piece> pieces, long spanBytes) {
     long[] bytesOf = new long[ShardSet.MAX_SHARDS];
     for (Piece piece : pieces) {
-      long each = CompactionPolicy.length(piece) / piece.content().shards().size();
+      long each = Segments.length(piece) / piece.content().shards().size();
       ShardSet read = piece.shards();
       for (int shard = read.first(); shard >= 0; shard = read.next(shard + 1)) {
         bytesOf[shard] += each;

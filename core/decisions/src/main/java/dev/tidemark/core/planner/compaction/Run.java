@@ -32,7 +32,7 @@ record Run(
   }
 
   /** Fresh segments become one, which is fresh again. */
-  static Run gather(List<Piece> inputs, ShardSet shards, boolean eager) {
+  static Run minorOf(List<Piece> inputs, ShardSet shards, boolean eager) {
     return new Run(inputs, List.of(shards), true, false, eager, 0);
   }
 
@@ -42,6 +42,6 @@ record Run(
 
   /** The bytes that it frees for each that it reads. */
   double gain() {
-    return (double) freedBytes / CompactionPolicy.length(inputs);
+    return (double) freedBytes / Segments.length(inputs);
   }
 }

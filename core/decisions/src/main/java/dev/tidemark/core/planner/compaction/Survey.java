@@ -13,6 +13,6 @@ import java.util.List;
  *     ones also count by their share of a node's memory.
  * @param wantedBytes what its jobs would free on nodes that are tight
  */
-record Survey(List<Job> jobs, boolean more, boolean awaitsRoom, int debt, long wantedBytes) {
+public record Survey(List<Job> jobs, boolean more, boolean awaitsRoom, int debt, long wantedBytes) {
   static final Survey NOTHING = new Survey(List.of(), false, false, 0, 0);
 }

@@ -24,6 +24,9 @@ final class Surveyor {
   /** Outputs wait in the store until there is room to stage them. This bounds how many. */
   private static final int MAX_OUTSTANDING = 64;
 
+  /** An index of no more rows than this is rebuilt in the quick lane. */
+  private static final int QUICK_REBUILD_ROWS = Compaction.QUICK_ROWS / 4;
+
   /** A segment whose rewrite found no room is cut less finely, until its nodes have that room. */
   private record Coarser(Cut finest, long room) {}
 
@@ -53,11 +56,11 @@ final class Surveyor {
 
   Survey survey(Situation now) {
     remember(now);
-    CollectionState state = now.state();
-    Set<Long> taken = Compaction.taken(state, now.running());
+    Set<Long> taken = Compaction.taken(now.state(), now.running());
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
-    var policy = new CompactionPolicy(now, taken, waste, finest, this::wasRewrittenInVain);
+    var segments = new Segments(now, taken, waste, finest, this::wasRewrittenInVain);
+    CompactionPolicy policy = CompactionPolicy.of(segments);
 
     var jobs = new ArrayList<Job>();
     Summaries.Need summary = Summaries.need(now, waste.values(), now.room() >= summaryRoom);
@@ -65,45 +68,66 @@ final class Surveyor {
       jobs.add(Summaries.job(now));
     }
     boolean more = summary == Summaries.Need.SOON;
-    boolean tight = now.conditions().pressure().isTight();
-    int outstanding =
-        now.running().size() + state.behindNext().size() - state.sealsBehindNext().size();
-    long wantedBytes = 0;
+    long freedBytes = 0;
     for (Run run : policy.runs()) {
       run.inputs().forEach(piece -> taken.add(piece.id()));
-      boolean paused = run.eager() && !tight && (run.minor() ? now.minorsPaused() : now.bulkLoad());
-      // Minor compactions are never held back by the others, since they are what ends a backlog.
-      if (paused || (!run.minor() && outstanding + jobs.size() >= MAX_OUTSTANDING)) {
+      if (mustWait(now, run, jobs)) {
         more = true;
       } else {
-        jobs.add(job(now, run, policy.debt() >= Jobs.FAR_BEHIND));
-        for (Piece input : run.inputs()) {
-          if (policy.isOversize(input) || (run.cleans() && run.inputs().size() == 1)) {
-            rewritten.put(Likeness.of(input), input.id());
-          }
-        }
-        wantedBytes += tight ? run.freedBytes() : 0;
+        jobs.add(job(now, run, policy.debt() >= Compaction.FAR_BEHIND));
+        noteRewritten(segments, run);
+        freedBytes += run.freedBytes();
       }
     }
-    for (Piece piece : state.current().pieces()) {
+    more |= addRebuilds(segments, jobs);
+    boolean awaitsRoom = !coarser.isEmpty() || now.room() < summaryRoom;
+    long wantedBytes = segments.pressure.isTight() ? freedBytes : 0;
+    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes);
+  }
+
+  /** Minor compactions are never held back by the others, since they are what ends a backlog. */
+  private static boolean mustWait(Situation now, Run run, List<Job> chosen) {
+    boolean onlyTidies = run.eager() && !now.conditions().pressure().isTight();
+    return run.minor()
+        ? onlyTidies && now.minorsPaused()
+        : (onlyTidies && now.bulkLoad()) || hasEnoughOutstanding(now, chosen);
+  }
+
+  private static boolean hasEnoughOutstanding(Situation now, List<Job> chosen) {
+    int outputs = now.state().behindNext().size() - now.state().sealsBehindNext().size();
+    return outputs + now.running().size() + chosen.size() >= MAX_OUTSTANDING;
+  }
+
+  /** Adds jobs for the indexes that are lost or outdated, and says whether more of them wait. */
+  private static boolean addRebuilds(Segments segments, List<Job> jobs) {
+    Situation now = segments.situation;
+    boolean more = false;
+    for (Piece piece : now.state().current().pieces()) {
       for (Index index : piece.content().indexes()) {
         boolean outdated =
             !now.rules().spec().wants(index)
-                && !taken.contains(piece.id())
-                && !policy.isOrdered(piece);
+                && !segments.isTaken(piece)
+                && !segments.isOrdered(piece);
         // No version loads until all its lost indexes are rebuilt, however many they are.
         boolean gone = now.isGone(index.object());
-        if (outdated && !gone && outstanding + jobs.size() >= MAX_OUTSTANDING) {
+        if (outdated && !gone && hasEnoughOutstanding(now, jobs)) {
           more = true;
         } else if ((gone || outdated)
-            && !Compaction.isSwapping(state, now.running(), piece.id(), index.field())) {
-          boolean quick = piece.content().rowCount() <= Compaction.QUICK_ROWS / 4;
+            && !Compaction.isSwapping(now.state(), now.running(), piece.id(), index.field())) {
+          boolean quick = piece.content().rowCount() <= QUICK_REBUILD_ROWS;
           jobs.add(new Job.Rebuild(now.rules(), piece.segment(), index.field(), quick));
         }
       }
     }
-    boolean awaitsRoom = !coarser.isEmpty() || now.room() < summaryRoom;
-    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes);
+    return more;
+  }
+
+  private void noteRewritten(Segments segments, Run run) {
+    for (Piece input : run.inputs()) {
+      if (segments.isOversize(input) || (run.cleans() && run.inputs().size() == 1)) {
+        rewritten.put(Likeness.of(input), input.id());
+      }
+    }
   }
 
   private boolean wasRewrittenInVain(Piece piece) {
@@ -181,7 +205,7 @@ final class Surveyor {
             .orElse(0);
     long usual = now.rules().maxSegmentBytes();
     boolean spans =
-        largest > CompactionPolicy.maxRunBytes(usual)
+        largest > Segments.maxRunBytes(usual)
             && run.parts().stream().anyMatch(part -> part.size() > 1);
     return new Job.Compact(
         now.rules()

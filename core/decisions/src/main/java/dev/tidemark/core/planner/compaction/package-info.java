@@ -1,16 +1,16 @@
 /**
- * The workers' jobs. It has three parts, each of which can be read alone:
+ * Which served segments to rewrite. Read it in this order:
  *
- * <ul>
- *   <li>What to rewrite. {@code CompactionPolicy} chooses {@code Run}s, by {@code Groups} and
- *       {@code Pressure}, and {@code Summaries} the time for a summary. A {@code Surveyor} asks
- *       both, off the promoting thread, and turns a {@code Situation} into a {@code Survey} of
- *       jobs. {@code Compaction} is its other end, and checks each job again. A job's
- *       <em>gather</em> is a minor compaction, whose output is <em>fresh</em>.
- *   <li>Jobs for seals that still wait: {@code BacklogMerges}, and a draft's {@code Conversions}
- *       and {@code TrailFolds}.
- *   <li>Who does them. {@code Jobs} has collections take turns, and {@code Workers} picks the
- *       worker.
- * </ul>
+ * <ol>
+ *   <li>{@code Compaction}, which alone runs on the promoting thread. It gives a {@code Surveyor} a
+ *       {@code Situation}, and gets back a {@code Survey} of jobs.
+ *   <li>{@code CompactionPolicy}, which the surveyor asks for {@code Run}s. It sorts segments by
+ *       their {@code Groups} into a {@code FreshBucket} and {@code GroupBucket}s, each of which
+ *       chooses its own. {@code Segments} says which are due, at the {@code Pressure}'s price.
+ *   <li>{@code Summaries}: when a collection gets a new summary.
+ * </ol>
+ *
+ * A <em>minor</em> compaction joins small seals, and jobs call it a <em>gather</em>. Those seals
+ * and its output are <em>fresh</em>. {@code CompactionPolicyTest} has a case for each rule.
  */
 package dev.tidemark.core.planner.compaction;

@@ -4,7 +4,7 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
-import dev.tidemark.core.planner.compaction.Jobs;
+import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;

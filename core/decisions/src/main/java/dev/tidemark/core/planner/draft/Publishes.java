@@ -5,8 +5,8 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.compaction.Conversions;
-import dev.tidemark.core.planner.compaction.Jobs;
+import dev.tidemark.core.planner.jobs.Conversions;
+import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
@@ -82,7 +82,7 @@ final class Publishes {
 
   private boolean isReady(PublishChecks checks, Pending waiting) {
     CollectionRuntime draft = checks.draft();
-    Conversions conversions = draft.compaction().conversions();
+    Conversions conversions = draft.jobs().conversions();
     long now = draft.replicas().now();
     checks.checkAtOnce();
     boolean prepared = trails.prepare(draft, checks.call().discardChanges());
@@ -106,7 +106,7 @@ final class Publishes {
       }
     }
     if (oldest != null && conversions.hurryUntil(waiting.deadline)) {
-      jobs.review(draft.compaction());
+      jobs.review(draft.jobs());
     }
     if (now < waiting.deadline && !conversions.failsForGood()) {
       return false;

@@ -6,7 +6,7 @@ import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.compaction.Conversions;
+import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -169,7 +169,7 @@ public final class Trails {
   }
 
   private static boolean cannotReadTombstones(CollectionRuntime draft) {
-    Conversions conversions = draft.compaction().conversions();
+    Conversions conversions = draft.jobs().conversions();
     return conversions.failsForGood()
         && conversions
             .oldest()
@@ -204,7 +204,7 @@ public final class Trails {
             && (overlay == null || !overlay.tombstones());
     if ((trail.isBehind() && !discards) || tombstones) {
       boolean early = its == null && draft.changed() && runtime.replicas().untouchedMs() < QUIET_MS;
-      if (overlay == null && (early || runtime.compaction().conversions().oldest().isPresent())) {
+      if (overlay == null && (early || runtime.jobs().conversions().oldest().isPresent())) {
         return false;
       }
       runtime.replicas().record(new CatalogRecord.Carried(runtime.name(), tombstones, discards));

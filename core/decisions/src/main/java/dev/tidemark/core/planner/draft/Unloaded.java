@@ -113,7 +113,7 @@ final class Unloaded {
   /** Whether a rewrite that was ordered is under way. */
   private static boolean isShrinking(CollectionRuntime draft) {
     CollectionState state = draft.state();
-    return draft.compaction().failure() == null
+    return draft.jobs().failure() == null
         && state.current().rowPieces().stream()
             .anyMatch(piece -> piece.segment().change() <= state.counters().rewrite());
   }

@@ -39,7 +39,8 @@ public final class Footprint {
   /**
    * A patched row is kept twice: as its node built it, and for the compaction that stores it, which
    * is one step however many rows it has. With no room for that, a node that patches had filled
-   * took no write again ({@code PatchRoomTest}).
+   * took no write again ({@code PatchRoomTest}). A move may still take that room. The compaction
+   * then lacks it, and shards move away for that ({@code HeadroomTest}).
    */
   private static final int PATCHED_COPIES = 2;
 

@@ -4,7 +4,8 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.barrier.Barrier;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Compaction;
-import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.jobs.CollectionJobs;
+import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Accounts;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledgers;
@@ -34,7 +35,8 @@ public record CollectionRuntime(
     Promotion promotion,
     Losses losses,
     Barrier barrier,
-    Compaction compaction) {
+    Compaction compaction,
+    CollectionJobs jobs) {
 
   static CollectionRuntime of(
       PlannerState planner, String name, Ledgers ledgers, RouteIds routes, Workers workers) {
@@ -46,7 +48,7 @@ public record CollectionRuntime(
     var promotion = new Promotion(replicas, reservations);
     var losses = new Losses(replicas, reservations, promotion, ledgers);
     var writes = new WriteAdmission(replicas, reservations, ledgers);
-    var compaction = new Compaction(planner, replicas, reservations, losses, ledgers, workers);
+    var compaction = new Compaction(planner, replicas, losses, ledgers, workers::buildableBytes);
     return new CollectionRuntime(
         replicas,
         reservations,
@@ -57,7 +59,8 @@ public record CollectionRuntime(
         promotion,
         losses,
         barrier,
-        compaction);
+        compaction,
+        new CollectionJobs(replicas, compaction, reservations, losses, workers));
   }
 
   /**

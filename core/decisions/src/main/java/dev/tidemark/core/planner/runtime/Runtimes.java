@@ -2,7 +2,7 @@ package dev.tidemark.core.planner.runtime;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.planner.barrier.RouteIds;
-import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;

@@ -1,6 +1,6 @@
 package dev.tidemark.core.planner.session;
 
-import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;

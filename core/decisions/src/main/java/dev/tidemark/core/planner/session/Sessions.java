@@ -2,7 +2,7 @@ package dev.tidemark.core.planner.session;
 
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Registration;
-import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Activation;

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.catalog.Placement;
-import dev.tidemark.core.planner.compaction.Workers;
+import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
 import dev.tidemark.core.planner.placement.Crowding;

@@ -3,7 +3,7 @@ package dev.tidemark.core.planner.status;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
-import dev.tidemark.core.planner.compaction.Compaction;
+import dev.tidemark.core.planner.jobs.CollectionJobs;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -47,7 +47,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
       findings.add(Weight.BLOCKING, Cause.BUILDING, Draft.OVERRUN, "discard it, and make another");
     }
     runtime
-        .compaction()
+        .jobs()
         .conversions()
         .failure()
         .ifPresent(
@@ -193,9 +193,9 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
   }
 
   private void jobs() {
-    Compaction compaction = runtime.compaction();
-    if (!compaction.hasWork()) {
-      if (!compaction.isSurveyed()) {
+    CollectionJobs jobs = runtime.jobs();
+    if (!jobs.hasWork()) {
+      if (!runtime.compaction().isSurveyed()) {
         findings.add(
             Weight.PASSING,
             Cause.BUILDING,
@@ -205,13 +205,12 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
       return;
     }
     if (hasWorkers) {
-      String failure =
-          compaction.failure() == null ? "" : "; the last job failed: " + compaction.failure();
+      String failure = jobs.failure() == null ? "" : "; the last job failed: " + jobs.failure();
       findings.add(
           Weight.PASSING,
           Cause.BUILDING,
           "workers are compacting segments or building indexes (%d jobs running)%s"
-              .formatted(compaction.runningJobs(), failure),
+              .formatted(jobs.running().size(), failure),
           "more workers would finish sooner");
     } else {
       findings.add(

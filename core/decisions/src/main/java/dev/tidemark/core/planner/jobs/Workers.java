@@ -1,4 +1,4 @@
-package dev.tidemark.core.planner.compaction;
+package dev.tidemark.core.planner.jobs;
 
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.FromPeer;
@@ -24,7 +24,7 @@ public final class Workers {
   private static final int MAX_DOUBLINGS = 4;
 
   /** A job that is running, for a collection or for the store as a whole. */
-  record Running(@Nullable Compaction owner, Job job, long sentAt) {}
+  record Running(@Nullable CollectionJobs owner, Job job, long sentAt) {}
 
   static final class Worker {
     final String id;
@@ -131,7 +131,7 @@ public final class Workers {
   }
 
   /** The largest segment that every live worker can build. */
-  long buildableBytes() {
+  public long buildableBytes() {
     return buildableBytes;
   }
 

@@ -1,5 +1,7 @@
-package dev.tidemark.core.planner.compaction;
+package dev.tidemark.core.planner.jobs;
 
+import dev.tidemark.core.planner.compaction.Compaction;
+import dev.tidemark.core.planner.compaction.Survey;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.FromPeer;
@@ -31,22 +33,19 @@ public final class Jobs {
   /** Bounds the list while the store takes no deletes. A sweep finds the files beyond it. */
   private static final int MAX_UNDELETED = 100_000;
 
-  /** So many segments fill one job. */
-  static final int FAR_BEHIND = 64;
-
   /** One question surveys so many collections at most, so that asking it is a short step. */
   private static final int MAX_SURVEYED = 32;
 
   private final PlannerState planner;
   private final Workers workers;
 
-  private final SequencedSet<Compaction> quickTurns = new LinkedHashSet<>();
-  private final SequencedSet<Compaction> longTurns = new LinkedHashSet<>();
+  private final SequencedSet<CollectionJobs> quickTurns = new LinkedHashSet<>();
+  private final SequencedSet<CollectionJobs> longTurns = new LinkedHashSet<>();
   private final Adviser adviser;
-  private final SequencedSet<Compaction> toSurvey = new LinkedHashSet<>();
+  private final SequencedSet<CollectionJobs> toSurvey = new LinkedHashSet<>();
 
   /** The collections that are far behind, or whose jobs would free memory on a tight node. */
-  private final Set<Compaction> urgent = new LinkedHashSet<>();
+  private final Set<CollectionJobs> urgent = new LinkedHashSet<>();
 
   private final Deque<String> undeleted = new ArrayDeque<>();
   private Job.@Nullable Sweep sweep;
@@ -90,11 +89,9 @@ public final class Jobs {
 
   private void end(Workers.Worker worker, long id, boolean done, FromPeer.@Nullable JobEnded news) {
     Workers.Running job = worker.end(id);
-    Compaction owner = job.owner();
+    CollectionJobs owner = job.owner();
     if (owner != null) {
-      owner.conversions().ended(job.job(), news);
-      owner.ended(
-          job.job(), news == null ? null : news.failure(), news == null ? null : news.lost());
+      owner.ended(job.job(), news);
       review(owner);
     } else if (!done && job.job() instanceof Job.Delete delete) {
       undeleted.addAll(delete.files());
@@ -104,14 +101,14 @@ public final class Jobs {
   }
 
   /** Has the collection surveyed if it has changed, and queues it for the jobs that it has. */
-  public void review(Compaction collection) {
-    if (collection.needsSurvey()) {
+  public void review(CollectionJobs collection) {
+    if (collection.compaction().needsSurvey()) {
       toSurvey.add(collection);
     }
     queue(collection);
   }
 
-  private void queue(Compaction collection) {
+  private void queue(CollectionJobs collection) {
     collection.candidates().forEach(job -> (job.quick() ? quickTurns : longTurns).add(collection));
     if (isUrgent(collection)) {
       urgent.add(collection);
@@ -151,19 +148,20 @@ public final class Jobs {
     if (toSurvey.isEmpty() || !adviser.isIdle()) {
       return false;
     }
-    var collections = new ArrayList<Compaction>();
+    var collections = new ArrayList<CollectionJobs>();
     while (!toSurvey.isEmpty() && collections.size() < MAX_SURVEYED) {
-      Compaction collection = toSurvey.removeFirst();
-      if (!collection.collection().isDropped() && collection.needsSurvey()) {
+      CollectionJobs collection = toSurvey.removeFirst();
+      if (!collection.isDropped() && collection.compaction().needsSurvey()) {
         collections.add(collection);
       }
     }
-    List<Supplier<Survey>> work = collections.stream().map(Compaction::beginSurvey).toList();
+    List<Supplier<Survey>> work =
+        collections.stream().map(each -> each.compaction().beginSurvey(each.running())).toList();
     adviser.ask(
         () -> work.stream().map(Supplier::get).toList(),
         surveys -> {
           for (int at = 0; at < collections.size(); at++) {
-            collections.get(at).surveyed(surveys == null ? null : surveys.get(at));
+            collections.get(at).compaction().surveyed(surveys == null ? null : surveys.get(at));
             queue(collections.get(at));
           }
         });
@@ -171,9 +169,9 @@ public final class Jobs {
   }
 
   /** A collection starts one job a turn, or as many as it likes while nobody else waits. */
-  private void takeTurns(SequencedSet<Compaction> turns, boolean quick) {
+  private void takeTurns(SequencedSet<CollectionJobs> turns, boolean quick) {
     while (!turns.isEmpty() && workers.idlest(quick) != null) {
-      Compaction collection = next(turns);
+      CollectionJobs collection = next(turns);
       turns.remove(collection);
       boolean started = false;
       for (Job job : collection.candidates()) {
@@ -190,9 +188,10 @@ public final class Jobs {
     }
   }
 
-  private static boolean isUrgent(Compaction collection) {
-    return !collection.collection().isDropped()
-        && (collection.debt() >= FAR_BEHIND || collection.wantedBytes() > 0);
+  private static boolean isUrgent(CollectionJobs collection) {
+    return !collection.isDropped()
+        && (collection.compaction().debt() >= Compaction.FAR_BEHIND
+            || collection.compaction().wantedBytes() > 0);
   }
 
   /**
@@ -200,17 +199,19 @@ public final class Jobs {
    * memory is tight. With equal turns, one with a thousand segments waiting got no more than each
    * of sixty that had twelve (CompactionTest).
    */
-  private Compaction next(SequencedSet<Compaction> turns) {
+  private CollectionJobs next(SequencedSet<CollectionJobs> turns) {
     urgent.removeIf(each -> !isUrgent(each));
     return urgent.stream()
         .filter(turns::contains)
         .max(
-            Comparator.comparingInt((Compaction each) -> Math.max(each.debt(), FAR_BEHIND - 1))
-                .thenComparingLong(Compaction::wantedBytes))
+            Comparator.comparingInt(
+                    (CollectionJobs each) ->
+                        Math.max(each.compaction().debt(), Compaction.FAR_BEHIND - 1))
+                .thenComparingLong(each -> each.compaction().wantedBytes()))
         .orElse(turns.getFirst());
   }
 
-  private boolean start(@Nullable Compaction owner, Job job) {
+  private boolean start(@Nullable CollectionJobs owner, Job job) {
     Workers.Worker worker = workers.idlest(job.quick());
     if (worker == null) {
       return false;

@@ -1,4 +1,4 @@
-package dev.tidemark.core.planner.compaction;
+package dev.tidemark.core.planner.jobs;
 
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;

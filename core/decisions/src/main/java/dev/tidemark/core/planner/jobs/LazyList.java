@@ -1,4 +1,4 @@
-package dev.tidemark.core.planner.compaction;
+package dev.tidemark.core.planner.jobs;
 
 import java.util.AbstractList;
 import java.util.List;

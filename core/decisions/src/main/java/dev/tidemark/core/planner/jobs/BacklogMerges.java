@@ -1,6 +1,7 @@
-package dev.tidemark.core.planner.compaction;
+package dev.tidemark.core.planner.jobs;
 
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.compaction.Segments;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -11,7 +12,7 @@ import java.util.Objects;
 
 /**
  * Chooses seals that still wait to be served, to be merged into one that enters whole. Unlike
- * served segments they must stay in order, so the {@link CompactionPolicy} has no say in it.
+ * served segments they must stay in order, so the compaction policy has no say in it.
  */
 record BacklogMerges(ReplicaSet collection, Reservations reservations) {
   /** A backlog of this many small seals is merged, once it has stood for {@link #AFTER_MS}. */
@@ -67,7 +68,7 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
     var run = new ArrayList<Waiting.Seal>();
     long left = bytes;
     for (Waiting.Seal seal : seals) {
-      long length = CompactionPolicy.length(seal.pieces());
+      long length = Segments.length(seal.pieces());
       if (length > left && run.size() >= 2) {
         break;
       } else if (length > left) {

@@ -1,0 +1,187 @@
+package dev.tidemark.core.planner.compaction;
+
+import dev.tidemark.core.planner.memory.Ledger;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.ShardSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one survey knows of a collection's segments: their groups, their waste, and which are due.
+ */
+public final class Segments {
+  /** Segments of up to this length count as being of one size. */
+  static final long TINY_BYTES = 128 << 10;
+
+  final Situation situation;
+  final Pressure pressure;
+  final List<Piece> pieces;
+
+  /** The runs of shards that are on the same nodes, and those cut to size. */
+  final List<ShardSet> nodeRuns;
+
+  final List<ShardSet> groups;
+  final long maxRunBytes;
+
+  private final Set<Long> taken;
+  private final Map<Long, ReplicaReport.Waste> waste;
+  private final Map<Long, Cut> finest;
+  private final Predicate<Piece> rewrittenInVain;
+
+  /**
+   * @param taken the segments that a job or a waiting change has already
+   * @param finest for the segments whose last rewrite found no room, the finest cut left to try
+   * @param rewrittenInVain whether a job made a segment from one that was just the same
+   */
+  Segments(
+      Situation situation,
+      Set<Long> taken,
+      Map<Long, ReplicaReport.Waste> waste,
+      Map<Long, Cut> finest,
+      Predicate<Piece> rewrittenInVain) {
+    this.situation = situation;
+    this.taken = taken;
+    this.waste = waste;
+    this.finest = finest;
+    this.rewrittenInVain = rewrittenInVain;
+    pressure = situation.conditions().pressure();
+    pieces = situation.state().current().rowPieces();
+    nodeRuns = Groups.byNodes(situation.state());
+    groups = Groups.bySize(nodeRuns, pieces, situation.rules().maxSpanningBytes());
+    maxRunBytes = maxRunBytes(situation.rules().maxSegmentBytes());
+  }
+
+  /** A run's rows are a little less than the largest segment, which is charged more than that. */
+  static long maxRunBytes(long maxSegmentBytes) {
+    return maxSegmentBytes * 7 / 8;
+  }
+
+  /** The shards of a piece's bucket, or null for the fresh one. */
+  @Nullable ShardSet homeOf(Piece piece) {
+    Segment.Origin origin = piece.segment().origin();
+    boolean compacted = origin == Segment.Origin.COMPACT;
+    if (origin == Segment.Origin.GATHER
+        || !piece.shards().equals(piece.content().shards())
+        || (!compacted && (length(piece) <= TINY_BYTES || piece.content().loggedBytes() > 0))) {
+      return null;
+    }
+    ShardSet group = containing(groups, piece);
+    return group != null
+        ? group
+        : compacted && containing(nodeRuns, piece) != null ? piece.shards() : null;
+  }
+
+  private static @Nullable ShardSet containing(List<ShardSet> sets, Piece piece) {
+    for (ShardSet set : sets) {
+      if (set.containsAll(piece.shards())) {
+        return set;
+      }
+    }
+    return null;
+  }
+
+  boolean isTaken(Piece piece) {
+    return taken.contains(piece.id());
+  }
+
+  /** Whether no rewrite of it has found room, and no user has ordered one. */
+  boolean isLeftAlone(Piece piece) {
+    return finest.get(piece.id()) == Cut.NEVER && !isOrdered(piece);
+  }
+
+  boolean canSplit(List<Piece> inputs) {
+    return !partsOf(inputs).isEmpty();
+  }
+
+  /** The finest cut for which there may be room, or none if the inputs must stay fresh. */
+  List<ShardSet> partsOf(List<Piece> inputs) {
+    ShardSet shards = ShardSet.EMPTY;
+    Cut cut = Cut.BY_GROUP;
+    for (Piece piece : inputs) {
+      shards = shards.union(piece.shards());
+      Cut its = finest.getOrDefault(piece.id(), Cut.BY_GROUP);
+      cut = its.compareTo(cut) > 0 ? its : cut;
+    }
+    List<ShardSet> byGroup = groups.stream().filter(shards::intersects).toList();
+    long overhead = inputs.getFirst().content().charge() - length(inputs.getFirst());
+    if (groups.size() == 1
+        || (cut == Cut.BY_GROUP && byGroup.size() * overhead <= situation.room())) {
+      return byGroup;
+    }
+    boolean straddles = inputs.stream().anyMatch(piece -> containing(nodeRuns, piece) == null);
+    return straddles && cut.compareTo(Cut.WHOLE) < 0
+        ? nodeRuns.stream().filter(shards::intersects).toList()
+        : List.of();
+  }
+
+  boolean isOrdered(Piece piece) {
+    return piece.segment().change() <= situation.state().counters().rewrite();
+  }
+
+  /** A segment from the days of a larger budget enlarges its nodes' slots, and moves only whole. */
+  boolean isOversize(Piece piece) {
+    return Ledger.isOversize(
+            piece.content().charge(),
+            Math.max(situation.step(), situation.rules().maxSegmentBytes()))
+        && piece.content().rowCount() > 1
+        && !rewrittenInVain.test(piece);
+  }
+
+  /** Whether its hidden rows and idle deletes are worth a rewrite. */
+  boolean isWasteful(Piece piece) {
+    return pressure.isWorth(hiddenBytes(piece) + idleDeleteBytes(piece), length(piece));
+  }
+
+  /**
+   * About what a piece's deletes which hide nothing come to. Each of the others hides a row of
+   * another segment, and nodes report those once they are a thirty-second of it.
+   */
+  private long idleDeleteBytes(Piece piece) {
+    long idle =
+        situation.conditions().reported() && !rewrittenInVain.test(piece)
+            ? piece.content().deleteCount()
+            : 0;
+    for (Iterator<Piece> others = pieces.iterator(); idle > 0 && others.hasNext(); ) {
+      Piece other = others.next();
+      if (other.id() != piece.id() && other.shards().intersects(piece.shards())) {
+        ReplicaReport.Waste its = waste.get(other.id());
+        int rows = other.content().rowCount() - other.content().deleteCount();
+        idle -= (its == null ? 0 : its.hiddenRows()) + rows / ReplicaReport.Waste.STEPS;
+      }
+    }
+    return piece.content().lengthOf((int) Math.max(0, idle));
+  }
+
+  long hiddenBytes(Piece piece) {
+    ReplicaReport.Waste its = waste.get(piece.id());
+    return its == null ? 0 : Math.min(its.hiddenBytes(), length(piece));
+  }
+
+  /** What a piece adds to a run's output. A split drops no row that is hidden from outside it. */
+  long liveBytes(Piece piece) {
+    return length(piece) - (homeOf(piece) == null ? 0 : hiddenBytes(piece));
+  }
+
+  public static long length(List<Piece> pieces) {
+    long length = 0;
+    for (Piece piece : pieces) {
+      length += length(piece);
+    }
+    return length;
+  }
+
+  static long length(Piece piece) {
+    long length = piece.content().rows().length();
+    for (Index index : piece.content().indexes()) {
+      length += index.object().length();
+    }
+    return length;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tidemark.core.planner.jobs;
+
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.planner.compaction.Compaction;
+import dev.tidemark.core.planner.memory.Reservations;
+import dev.tidemark.core.planner.promotion.Losses;
+import dev.tidemark.core.planner.state.ReplicaSet;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One collection's jobs: those that run, and those that could start. Most are proposed by its
+ * {@link Compaction}. Those for seals that still wait are chosen here, on the promoting thread,
+ * since a publish or a blocked write waits for them, and choosing them reads no segment of current.
+ */
+public final class CollectionJobs {
+  /** After a failure the collection starts no job for this long. */
+  private static final long RETRY_MS = 1_000;
+
+  private final ReplicaSet collection;
+  private final Compaction compaction;
+  private final Losses losses;
+  private final BacklogMerges backlog;
+  private final Conversions conversions;
+  private final Workers workers;
+  private final List<Job> running = new ArrayList<>();
+  private @Nullable String failure;
+  private long retryAt;
+
+  public CollectionJobs(
+      ReplicaSet collection,
+      Compaction compaction,
+      Reservations reservations,
+      Losses losses,
+      Workers workers) {
+    this.collection = collection;
+    this.compaction = compaction;
+    this.losses = losses;
+    this.backlog = new BacklogMerges(collection, reservations);
+    this.conversions = new Conversions(collection);
+    this.workers = workers;
+  }
+
+  /** The jobs that may start now, most urgent first. Proposals have yet to be checked again. */
+  List<Job> candidates() {
+    if (collection.isDropped() || collection.state().spec().opaque()) {
+      return List.of();
+    } else if (collection.now() < retryAt) {
+      collection.wakeAtNextTick();
+      return List.of();
+    }
+    var jobs = new ArrayList<>(forWaitingSeals());
+    jobs.addAll(compaction.proposed());
+    return jobs;
+  }
+
+  private List<Job> forWaitingSeals() {
+    Waiting.Seal opening = collection.state().opening();
+    if (opening == null
+        && !collection.isDraft()
+        && losses.lost().isEmpty()
+        && !backlog.mayHaveWork()) {
+      return List.of();
+    }
+    BuildRules rules = compaction.rules();
+    var jobs = new ArrayList<Job>();
+    for (Losses.Mend mend : losses.toMend()) {
+      if (!Compaction.isSwapping(collection.state(), running, mend.segment().id(), mend.field())) {
+        jobs.add(new Job.Rebuild(rules, mend.segment(), mend.field(), false));
+      }
+    }
+    if (opening != null) {
+      jobs.addAll(conversions.trailJobs(rules, running));
+      return jobs;
+    }
+    jobs.addAll(conversions.jobs(rules, running));
+    if (running.stream().noneMatch(Job.Fold.class::isInstance)) {
+      boolean compacts = !running.isEmpty() || !compaction.proposed().isEmpty();
+      List<Segment> inputs =
+          backlog.choose(rules, workers.buildableBytes(), compacts).stream()
+              .flatMap(seal -> seal.segments().stream())
+              .toList();
+      if (!inputs.isEmpty()) {
+        jobs.add(
+            new Job.Fold(rules, inputs, Compaction.isQuick(inputs.stream().map(Piece::whole))));
+      }
+    }
+    if (conversions.oldest().isPresent()) {
+      collection.wakeAtNextTick();
+    }
+    return jobs;
+  }
+
+  /** Takes a candidate in order to start it, unless it is a proposal that has been overtaken. */
+  boolean take(Job job) {
+    if (!compaction.take(job, running)) {
+      return false;
+    }
+    running.add(job);
+    conversions.started(job);
+    return true;
+  }
+
+  /** {@code news} is null if the job was lost. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
+  void ended(Job job, FromPeer.@Nullable JobEnded news) {
+    running.removeIf(each -> each == job);
+    conversions.ended(job, news);
+    compaction.jobEnded();
+    failure = news == null ? null : news.failure();
+    retryAt = failure == null ? retryAt : collection.now() + RETRY_MS;
+    if (news != null && news.lost() != null) {
+      losses.missed(news.lost());
+    }
+    collection.wake();
+  }
+
+  /** Whether a job runs, or is known to be needed. */
+  public boolean hasWork() {
+    return !running.isEmpty()
+        || compaction.hasWork()
+        || conversions.oldest().isPresent()
+        || (!collection.state().spec().opaque() && !forWaitingSeals().isEmpty());
+  }
+
+  boolean isDropped() {
+    return collection.isDropped();
+  }
+
+  Compaction compaction() {
+    return compaction;
+  }
+
+  public Conversions conversions() {
+    return conversions;
+  }
+
+  public List<Job> running() {
+    return Collections.unmodifiableList(running);
+  }
+
+  /** Why the last job failed, if it did. */
+  public @Nullable String failure() {
+    return failure;
+  }
+}
