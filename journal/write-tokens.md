@@ -20,7 +20,9 @@ The catalog notes the revision at which each subject last changed: a collection'
 
 The first plan was: only if no attempt is in doubt. Then a client whose first attempt met a paused node would fail whenever its token was merely old, as it is after any create. So every changing call gets a receipt, as writes had. A token that is stale stays stale, so a refusal with no receipt means that no attempt with that token ever took or will take effect. The sender may always go on, and needs no record of its doubts. Only an *expired* token needs one, since the receipt may be gone: a client renews that only if a single attempt bore it.
 
-Two things remain. A write that is still awaited while its collection is dropped and created again may be saved in both. Looking for its receipt in the old collection would mend that, but would also drop the rows of someone who loads the new collection with the same keys. And the repeat of a drop gets 404, since the last status is not kept.
+One thing remains. A write that is still awaited while its collection is dropped and created again may be saved in both. Looking for its receipt in the old collection would mend that, but would also drop the rows of someone who loads the new collection with the same keys.
+
+The repeat of a drop used to get 404, since the last status is not kept. A caller whose node had repeated its only attempt was thus refused a drop that it had caused. It now gets 200 with an empty status. Its key gets 409 if it may mean a later collection of the name, as a publish's does.
 
 ## Calls without a token
 

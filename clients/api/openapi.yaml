@@ -61,7 +61,7 @@ paths:
       tags: [Collections]
       summary: Drop a collection and all its rows
       description: >-
-        Answers with its last status.
+        Answers with its last status. The answer to a repeat has only the name, and zeros.
       security: [{token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'

@@ -113,8 +113,27 @@ class FinalRepliesTest {
         .containsExactly(202, 202, 409);
   }
 
+  @Test
+  void theRepeatOfADropSaysThatItWasDone() {
+    String path = create("dropped");
+    String[] attempt =
+        bearing("drop", freshToken(healthy.call("DELETE", path, "", bearing("drop", "none"))));
+
+    assertThat(healthy.call("DELETE", path, "", attempt).ok().get("saved").asLong()).isPositive();
+    assertThat(healthy.call("DELETE", path, "", attempt).ok().get("name").asString())
+        .isEqualTo("dropped");
+    create("dropped");
+    healthy.call("DELETE", path, "", attempt).ok();
+    assertThat(valueIn(path)).isZero();
+    assertThat(healthy.call("DELETE", path, "", bearing("drop", "none")).status()).isEqualTo(409);
+  }
+
+  private static String[] bearing(String key, String token) {
+    return new String[] {Headers.IDEMPOTENCY_KEY, key, Headers.WRITE_TOKEN, token};
+  }
+
   private static String[] bearing(String token) {
-    return new String[] {Headers.IDEMPOTENCY_KEY, "k", Headers.WRITE_TOKEN, token};
+    return bearing("k", token);
   }
 
   private static String freshToken(Http.Reply refusal) {

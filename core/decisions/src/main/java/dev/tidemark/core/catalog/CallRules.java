@@ -75,15 +75,24 @@ public final class CallRules {
           ErrorCode.CONFLICT,
           "this Idempotency-Key was used for another call, or for an earlier collection of this name");
     }
-    // A publish drops its draft. To answer for a later one of that name would leave it unpublished,
-    // so only a call that is known to have begun before that one is a repeat.
+    // To answer for a later draft or collection of the name would leave that one as it is.
     if (call.call() instanceof Call.Publish publish
-        && catalog.collection(publish.draft()).isPresent()
-        && (call.token().equals(WriteToken.NONE)
-            || call.token().revision() >= createdAt(catalog, publish.draft()))) {
+        && mayMeanAnother(catalog, call, publish.draft())) {
       throw conflict(
           "this Idempotency-Key has published an earlier draft of this name", receipt.change());
     }
+    if (call.call() instanceof Call.Drop drop && mayMeanAnother(catalog, call, drop.collection())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "this Idempotency-Key has dropped an earlier collection of this name");
+    }
+  }
+
+  /** Whether a name is in use again, and the call is not known to have begun before that. */
+  private static boolean mayMeanAnother(Catalog catalog, Call.Guarded<?> call, String name) {
+    return catalog.collection(name).isPresent()
+        && (call.token().equals(WriteToken.NONE)
+            || call.token().revision() >= createdAt(catalog, name));
   }
 
   /**

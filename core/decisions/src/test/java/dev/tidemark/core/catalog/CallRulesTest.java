@@ -37,14 +37,16 @@ class CallRulesTest {
   }
 
   @Test
-  void aRepeatIsKnownWhateverItsToken() {
+  void aDropsKeyIsARepeatUnlessItMayMeanTheNextCollectionOfTheName() {
     carryOut(guard(CREATE));
     Call.Guarded<?> drop = guard(DROP);
     carryOut(drop);
-    carryOut(guard(CREATE));
-    assertThat(CallRules.isRepeat(catalog, drop)).isTrue();
     assertThat(CallRules.isRepeat(catalog, new Call.Guarded<>(DROP, drop.key(), catalog.token())))
         .isTrue();
+    carryOut(guard(CREATE));
+    assertThat(CallRules.isRepeat(catalog, drop)).isTrue();
+    assertRefused(
+        () -> carryOut(new Call.Guarded<>(DROP, drop.key(), catalog.token())), ErrorCode.CONFLICT);
   }
 
   @Test

@@ -138,7 +138,7 @@ final class Checker {
         && !(event.action() instanceof Action.Read)
         && other.overlaps(event)
         && switch (other.action()) {
-          case Action.Drop _ -> other.request().isLive() || sameDraft;
+          case Action.Drop _ -> !other.equals(event) && (other.request().isLive() || sameDraft);
           case Action.Publish _ -> sameDraft && !(event.action() instanceof Action.Publish);
           default -> false;
         };
