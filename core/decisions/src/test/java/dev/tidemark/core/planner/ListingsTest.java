@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.model.status.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,21 @@ class ListingsTest {
       rig.turn();
     }
     return turns;
+  }
+
+  @Test
+  void aCollectionIsNotSettledWithoutACopyThatANewNodeIsAboutToGet() {
+    rig.create("five", 1, 5);
+    rig.pass(5_000);
+    assertThat(rig.status("five").state()).isEqualTo(State.SETTLED);
+
+    rig.addNodes(1, 1_000 * MB);
+    assertThat(rig.state("five").placement().serving()).hasSize(4);
+    for (int tick = 0; tick < 100 && rig.state("five").placement().serving().size() < 5; tick++) {
+      assertThat(rig.status("five").state()).isEqualTo(State.ROLLING);
+      rig.pass(1);
+    }
+    assertThat(rig.state("five").placement().serving()).hasSize(5);
   }
 
   @Test
