@@ -72,6 +72,20 @@ class ReadinessTest extends Script {
   }
 
   @Test
+  void norDoesOneThatNoNodeCanLoad() {
+    for (SimNode node : sim.nodes) {
+      node.hangsOn = objects(current(SHOP))::contains;
+      restartEmpty(node);
+    }
+    run(3 * Timing.STALL_MS);
+    assertThat(status(SHOP).state()).isEqualTo(State.BLOCKED);
+    assertThat(sim.nodes).allMatch(node -> node.keeper().caughtUp());
+
+    other.hangsOn = _ -> false;
+    until(30 * SECOND, "the failing node to be unready", () -> !wiped.keeper().caughtUp());
+  }
+
+  @Test
   void aCollectionIsNotSettledWhileItsNodeMayBeRestarting() {
     wiped.crash();
     run(2 * Timing.SILENCE_MS);

@@ -215,17 +215,18 @@ final class LocalCollection<S> {
     return lackedOfCurrent().findAny().isEmpty();
   }
 
-  /** Whether the store has lost part of current, and no other copy is there to put it back. */
-  boolean isBeyondRepair() {
+  /** Whether a slice of current keeps failing, and no other node serves its shards either. */
+  boolean isBlocked() {
     ShardSet elsewhere =
         Copy.shardsOf(routed.stream().filter(copy -> !copy.node().equals(keeper.id)).toList());
     return lackedOfCurrent()
-        .anyMatch(slice -> lacksLostObject(slice) && !elsewhere.containsAll(slice.id().shards()));
+        .anyMatch(slice -> isFailing(slice) && !elsewhere.containsAll(slice.id().shards()));
   }
 
-  private boolean lacksLostObject(PinnedSnapshot<S> slice) {
-    return Stream.concat(account.troubles.values().stream(), Stream.ofNullable(slice.trouble))
-        .anyMatch(trouble -> trouble.lost() && slice.objects().contains(trouble.object()));
+  private boolean isFailing(PinnedSnapshot<S> slice) {
+    return slice.trouble != null
+        || account.troubles.values().stream()
+            .anyMatch(trouble -> slice.objects().contains(trouble.object()));
   }
 
   private Stream<PinnedSnapshot<S>> lackedOfCurrent() {

@@ -303,7 +303,7 @@ public final class ViewKeeper<S> {
 
     if (toCatchUp != null) {
       toCatchUp.removeIf(LocalCollection::hasCurrent);
-      caughtUp = toCatchUp.stream().allMatch(LocalCollection::isBeyondRepair);
+      caughtUp = toCatchUp.stream().allMatch(LocalCollection::isBlocked);
     }
     String leader = conversation.leader();
     if (leader == null) {
@@ -428,7 +428,7 @@ public final class ViewKeeper<S> {
 
   /**
    * Whether it has loaded the copies that it was told to hold when it started. It does not wait for
-   * one that nobody can load, or one lost file would keep a restarted cluster's other collections
+   * one that nobody can load, or one bad file would keep a restarted cluster's other collections
    * from their load balancer (ReadinessTest).
    */
   public boolean caughtUp() {
