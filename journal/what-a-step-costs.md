@@ -71,3 +71,39 @@ That elasticity is also why a share helps. Without one, seals share versions onl
 **What we did not build.** A pass still visits every replica, although a small seal often changes only some. Counting each replica's objects in a map of its own is 18% of the thread. Mending both might gain a third, and leave it three times over the aim. Reaching it needs fewer messages for each version, or a thread that never sleeps.
 
 **At full size it gained less than the benchmark promised.** 3,200 writes a second went from a p99 of 313 ms to 190, and 1,000 nodes from 332 to 1,049, on other machines and with other seeds. [That run](full-size-0.4.0.md) could not tell the code from the machines.
+
+## A third round: chores
+
+The tail was still missed, so we logged every turn of over 1.5 ms by phase. Of 613, the longest part of 187 was a briefing for placement, of 124 a step of a listing, and of 58 the tick. Only 232 were mostly events and passes. Each of those steps was bounded, but one turn could have them all, and a seal that came with them went out at its end.
+
+Now they are `Chores`. A turn that has no pass, and no event behind it, takes one step of one, and another turn follows at once. A thread that is never free takes a step of each every 5 ms. A collection's review for jobs moved into its pass at the next tick, which ended a second list of busy collections.
+
+`bench planner --warmup 60 --seconds 30`, seeds 1 to 3 in turn, on 8 idle virtual cores. Both columns have [the new rules for heat](heat-and-freshness.md), which did more for the tail than this: with the old ones, two runs side by side had waits of 5.5 and 2.0 ms and turns of up to 39 and 16.
+
+| | `7c69e482` | with chores, `27b5cc58` |
+| --- | --- | --- |
+| CPU for each seal, µs | 729, 759, 735 | 705, 683, 653 |
+| a turn, p99, ms | 0.84, 0.89, 0.87 | 0.74, 0.65, 0.67 |
+| the longest turn, ms | 10.9, 9.0, 10.9 | 7.4, 7.9, 9.7 |
+| a seal's wait, p99, ms | 0.93, 0.84, 0.81 | 0.76, 0.51, 0.52 |
+| at 3,200 a second and 80% fill, one run of 25 s: until current, p50 / p99 | 9.3 / 211 | 10.6 / 96 |
+
+A chore's step now counts as a turn, so the turns' p99 is of more and shorter turns. The other rows compare like with like.
+
+**Wrong guess: that lumps of work made the queues at 3,200 a second.** We gave a real coordinator 42 nodes and 4,000 collections of two copies, on nine machines, and changed its settings every 20 s. At 3,600 seals a second its thread was 75% busy, and turns weighted by their length took 0.94 ms. Spreading a tick's passes evenly made that 0.84, and bursts of 128 events in place of 1,024 made it 0.89. Neither was kept. The queues come only with saturation:
+
+| seals a second, one run each | thread busy | weighted turn | freshness, p50 / p99 |
+| --- | --- | --- | --- |
+| 3,600 | 75% | 0.9 ms | 27 / 78 |
+| 4,800 | 93% | 3.5 ms | 48 / 146 |
+
+A seal waits for the thread three times: to be saved, to be promoted, and to be offered. Each is about a turn and a half. Sending offers before the turn that follows their commit would spare a fifth of that, and was not built.
+
+**Where a seal's 200 µs go** on that coordinator: 19% for the barrier and the ledger, 15% for checking and saving it, 13% for reports, 15% for reserving, choosing and promoting, 10% for chores and 5% for commands. The leading frames are first touches, such as the next element of a list of two. Nothing about the heap helped:
+
+| 12,000 collections at 1,500 a second, two runs side by side | µs a seal |
+| --- | --- |
+| ZGC, as shipped; G1 with huge pages | 404; 400 |
+| a young collection every 30 s with the usual inlining; tenuring after one | 460; 458 |
+
+So **100 µs is missed by far, and stays so**. At 400 seals a second, about 160 µs are the kernel's for sleeping and waking, and only a third of the whole grows with the replicas. A thread that spins would meet no target that counts its CPU. What is left is a catalog and a ledger in flat arrays, which we did not try.
