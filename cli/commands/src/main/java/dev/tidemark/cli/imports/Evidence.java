@@ -147,7 +147,7 @@ final class Evidence {
   /** Counts the cell if it is written as a number. */
   private boolean addNumber(Cell cell) {
     String text = cell.text();
-    if (!mayHaveDigits(text)) {
+    if (!mayBeNumber(text)) {
       return false;
     }
     if (CODE.matcher(text).matches() || (cell.isRounded() && !namesAmount)) {
@@ -187,7 +187,10 @@ final class Evidence {
   }
 
   /** Spares plain words the patterns. Outside ASCII there are other digits, such as wide ones. */
-  private static boolean mayHaveDigits(String text) {
+  private static boolean mayBeNumber(String text) {
+    if (text.length() > DecimalMark.MAX_CHARS) {
+      return CODE.matcher(text).matches();
+    }
     for (int at = 0; at < text.length(); at++) {
       if (text.charAt(at) >= 0x80 || Character.isDigit(text.charAt(at))) {
         return true;
