@@ -23,11 +23,16 @@ A size is one word, and its sides are parts. The accented stem is indexed beside
 
 | nDCG@10 | Cranfield | PriceRunner |
 | --- | --- | --- |
-| 0.3.0 | 0.3963 | 0.7727 |
+| 0.3.0 | 0.39631 | 0.77274 |
 | any `x` between numbers makes a size | 0.398 | 0.7717 |
-| an `x` that touches one side only, or is inside a code, makes none | 0.3976 | 0.7726 |
+| an `x` that touches one side only, or is inside a code, makes none | 0.39756 | 0.77264 |
+| **and a size is as long as the words that it is written in** | 0.39760 | 0.77279 |
 
-Our first rule was wrong: it read `Ryzen 2700X 3.4GHz` and `TX-49DX600` as sizes. PriceRunner showed that, so its figure is no longer one of unseen data. The last 0.0001 is still from sizes, since switching them off gives 0.7727 again. Of the 13,233 queries, 50 score lower and 24 higher. The likely cause is that a size is one word, so a rival title with `4 x 3.0 ghz` counts as shorter. We did not tune that away.
+Our first rule was wrong: it read `Ryzen 2700X 3.4GHz` and `TX-49DX600` as sizes. PriceRunner showed that, so its figure is no longer one of unseen data.
+
+After that, 50 of the 13,233 queries still scored lower than in 0.3.0, and 24 higher. Most of the losers had no size in them. A size is one term, and it had also become one word of its row's length, so BM25 lifted a rival such as `i5 7400 4 x 3.0 ghz` above the right title. Joining should change what matches and nothing else, so a size now adds as many words as it is written in, as in 0.3.0. That was the only rule tried. Eight queries now score lower, and eight higher. The two sets cannot tell 0.4.0 from 0.3.0: they show only that nothing was lost.
+
+One kind of loss is left: `4 x 32gb` is a size, so `Redmi 4X` does not find a title that spells the model `redmi 4 x 32gb`.
 
 ## Days, and counting groups
 

@@ -65,7 +65,18 @@ Eight samples were rewritten in 457 ways: a plain table, exports of Shopify, Woo
 | `&amp;` stayed in keywords, and escaped HTML in descriptions. | Both are read. |
 | A header with a line break, and `0000-00-00`, were refused. | Both are read. |
 
-Still refused, by line and cause: `n/a`, `NaN` or words among prices, a row of units, and JSON that is not valid. An object whose keys are the rows' ids is refused too. An id of `11.0` stays as it is, with a warning.
+Still refused, by line and cause: `n/a`, `NaN` or words among prices, a row of units, and JSON that is not valid. An id of `11.0` stays as it is, with a warning.
+
+## Objects keyed by ids
+
+`{"A-1": {…}, "A-2": {…}}` is rows if it holds only objects, and most of them share a plain field. That shape has look-alikes, and each has a test:
+
+| file | what happens |
+| --- | --- |
+| The rows have ids of their own, as under Firebase's generated keys. | Those are used, and the keys are left out. |
+| The keys count from `0`, as pandas writes them. | They are positions, which would name other rows tomorrow, so the import asks for `--id`. |
+| The values are a table's columns. | They share no field with a name and a type, so it asks for `--id`. Columns that are all strings and are keyed by ids cannot be told from rows. The import says how it read the file. |
+| There are two such objects, or its rows hold arrays that have ids. | It asks for `--rows`, unless one is called `products` or the like. |
 
 ## The CPU of an import
 

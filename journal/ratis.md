@@ -43,6 +43,7 @@ Read from the source of 3.3.0, or found in the trials. Check each again before c
 | An appender that throws is restarted as if its follower were still joining. | `Appender` catches everything. |
 | `AwaitForSignal` forgets a signal that comes before the wait. | `Appender` uses a semaphore. The apply thread still has this race, which costs at most 100 ms; 30,000 commits showed none over 53 ms. |
 | A repeated append is confirmed from memory, perhaps before its first copy is synced. | `Receiver` takes one write at a time and checks the flush index. |
+| The thread that appends waits while the write queue is full. On a follower that is an event loop, and one request of 4,097 small entries to a hung disk was enough. | The queue has no limits, and `Receiver` refuses entries once 32 MiB are unsynced. Appending on another thread would have cost every commit a hop. |
 | Nothing commits until the leader has flushed it, and heartbeats keep a leader with a hung disk in office. | `ReplicatedLog` makes it step down. |
 | After a failed write the server stays up with a dead log. | The process stops. |
 | A pause of 60 s closes the server. A leader that lost its majority sits out 10 s. | `RatisSettings` |
