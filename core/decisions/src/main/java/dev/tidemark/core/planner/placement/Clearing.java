@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,10 @@ final class Clearing {
   private record Option(Want want, NodePlan home, long lack) {}
 
   private final Cluster cluster;
-  private final ToLongFunction<NodePlan> room;
+  private final Room room;
   private final List<NodePlan> nodes;
 
-  Clearing(Cluster cluster, ToLongFunction<NodePlan> room) {
+  Clearing(Cluster cluster, Room room) {
     this.cluster = cluster;
     this.room = room;
     nodes = Cluster.firstOfEachZone(cluster.byFill(), node -> node.excess() <= 0);
@@ -50,7 +49,7 @@ final class Clearing {
     var options = new ArrayList<Option>();
     for (NodePlan home : nodes) {
       if (allowed(want.collection(), want.shards(), want.from(), home).equals(want.shards())) {
-        long lack = gained(want.collection(), home, want.shards()) - room.applyAsLong(home);
+        long lack = gained(want.collection(), home, want.shards()) - room.on(home);
         if (lack <= 0) {
           return Stream.empty();
         }
@@ -63,8 +62,7 @@ final class Clearing {
   private Optional<Plan> clear(Option option) {
     NodePlan home = option.home();
     var rooms = new LinkedHashMap<NodePlan, Long>();
-    nodes.forEach(
-        node -> rooms.put(node, node.equals(home) ? 0 : Math.max(0, room.applyAsLong(node))));
+    nodes.forEach(node -> rooms.put(node, node.equals(home) ? 0 : Math.max(0, room.on(node))));
     long lack = option.lack();
     if (lack > rooms.values().stream().mapToLong(Long::longValue).sum()) {
       return Optional.empty();

@@ -127,7 +127,7 @@ final class Cluster {
       }
     }
     for (Copy copy : collection.placement().following()) {
-      node(copy).book(collection, collection.loadOn(node(copy)));
+      node(copy).book(collection, collection.bookingOn(node(copy)));
     }
   }
 
@@ -197,7 +197,7 @@ final class Cluster {
     long room =
         nodes().stream()
             .filter(NodePlan::isOpen)
-            .mapToLong(other -> Math.max(0, other.spareRoom()))
+            .mapToLong(other -> Math.max(0, Room.CAN_WAIT.on(other)))
             .sum();
     return Math.max(0, node.planned() - room);
   }

@@ -92,6 +92,15 @@ final class CollectionPlan {
     return placement.servedBy(node.id());
   }
 
+  ShardSet inSyncOn(NodePlan node) {
+    return shardsOn(node, view.inSync());
+  }
+
+  /** Whether its copy there has long lacked room. */
+  boolean isCrampedOn(NodePlan node) {
+    return troubleOf(new Copy(node.id(), servedOn(node))) == Briefing.Trouble.CRAMPED;
+  }
+
   ShardSet askedOn(NodePlan node) {
     return shardsOn(node, asked);
   }
@@ -136,14 +145,14 @@ final class CollectionPlan {
   }
 
   /** What it puts on a node. */
-  NodePlan.Load loadOn(NodePlan node) {
+  NodePlan.Booking bookingOn(NodePlan node) {
     ShardSet served = servedOn(node);
     ShardSet held = heldOn(node);
-    int incoming = served.isEmpty() || shardsOn(node, view.inSync()).containsAll(served) ? 0 : 1;
+    int incoming = served.isEmpty() || inSyncOn(node).containsAll(served) ? 0 : 1;
     if (!served.isEmpty() && askedOn(node).isEmpty()) {
-      return new NodePlan.Load(0, 0, 0, 0, saved(held), incoming);
+      return new NodePlan.Booking(0, 0, 0, 0, saved(held), incoming);
     }
-    return new NodePlan.Load(
+    return new NodePlan.Booking(
         saved(held),
         uncharged(held),
         saved(held) - saved(served),

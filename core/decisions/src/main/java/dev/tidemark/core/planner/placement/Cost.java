@@ -9,40 +9,33 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("EnumOrdinal") // The order of the terms is their meaning.
 final class Cost {
-  /** How much of a node's room a move may take. See {@link NodePlan}. */
-  enum Urgency {
-    NEEDED,
-    CAN_WAIT,
-    OPTIONAL
-  }
-
-  /** The terms, most serious first, each with the urgency of a move that lowers it. */
+  /** The terms, most serious first, each with the room that a move which lowers it may take. */
   enum Term {
     /** Shards that no copy can serve. */
-    UNSERVED(Urgency.NEEDED),
+    UNSERVED(Room.ONLY_COPY),
     /** Bytes past a node's line, or that a change lacks there. */
-    OVERFLOW(Urgency.NEEDED),
+    OVERFLOW(Room.NEEDED),
     /** Copies of shards that the user asked for, and that have no node. */
-    MISSING(Urgency.NEEDED),
+    MISSING(Room.NEEDED),
     /** Those whose node has long been down, cannot load them, or has no room for them. */
-    FAILING(Urgency.CAN_WAIT),
+    FAILING(Room.CAN_WAIT),
     /** Copies of shards that share a machine. */
-    MACHINE(Urgency.OPTIONAL),
+    MACHINE(Room.OPTIONAL),
     /** Copies of shards on draining nodes. */
-    DRAINING(Urgency.CAN_WAIT),
+    DRAINING(Room.CAN_WAIT),
     /** Copies of shards that share a zone. */
-    ZONE(Urgency.OPTIONAL),
+    ZONE(Room.OPTIONAL),
     /** Copies of shards beyond those that are wanted. */
-    SURPLUS(Urgency.OPTIONAL),
+    SURPLUS(Room.OPTIONAL),
     /** Bytes in the writers' headroom. They go before a write is refused ({@code HeadroomTest}). */
-    HEADROOM(Urgency.OPTIONAL),
+    HEADROOM(Room.OPTIONAL),
     /** How unevenly the nodes are filled, with a price for each split copy and each byte moved. */
-    IMBALANCE(Urgency.OPTIONAL);
+    IMBALANCE(Room.OPTIONAL);
 
-    final Urgency urgency;
+    final Room room;
 
-    Term(Urgency urgency) {
-      this.urgency = urgency;
+    Term(Room room) {
+      this.room = room;
     }
 
     /** Whether it only says how the bytes are spread, which is no reason to drop a copy. */

@@ -25,9 +25,39 @@ final class ExtraCopies {
   private final Cluster cluster;
   private final Heat heat;
 
+  /** The hot collections whose next copy fits nowhere. */
+  private final Set<CollectionPlan> lackingRoom = new HashSet<>();
+
   ExtraCopies(Cluster cluster, Heat heat) {
     this.cluster = cluster;
     this.heat = heat;
+  }
+
+  /** Follows the nodes' reports, and returns the collections that are hot or just were. */
+  Set<CollectionPlan> review() {
+    Set<CollectionPlan> concerned = heat.review(!lackingRoom.isEmpty());
+    lackingRoom.removeIf(each -> heat.wantedCopies(each) <= each.placedCopies());
+    return concerned;
+  }
+
+  /** Gives a collection the copies that it wants. One that lacked room tries once a round. */
+  void adjust(CollectionPlan collection, boolean round) {
+    trim(collection);
+    if (round || !lacksRoom(collection)) {
+      lackingRoom.remove(collection);
+      if (!add(collection)) {
+        lackingRoom.add(collection);
+      }
+    }
+  }
+
+  boolean lacksRoom(CollectionPlan collection) {
+    return lackingRoom.contains(collection);
+  }
+
+  void forget(CollectionPlan collection) {
+    heat.forget(collection);
+    lackingRoom.remove(collection);
   }
 
   /**
@@ -84,7 +114,7 @@ final class ExtraCopies {
   }
 
   /** Places the next wave of copies, each in one proposal. Says whether there was room for it. */
-  boolean add(CollectionPlan collection) {
+  private boolean add(CollectionPlan collection) {
     ShardSet all = collection.spec().allShards();
     // One node whose loads hang would otherwise hold up every later wave.
     List<Copy> awaitedNoLonger =
@@ -102,7 +132,8 @@ final class ExtraCopies {
       ShardSet lacking = all.minus(Coverage.of(collection.serving()).atLeast(placed + 1));
       // Later waves leave room for the first wave of the next collection to turn hot (HeatTest).
       boolean later = placed >= first;
-      ToLongFunction<NodePlan> room = node -> node.unusedRoom() - (later ? node.view().step() : 0);
+      ToLongFunction<NodePlan> room =
+          node -> Room.OPTIONAL.on(node) - (later ? node.view().step() : 0);
       int maxParts = placed < heat.wantedEvenIfSplit(collection) ? MAX_PARTS : 1;
       List<Copy> parts = parts(collection, lacking, maxParts, targets(collection), room);
       if (parts.isEmpty()) {

@@ -99,7 +99,7 @@ final class Heat {
     for (NodePlan node : nodes) {
       if (loadOf(node) > Math.max(HOT, calm)) {
         node.collections().stream()
-            .max(Comparator.comparingDouble(node::loadOf))
+            .max(Comparator.comparingDouble(node::heatOf))
             .ifPresent(hottest -> widen(hottest, nodes.size()));
       }
     }
@@ -160,7 +160,7 @@ final class Heat {
   private double load(CollectionPlan collection) {
     double total = 0;
     for (Copy copy : collection.serving()) {
-      total += cluster.node(copy).loadOf(collection) * copy.shards().size();
+      total += cluster.node(copy).heatOf(collection) * copy.shards().size();
     }
     return total / collection.spec().shards();
   }

@@ -38,6 +38,11 @@ record Move(
     }
   }
 
+  /** Whether its target still holds all the shards, from a move that has not ended. */
+  boolean goesBack() {
+    return to != null && collection.heldOn(to).containsAll(shards);
+  }
+
   /** What its nodes serve after it. */
   List<Copy> assignments() {
     var copies = new ArrayList<Copy>(2);

@@ -8,72 +8,53 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds one collection's best move: of those that keep the hard constraints, the cheapest. */
+/**
+ * Finds one collection's best move. A move adds shards to a node, drops them from one, or both.
+ * There are three stages:
+ *
+ * <ol>
+ *   <li>For each pair of nodes, a few runs of shards are candidates ({@link #runs}).
+ *   <li>Each is priced by what it changes in the {@link Cost}, which it must lower ({@link
+ *       #price}).
+ *   <li>Of those that {@link MoveRules} allows, the first in {@link Move.Weighed#BEST_FIRST} wins.
+ * </ol>
+ */
 final class MoveSearch {
-  /** A new collection's copy is split so that no node gives it over this part of its budget. */
-  private static final int FIRST_SHARE = 3;
-
   /** Of the gap between two nodes, a move takes a little under the half that would close it. */
   private static final double SHARE_OF_GAP = 0.4;
-
-  /** Which constraints apply beyond those that always do. */
-  enum Mode {
-    RUNNING,
-    /** A new collection is spread for its expected size, all at once. */
-    NEW,
-    /** It is too large for that, and takes what room there is. */
-    NEW_LARGE,
-    /** That size was only a hint, and an empty copy fits anywhere. */
-    NEW_ANYWHERE
-  }
 
   private final CollectionPlan collection;
   private final Layout layout;
   private final Cluster cluster;
-  private final Mode mode;
+  private final MoveRules rules;
   private final Coverage coverage;
   private final Cost before;
 
-  /**
-   * Whether shards weigh what they are expected to. A move that is needed goes by what there is.
-   */
-  private final boolean foresees;
-
   private Move.@Nullable Weighed best;
-
-  /** The best move that only the budget of moves rules out. */
-  private Move.@Nullable Weighed deferred;
-
+  private boolean waits;
   private long effort;
 
-  MoveSearch(CollectionPlan collection, Layout layout, Cluster cluster, Mode mode) {
+  /** {@code firstRoom} is null unless the collection is new: see {@link MoveRules}. */
+  MoveSearch(
+      CollectionPlan collection,
+      Layout layout,
+      Cluster cluster,
+      @Nullable ToLongFunction<NodePlan> firstRoom) {
     this.collection = collection;
     this.layout = layout;
     this.cluster = cluster;
-    this.mode = mode;
     coverage = Coverage.of(collection.serving());
     before = layout.cost(collection.serving());
-    Cost.Term worst = before.worst();
-    foresees =
-        mode != Mode.RUNNING
-            || ((worst == null || worst.urgency != Cost.Urgency.NEEDED)
-                && collection.serving().stream()
-                    .allMatch(copy -> cluster.node(copy).excess() <= 0));
+    rules = new MoveRules(collection, cluster, before.worst(), firstRoom);
   }
 
-  /** A zone that has room and is loading as much as it may is waited for. */
   Optional<Move.Weighed> best() {
-    boolean waits =
-        best != null
-            && deferred != null
-            && deferred.gain().compareTo(best.gain()) <= 0
-            && Cost.compareHarm(deferred.change(), best.change()) < 0;
-    return waits ? Optional.empty() : Optional.ofNullable(best);
+    return Optional.ofNullable(best);
   }
 
   /** The work so far: each move that was tried, times the copies that it was weighed against. */
@@ -83,7 +64,7 @@ final class MoveSearch {
 
   /** Whether a move is waiting for its turn. */
   boolean waits() {
-    return deferred != null;
+    return waits;
   }
 
   /** The most serious thing that is wrong with the collection's own placement, if anything is. */
@@ -100,77 +81,58 @@ final class MoveSearch {
     }
   }
 
-  /** Tries to take shards from a node: to another, or for good where they have other copies. */
+  /** Tries to take shards from a node: to another, or for good. */
   void tryRelieving(NodePlan from, List<NodePlan> targets) {
     ShardSet served = collection.servedOn(from);
-    ShardSet spare = served.intersection(coverage.atLeast(collection.copies() + 1));
-    tryRuns(from, null, spare);
-    // Shards that have a copy to spare give way by going, unless all their copies are failing.
-    if (!spare.equals(served) || before.of(Cost.Term.UNSERVED) + before.of(Cost.Term.FAILING) > 0) {
-      targets.forEach(to -> tryRuns(from, to, served));
-    }
-    // The copies that the user asked for give way to no write, and only when nothing else helped.
-    if (from.view().cornered() || isCramped(from)) {
-      tryRuns(from, null, served.intersection(servedWithout(from)));
-    }
+    tryRuns(from, null, served.intersection(coverage.atLeast(collection.copies() + 1)));
+    targets.stream().filter(to -> !to.equals(from)).forEach(to -> tryRuns(from, to, served));
+    tryRuns(from, null, rules.lastResort(from));
   }
 
-  private boolean isCramped(NodePlan node) {
-    var copy = new Copy(node.id(), collection.servedOn(node));
-    return collection.troubleOf(copy) == Briefing.Trouble.CRAMPED;
-  }
-
-  /** The shards that would still be served if a node gave them up for good. */
-  private ShardSet servedWithout(NodePlan from) {
-    Predicate<Copy> elsewhere =
-        copy -> !copy.node().equals(from.id()) && cluster.node(copy).isLive();
-    List<Copy> others = collection.serving().stream().filter(elsewhere).toList();
-    List<Copy> inSync = others.stream().filter(collection.view().inSync()::contains).toList();
-    ShardSet onlyHere =
-        CollectionPlan.shardsOn(from, collection.view().active()).minus(Copy.shardsOf(inSync));
-    return Copy.shardsOf(others).minus(onlyHere);
-  }
-
-  /** Tries all of the shards, and from either end the runs of the sizes that could be best. */
   private void tryRuns(@Nullable NodePlan from, @Nullable NodePlan to, ShardSet offered) {
     ShardSet shards = to == null ? offered : offered.minus(collection.servedOn(to));
-    if (shards.isEmpty() || (to != null && to.equals(from))) {
-      return;
+    if (!shards.isEmpty()) {
+      Set<ShardSet> runs = runs(from, to, shards);
+      effort += (long) runs.size() * (1 + collection.serving().size());
+      runs.forEach(run -> tryMove(new Move(collection, from, to, run)));
     }
+  }
+
+  /**
+   * All of the shards; those that the target still holds, which go back for free; those that each
+   * other copy has or lacks, since that decides where a shard may go; and of each of these, from
+   * either end, as many as come to one of the {@link #sizes}.
+   */
+  private Set<ShardSet> runs(@Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
     var runs = new LinkedHashSet<>(List.of(shards));
     if (to != null) {
       runs.add(shards.intersection(collection.heldOn(to)));
-      // The others' copies decide where each shard may go.
       for (Copy other : collection.asked()) {
         runs.add(shards.minus(other.shards()));
         runs.add(shards.intersection(other.shards()));
       }
     }
+    runs.remove(ShardSet.EMPTY);
     List<Long> sizes = sizes(from, to);
     for (ShardSet run : List.copyOf(runs)) {
       for (long bytes : sizes) {
-        if (run.size() > 1 && bytes > 0 && bytes < weigh(run)) {
-          runs.add(CollectionPlan.longestRun(run, bytes, false, this::weigh));
-          runs.add(CollectionPlan.longestRun(run, bytes, true, this::weigh));
+        if (run.size() > 1 && bytes > 0 && bytes < rules.weigh(run)) {
+          runs.add(CollectionPlan.longestRun(run, bytes, false, rules::weigh));
+          runs.add(CollectionPlan.longestRun(run, bytes, true, rules::weigh));
         }
       }
     }
-    effort += (long) runs.size() * (1 + collection.serving().size());
-    runs.stream().filter(run -> !run.isEmpty()).forEach(run -> tryMove(from, to, run));
+    return runs;
   }
 
   /** What fits the target, what the source must lose, and what would about even the two out. */
   private List<Long> sizes(@Nullable NodePlan from, @Nullable NodePlan to) {
-    var sizes = new ArrayList<Long>();
-    if (to != null) {
-      Stream.of(Cost.Urgency.values()).forEach(urgency -> sizes.add(room(to, urgency)));
-      sizes.add(before.of(Cost.Term.UNSERVED) > 0 ? roomForOnlyCopy(to) : 0);
-    }
+    var sizes = new ArrayList<Long>(to == null ? List.of() : rules.rooms(to));
     if (from != null) {
       ShardSet served = collection.servedOn(from);
       LongStream.of(from.excess(), from.inHeadroom())
           .filter(past -> past > 0)
-          .forEach(past -> sizes.add(past + weigh(served) / served.size()));
+          .forEach(past -> sizes.add(past + rules.weigh(served) / served.size()));
     }
     if (from != null && to != null) {
       double apart = (double) from.planned() / from.budget() - (double) to.planned() / to.budget();
@@ -179,53 +141,42 @@ final class MoveSearch {
     return sizes;
   }
 
-  private void tryMove(@Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
-    ShardSet held = to == null ? ShardSet.EMPTY : collection.heldOn(to);
-    long toLoad = to == null ? 0 : weigh(held.union(shards)) - weigh(held);
-    boolean unserved = before.of(Cost.Term.UNSERVED) > 0;
-    if (to != null
-        && toLoad > 0
-        && toLoad > (unserved ? roomForOnlyCopy(to) : room(to, Cost.Urgency.NEEDED))) {
-      return;
+  private void tryMove(Move plain) {
+    if (!rules.mayFit(plain)) {
+      return; // On full nodes most runs do not, and a price is dear to work out.
     }
-    var plain = new Move(collection, from, to, shards);
-    Cost change = costOf(plain);
+    Cost change = price(plain);
     Cost.Term gain = change.worst();
     if (gain == null || change.of(gain) >= 0) {
       return;
     }
-    var move = new Move.Weighed(plain, change, reluctance(from, to, shards));
-    if (to == null ? gain.isBalance() : !mayGo(move, to, toLoad)) {
+    var move = new Move.Weighed(plain, change, reluctance(plain));
+    if (!rules.allow(move)) {
       return;
     }
-    boolean overBudget =
-        to != null
-            && !held.containsAll(shards)
-            && mode == Mode.RUNNING
-            && to.isSaturated()
-            && !(from == null && gain == Cost.Term.UNSERVED);
-    if (overBudget) {
-      deferred = better(deferred, move);
-    } else {
-      best = better(best, move);
+    if (rules.awaitsItsTurn(move)) {
+      waits = true;
+    } else if (best == null || Move.Weighed.BEST_FIRST.compare(move, best) < 0) {
+      best = move;
     }
   }
 
-  private Cost costOf(Move move) {
+  /** What a move changes in the collection's own terms, and in those of its nodes. */
+  private Cost price(Move move) {
     List<Copy> serving = collection.placement().assign(move.assignments()).serving();
     Cost change = layout.cost(serving).minus(before);
     NodePlan from = move.from();
     NodePlan to = move.to();
+    // A node that is down gains nothing, and a copy for heat was never counted.
     if (from != null && from.isLive() && !collection.askedOn(from).isEmpty()) {
       ShardSet served = collection.servedOn(from);
-      change.addNode(from, weigh(served.minus(move.shards())) - weigh(served));
+      change.addNode(from, rules.weigh(served.minus(move.shards())) - rules.weigh(served));
     }
-    // Moves that each wait for the room that another holds end by going back, where that is free
-    // (PlacementTest).
-    if (to != null
-        && !(from != null && isCramped(from) && collection.heldOn(to).containsAll(move.shards()))) {
+    // Two moves may each wait for the room that the other's old copy holds. They end by going back,
+    // however full that node is (PlacementTest.aMoveWhoseRoomHasGone...).
+    if (to != null && !(from != null && collection.isCrampedOn(from) && move.goesBack())) {
       ShardSet served = collection.servedOn(to);
-      change.addNode(to, weigh(served.union(move.shards())) - weigh(served));
+      change.addNode(to, rules.weigh(served.union(move.shards())) - rules.weigh(served));
     }
     long budget = Objects.requireNonNull(to == null ? from : to).budget();
     int parts = serving.size() - collection.serving().size();
@@ -233,86 +184,20 @@ final class MoveSearch {
     return change;
   }
 
-  /** Whether a move that lowers the cost keeps the hard constraints. */
-  private boolean mayGo(Move.Weighed move, NodePlan to, long toLoad) {
-    Cost.Term gain = move.gain();
-    NodePlan from = move.move().from();
-    boolean optional = gain.urgency == Cost.Urgency.OPTIONAL;
-    if (move.change().of(Cost.Term.MACHINE) > 0 || (optional && !cluster.takesOptionalCopies(to))) {
-      return false;
-    }
-    if (from != null) {
-      boolean unsettled = cluster.isOutage() || !collection.placement().moving().isEmpty();
-      // A split costs every search a message, which only a node that is over half full is worth.
-      boolean splitsInVain =
-          !move.move().shards().equals(collection.servedOn(from))
-              && 2 * from.planned() < from.budget();
-      if ((optional && unsettled)
-          || (gain == Cost.Term.DRAINING && cluster.lackToDrain(from) > 0)
-          || (gain.isBalance() && (!from.isLive() || splitsInVain))) {
-        return false;
-      }
-    }
-    boolean displaces =
-        gain == Cost.Term.UNSERVED && (from == null || from.isLive() || from.view().lost());
-    return toLoad == 0 || toLoad <= (displaces ? roomForOnlyCopy(to) : room(to, gain.urgency));
-  }
-
-  private long room(NodePlan node, Cost.Urgency urgency) {
-    return switch (mode) {
-      case RUNNING ->
-          switch (urgency) {
-            case NEEDED -> node.room();
-            case CAN_WAIT -> node.spareRoom();
-            case OPTIONAL -> node.unusedRoom();
-          };
-      case NEW ->
-          Math.min(
-              node.spareRoom(), node.budget() / FIRST_SHARE - weigh(collection.servedOn(node)));
-      case NEW_LARGE -> node.spareRoom();
-      case NEW_ANYWHERE -> Long.MAX_VALUE;
-    };
-  }
-
-  /** One copy of every shard comes before anyone's second. */
-  private long roomForOnlyCopy(NodePlan node) {
-    long room = room(node, Cost.Urgency.NEEDED);
-    for (CollectionPlan other :
-        mode == Mode.RUNNING ? node.collections() : List.<CollectionPlan>of()) {
-      List<Copy> elsewhere =
-          other.view().inSync().stream()
-              .filter(copy -> !copy.node().equals(node.id()) && other.serving().contains(copy))
-              .toList();
-      ShardSet asked = other.askedOn(node);
-      room += other.saved(asked) - other.saved(asked.minus(Copy.shardsOf(elsewhere)));
-    }
-    return room;
-  }
-
-  private Move.Reluctance reluctance(
-      @Nullable NodePlan from, @Nullable NodePlan to, ShardSet shards) {
-    if (to != null) {
-      boolean fromLive = from != null && from.isLive();
-      return cluster.hasFailed(to)
-          ? Move.Reluctance.USES_A_FAILED_NODE
-          : fromLive ? Move.Reluctance.MOVES_A_LIVE_COPY : Move.Reluctance.NONE;
-    }
-    // One that was cut down a moment ago is as much in sync as the copy that it was cut from.
-    NodePlan node = Objects.requireNonNull(from);
-    boolean inSync = CollectionPlan.shardsOn(node, collection.view().inSync()).containsAll(shards);
-    if (!inSync) {
+  private Move.Reluctance reluctance(Move move) {
+    NodePlan from = move.from();
+    NodePlan to = move.to();
+    if (to != null && cluster.hasFailed(to)) {
+      return Move.Reluctance.USES_A_FAILED_NODE;
+    } else if (from == null || !from.isLive()) {
+      return Move.Reluctance.NONE;
+    } else if (to != null) {
+      return Move.Reluctance.MOVES_A_LIVE_COPY;
+    } else if (!collection.inSyncOn(from).containsAll(move.shards())) {
       return Move.Reluctance.NONE;
     }
-    return collection.askedOn(node).intersects(shards)
+    return collection.askedOn(from).intersects(move.shards())
         ? Move.Reluctance.DROPS_AN_ASKED_COPY
         : Move.Reluctance.DROPS_AN_EXTRA_COPY;
-  }
-
-  private static Move.Weighed better(Move.@Nullable Weighed old, Move.Weighed move) {
-    return old == null || Move.Weighed.BEST_FIRST.compare(move, old) < 0 ? move : old;
-  }
-
-  private long weigh(ShardSet shards) {
-    return foresees ? collection.planned(shards) : collection.saved(shards);
   }
 }

@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.placement;
 
-import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,11 +11,15 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes, one at a time, the best move for a collection or a node. It counts its effort. */
 final class Mover {
   /** The {@link MoveSearch#effort} of one answer, after which no further search begins. */
   private static final long EFFORT = 20_000;
+
+  /** A new collection's copy is split so that no node gives it over this part of its budget. */
+  private static final int FIRST_SHARE = 3;
 
   /** What came of a search. */
   enum Outcome {
@@ -48,19 +51,33 @@ final class Mover {
         || layout(collection).cost(collection.serving()).worst() != null;
   }
 
-  /** Spreads a new collection for its expected size, and puts what is left anywhere. */
-  void placeNew(CollectionPlan collection) {
-    for (MoveSearch.Mode mode :
-        List.of(MoveSearch.Mode.NEW, MoveSearch.Mode.NEW_LARGE, MoveSearch.Mode.NEW_ANYWHERE)) {
-      while (search(collection, mode).best().map(this::apply).isPresent()) {
-        // Each move places more shards, or nothing was proposed.
+  /**
+   * Spreads a new collection for its expected size, all at once. If it is too large for that, it
+   * takes what room there is. The size was only a hint, so what is still left goes anywhere.
+   */
+  private boolean placeNew(CollectionPlan collection) {
+    ToLongFunction<NodePlan> share =
+        node -> node.budget() / FIRST_SHARE - collection.planned(collection.servedOn(node));
+    List<ToLongFunction<NodePlan>> rooms =
+        List.of(
+            node -> Math.min(Room.CAN_WAIT.on(node), share.applyAsLong(node)),
+            Room.CAN_WAIT::on,
+            _ -> Long.MAX_VALUE);
+    for (ToLongFunction<NodePlan> room : rooms) {
+      while (apply(search(collection, room).best())) {
+        // Each move places more shards.
       }
     }
+    return !collection.serving().isEmpty();
   }
 
+  /** Makes the move that does most for the collection's own terms of the cost. */
   Outcome improve(CollectionPlan collection) {
-    MoveSearch search = search(collection, MoveSearch.Mode.RUNNING);
-    if (search.best().map(this::apply).isPresent()) {
+    if (collection.placement().all().isEmpty()) {
+      return placeNew(collection) ? Outcome.MOVED : Outcome.HOPELESS;
+    }
+    MoveSearch search = search(collection, null);
+    if (apply(search.best())) {
       return Outcome.MOVED;
     }
     Cost.Term worst = search.worst();
@@ -69,45 +86,41 @@ final class Mover {
         : Outcome.HOPELESS;
   }
 
-  private MoveSearch search(CollectionPlan collection, MoveSearch.Mode mode) {
-    var search = new MoveSearch(collection, layout(collection), cluster, mode);
-    Cost.Term worst = search.worst();
-    if (worst != null) {
-      List<NodePlan> targets = targets(collection, worst, mode);
+  private MoveSearch search(
+      CollectionPlan collection, @Nullable ToLongFunction<NodePlan> firstRoom) {
+    var search = new MoveSearch(collection, layout(collection), cluster, firstRoom);
+    if (search.worst() != null) {
+      List<NodePlan> targets = targets(collection, firstRoom == null ? Room.NEEDED : Room.CAN_WAIT);
       search.tryAdding(targets);
-      for (Copy copy : mode == MoveSearch.Mode.RUNNING ? collection.serving() : List.<Copy>of()) {
-        search.tryRelieving(cluster.node(copy), targets);
+      if (firstRoom == null) {
+        collection.serving().forEach(copy -> search.tryRelieving(cluster.node(copy), targets));
       }
       effortLeft -= search.effort() + cluster.nodes().size();
     }
     return search;
   }
 
-  /** Its own nodes, and unless it only has too many copies, the emptiest of each zone. */
-  private List<NodePlan> targets(CollectionPlan collection, Cost.Term worst, MoveSearch.Mode mode) {
-    var targets = new LinkedHashSet<NodePlan>();
+  /**
+   * The emptiest nodes of each zone, and its own. Those may all be on its own machines, or be small
+   * ones, so the emptiest on other machines and the roomiest are tried too ({@code MoveRulesTest}).
+   */
+  private List<NodePlan> targets(CollectionPlan collection, Room room) {
+    List<NodePlan> open = cluster.byFill();
     List<NodePlan> own = collection.placement().all().stream().map(cluster::node).toList();
-    boolean running = mode == MoveSearch.Mode.RUNNING;
-    if (worst != Cost.Term.SURPLUS) {
-      List<NodePlan> open = cluster.byFill();
-      Set<String> machines = own.stream().map(Domain.MACHINE::of).collect(Collectors.toSet());
-      targets.addAll(Cluster.firstOfEachZone(open, _ -> true));
-      targets.addAll(
-          Cluster.firstOfEachZone(
-              open,
-              node ->
-                  !machines.contains(Domain.MACHINE.of(node))
-                      && !heat.isBusy(node)
-                      && !(running && node.isSaturated())));
-      open.stream()
-          .max(Comparator.comparingLong(running ? NodePlan::room : NodePlan::spareRoom))
-          .ifPresent(targets::add);
-    }
+    Set<String> machines = own.stream().map(Domain.MACHINE::of).collect(Collectors.toSet());
+    var targets = new LinkedHashSet<>(Cluster.firstOfEachZone(open, _ -> true));
+    targets.addAll(
+        Cluster.firstOfEachZone(
+            open, node -> !machines.contains(Domain.MACHINE.of(node)) && !node.isSaturated()));
+    open.stream().max(Comparator.comparingLong(room::on)).ifPresent(targets::add);
     own.stream().filter(cluster::takesCopies).forEach(targets::add);
     return List.copyOf(targets);
   }
 
-  /** The nodes that overflow, and in a new round those that are far fuller than another. */
+  /**
+   * The nodes that overflow, and in a new round those that are far fuller than another, the fullest
+   * last. One that has refused a write waits for no round.
+   */
   List<NodePlan> nodesToRelieve(boolean round) {
     List<NodePlan> open = round && !cluster.isOutage() ? cluster.byFill() : List.of();
     return cluster.nodes().stream()
@@ -127,22 +140,18 @@ final class Mover {
     List<NodePlan> targets =
         Cluster.firstOfEachZone(
             cluster.byFill(),
-            target -> overflows ? target.room() > 0 : Cost.isUneven(node, target));
+            target -> overflows ? Room.NEEDED.on(target) > 0 : Cost.isUneven(node, target));
     var moves = new ArrayList<Move.Weighed>();
     for (CollectionPlan collection : node.collections()) {
-      // A hot collection is in many parts, and balance is not worth weighing them all.
-      if (overflows || collection.asked().size() == collection.serving().size()) {
-        var search =
-            new MoveSearch(collection, layout(collection), cluster, MoveSearch.Mode.RUNNING);
-        search.tryRelieving(node, targets);
-        effortLeft -= search.effort();
-        search.best().ifPresent(moves::add);
-      }
+      var search = new MoveSearch(collection, layout(collection), cluster, null);
+      search.tryRelieving(node, targets);
+      effortLeft -= search.effort();
+      search.best().ifPresent(moves::add);
     }
-    if (moves.stream().min(Move.Weighed.BEST_FIRST).map(this::apply).isPresent()) {
+    if (apply(moves.stream().min(Move.Weighed.BEST_FIRST))) {
       return true;
     } else if (overflows) {
-      clear(NodePlan::room, node.collections().stream().flatMap(it -> wantsToLeave(it, node)));
+      clear(Room.NEEDED, node.collections().stream().flatMap(it -> wantsToLeave(it, node)));
     }
     return false;
   }
@@ -156,11 +165,8 @@ final class Mover {
                 want ->
                     term != Cost.Term.DRAINING
                         || cluster.lackToDrain(Objects.requireNonNull(want.from())) == 0);
-    return switch (term.urgency) {
-      case NEEDED -> clear(NodePlan::room, wants);
-      case CAN_WAIT -> clear(NodePlan::spareRoom, wants);
-      case OPTIONAL -> false;
-    };
+    return term.room != Room.OPTIONAL
+        && clear(term.room.isUrgent() ? Room.NEEDED : Room.CAN_WAIT, wants);
   }
 
   /** The fewest of a copy's first shards whose going would make room. */
@@ -173,7 +179,7 @@ final class Mover {
         .map(first -> new Clearing.Want(collection, first, node));
   }
 
-  private boolean clear(ToLongFunction<NodePlan> room, Stream<Clearing.Want> wants) {
+  private boolean clear(Room room, Stream<Clearing.Want> wants) {
     Optional<Clearing.Plan> found =
         cluster.isOutage() ? Optional.empty() : new Clearing(cluster, room).plan(wants);
     found.ifPresent(
@@ -185,15 +191,18 @@ final class Mover {
     return found.isPresent();
   }
 
-  private Move apply(Move.Weighed weighed) {
-    Move move = weighed.move();
-    CollectionPlan collection = move.collection();
-    NodePlan from = move.from();
-    if (from != null) {
-      cluster.noteIfFailing(collection, from);
-    }
-    cluster.propose(collection, move.assignments(), weighed.gain() == Cost.Term.UNSERVED);
-    return move;
+  /** Says whether there was a move. */
+  private boolean apply(Optional<Move.Weighed> found) {
+    found.ifPresent(
+        weighed -> {
+          Move move = weighed.move();
+          if (move.from() != null) {
+            cluster.noteIfFailing(move.collection(), move.from());
+          }
+          boolean overdraws = weighed.gain().room == Room.ONLY_COPY;
+          cluster.propose(move.collection(), move.assignments(), overdraws);
+        });
+    return found.isPresent();
   }
 
   private Layout layout(CollectionPlan collection) {

@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.planner.state.NodeState;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,11 +21,11 @@ final class NodePlan {
    * @param extra the bytes of copies beyond those asked for
    * @param incoming how many of its copies are still being loaded
    */
-  record Load(long kept, long refused, long leaving, long expected, long extra, int incoming) {
-    static final Load NONE = new Load(0, 0, 0, 0, 0, 0);
+  record Booking(long kept, long refused, long leaving, long expected, long extra, int incoming) {
+    static final Booking NONE = new Booking(0, 0, 0, 0, 0, 0);
 
-    Load plus(Load other, int sign) {
-      return new Load(
+    Booking plus(Booking other, int sign) {
+      return new Booking(
           kept + sign * other.kept,
           refused + sign * other.refused,
           leaving + sign * other.leaving,
@@ -37,9 +38,9 @@ final class NodePlan {
   /** How many copies a node loads at once. This is the one budget of moves. */
   private static final int MAX_INCOMING = 4;
 
-  private final Map<CollectionPlan, Load> loads = new LinkedHashMap<>();
+  private final Map<CollectionPlan, Booking> bookings = new LinkedHashMap<>();
   private Briefing.NodeView view;
-  private Load total = Load.NONE;
+  private Booking total = Booking.NONE;
 
   /** What the ledger has charged beyond the copies' versions, such as a rewrite that grows. */
   private long unlisted;
@@ -57,20 +58,20 @@ final class NodePlan {
     unlisted = view.kept() - (total.kept() - total.refused());
   }
 
-  void book(CollectionPlan collection, @Nullable Load load) {
-    Load old = load == null ? loads.remove(collection) : loads.put(collection, load);
+  void book(CollectionPlan collection, @Nullable Booking booking) {
+    Booking old = booking == null ? bookings.remove(collection) : bookings.put(collection, booking);
     total =
         total
-            .plus(Objects.requireNonNullElse(load, Load.NONE), 1)
-            .plus(Objects.requireNonNullElse(old, Load.NONE), -1);
+            .plus(Objects.requireNonNullElse(booking, Booking.NONE), 1)
+            .plus(Objects.requireNonNullElse(old, Booking.NONE), -1);
   }
 
   List<CollectionPlan> collections() {
-    return List.copyOf(loads.keySet());
+    return List.copyOf(bookings.keySet());
   }
 
   int collectionCount() {
-    return loads.size();
+    return bookings.size();
   }
 
   Briefing.NodeView view() {
@@ -93,26 +94,13 @@ final class NodePlan {
     return isLive() && !view.draining();
   }
 
-  Load total() {
+  Booking total() {
     return total;
   }
 
-  /** What it can take for a move that is needed. Extra copies would be evicted. */
-  long room() {
-    return view.line() - total.kept() - unlisted;
-  }
-
-  /**
-   * What it can take for a move that can wait. That leaves writes a step, since what has moved
-   * cannot give way later, and leaves alone what is expected.
-   */
-  long spareRoom() {
-    return room() - view.step() - total.expected();
-  }
-
-  /** The same, without evicting extra copies. */
-  long unusedRoom() {
-    return spareRoom() - total.extra();
+  /** What its ledger would keep, were the proposed moves made and the refusals granted. */
+  long kept() {
+    return total.kept() + unlisted;
   }
 
   /**
@@ -126,8 +114,8 @@ final class NodePlan {
 
   /** What must move to other nodes. It is negative if there is that much to spare. */
   long excess() {
-    long over = view.lacking() == 0 ? -room() : Math.max(-room(), view.lacking());
-    return over - total.leaving();
+    long over = kept() - view.line();
+    return (view.lacking() == 0 ? over : Math.max(over, view.lacking())) - total.leaving();
   }
 
   /** How far it is past what is comfortable. It is negative if there is that much to spare. */
@@ -138,9 +126,23 @@ final class NodePlan {
   /** The bytes of extra shards beside ones that were asked for, which are kept until dropped. */
   long surplus() {
     long bytes = 0;
-    for (CollectionPlan each : loads.keySet()) {
+    for (CollectionPlan each : bookings.keySet()) {
       ShardSet asked = each.askedOn(this);
       bytes += asked.isEmpty() ? 0 : each.saved(each.servedOn(this)) - each.saved(asked);
+    }
+    return bytes;
+  }
+
+  /** The bytes of the shards that were asked for here, and are in sync elsewhere too. */
+  long secondCopies() {
+    long bytes = 0;
+    for (CollectionPlan each : bookings.keySet()) {
+      List<Copy> elsewhere =
+          each.view().inSync().stream()
+              .filter(copy -> !copy.node().equals(id()) && each.serving().contains(copy))
+              .toList();
+      ShardSet asked = each.askedOn(this);
+      bytes += each.saved(asked) - each.saved(asked.minus(Copy.shardsOf(elsewhere)));
     }
     return bytes;
   }
@@ -151,7 +153,7 @@ final class NodePlan {
   }
 
   /** The share of its cores that a collection's searches use. */
-  double loadOf(CollectionPlan collection) {
+  double heatOf(CollectionPlan collection) {
     return view.heat().getOrDefault(collection.name(), 0L) / (1e6 * view.info().cores());
   }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.core.planner.placement;
 
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,17 +27,11 @@ final class PlacementAdviser {
   private final ExtraCopies extras;
   private final Mover mover;
 
-  /** The collections that have shards on no node at all, as new ones do. */
-  private final SequencedSet<CollectionPlan> unplaced = new LinkedHashSet<>();
+  /** The collections with something wrong in their own terms, and what the last search gave. */
+  private final Map<CollectionPlan, Mover.Outcome> misplaced = new LinkedHashMap<>();
 
-  /** Those with something else wrong in their own terms of the cost. */
-  private final Set<CollectionPlan> misplaced = new LinkedHashSet<>();
-
-  /** Those for which the last search found nothing that could be done. */
-  private final Set<CollectionPlan> unhelped = new HashSet<>();
-
-  /** The hot ones whose next copy fits nowhere. */
-  private final Set<CollectionPlan> unwidened = new HashSet<>();
+  /** Those that have changed since the last answer, and what the planner was told of each. */
+  private final Set<CollectionPlan> changed = new LinkedHashSet<>();
 
   private final Map<CollectionPlan, Advice.Verdict> told = new HashMap<>();
 
@@ -45,7 +39,6 @@ final class PlacementAdviser {
   private final SequencedSet<CollectionPlan> toImprove = new LinkedHashSet<>();
   private final SequencedSet<NodePlan> toRelieve = new LinkedHashSet<>();
 
-  private final Set<CollectionPlan> toReview = new LinkedHashSet<>();
   private Set<String> open = Set.of();
   private long roundAt;
 
@@ -59,17 +52,17 @@ final class PlacementAdviser {
   /** {@code whole} is false while the planner has more to tell, and nothing is proposed then. */
   Advice advise(Briefing briefing, boolean whole) {
     for (CollectionPlan collection : cluster.update(briefing, this::forget)) {
-      if (!told.containsKey(collection) && !toReview.contains(collection)) {
+      if (!told.containsKey(collection) && !changed.contains(collection)) {
         heat.inherit(collection);
       }
-      toReview.add(collection);
+      changed.add(collection);
     }
     noteOpenNodes();
     var verdicts = new HashMap<String, Advice.Verdict>();
     if (whole) {
       search();
-      toReview.forEach(collection -> judge(collection, verdicts));
-      toReview.clear();
+      changed.forEach(collection -> judge(collection, verdicts));
+      changed.clear();
     }
     var lackToDrain = new HashMap<String, Long>();
     for (NodePlan node : cluster.nodes()) {
@@ -82,9 +75,8 @@ final class PlacementAdviser {
   }
 
   private void forget(CollectionPlan collection) {
-    heat.forget(collection);
-    told.remove(collection);
-    Stream.of(unplaced, misplaced, unhelped, unwidened, toImprove, toReview)
+    extras.forget(collection);
+    Stream.of(misplaced.keySet(), changed, told.keySet(), toImprove)
         .forEach(set -> set.remove(collection));
   }
 
@@ -96,8 +88,8 @@ final class PlacementAdviser {
             .map(NodePlan::id)
             .collect(Collectors.toSet());
     if (!open.containsAll(now)) {
-      toReview.addAll(misplaced);
-      unhelped.clear();
+      changed.addAll(misplaced.keySet());
+      misplaced.replaceAll((_, _) -> Mover.Outcome.RESTING);
     }
     open = now;
   }
@@ -109,18 +101,18 @@ final class PlacementAdviser {
   /** In the order of urgency, as far as the effort goes. */
   private void search() {
     mover.begin();
-    toReview.forEach(this::review);
-    while (!unplaced.isEmpty() && hasTime()) {
-      CollectionPlan collection = unplaced.removeFirst();
-      mover.placeNew(collection);
-      toReview.add(collection);
-    }
+    changed.forEach(this::review);
     boolean round = cluster.now() >= roundAt;
     if (round) {
       roundAt = cluster.now() + ROUND_MS;
-      toImprove.addAll(misplaced);
+      toImprove.addAll(misplaced.keySet());
     }
-    followHeat(round);
+    for (CollectionPlan hot : extras.review()) {
+      if (hasTime()) {
+        extras.adjust(hot, round);
+      }
+      changed.add(hot);
+    }
     while (!toImprove.isEmpty() && hasTime()) {
       improve(toImprove.removeFirst());
     }
@@ -136,8 +128,30 @@ final class PlacementAdviser {
     }
   }
 
-  private static boolean isPressed(NodePlan node) {
-    return node.excess() > 0 || node.inHeadroom() > 0;
+  /** Queues the collection if anything is newly wrong with it. A new one has a caller waiting. */
+  private void review(CollectionPlan collection) {
+    Advice.Verdict last = told.get(collection);
+    if (!mover.isMisplaced(collection)) {
+      misplaced.remove(collection);
+    } else if (!misplaced.containsKey(collection)
+        || (last != null && last.askedCopies() != collection.copies())) {
+      misplaced.put(collection, Mover.Outcome.RESTING);
+      if (collection.placement().all().isEmpty()) {
+        toImprove.addFirst(collection);
+      } else {
+        toImprove.add(collection);
+      }
+    }
+  }
+
+  private void improve(CollectionPlan collection) {
+    extras.trim(collection);
+    Mover.Outcome outcome = mover.improve(collection);
+    misplaced.replace(collection, outcome);
+    if (outcome == Mover.Outcome.MOVED) {
+      toImprove.addFirst(collection);
+    }
+    changed.add(collection);
   }
 
   /** A node that is short of room goes before those that are only uneven. */
@@ -149,66 +163,20 @@ final class PlacementAdviser {
     }
   }
 
-  private void followHeat(boolean round) {
-    for (CollectionPlan collection : heat.review(!unwidened.isEmpty())) {
-      int proposals = cluster.proposals().size();
-      if (hasTime()) {
-        extras.trim(collection);
-        if (proposals > 0 || round || !unwidened.contains(collection)) {
-          setMember(unwidened, collection, !extras.add(collection));
-        }
-      }
-      toReview.add(collection);
-    }
-    unwidened.removeIf(collection -> heat.wantedCopies(collection) <= collection.placedCopies());
-  }
-
-  private void improve(CollectionPlan collection) {
-    extras.trim(collection);
-    Mover.Outcome outcome = mover.improve(collection);
-    setMember(unhelped, collection, outcome == Mover.Outcome.HOPELESS);
-    if (outcome == Mover.Outcome.MOVED) {
-      toImprove.addFirst(collection);
-    }
-    toReview.add(collection);
-  }
-
-  /** Queues the collection if anything is newly wrong with its placement. */
-  private void review(CollectionPlan collection) {
-    if (collection.placement().all().isEmpty() && !misplaced.contains(collection)) {
-      unplaced.add(collection);
-    }
-    boolean wrong = mover.isMisplaced(collection);
-    Advice.Verdict last = told.get(collection);
-    if (!wrong || (last != null && last.askedCopies() != collection.copies())) {
-      unhelped.remove(collection);
-    }
-    if (wrong && !misplaced.contains(collection) && !unplaced.contains(collection)) {
-      toImprove.add(collection);
-    }
-    setMember(misplaced, collection, wrong);
+  private static boolean isPressed(NodePlan node) {
+    return node.excess() > 0 || node.inHeadroom() > 0;
   }
 
   private void judge(CollectionPlan collection, Map<String, Advice.Verdict> news) {
+    Mover.Outcome outcome = misplaced.get(collection);
     var verdict =
         new Advice.Verdict(
             collection.copies(),
             heat.wantedCopies(collection),
-            unhelped.contains(collection) || unwidened.contains(collection),
-            misplaced.contains(collection)
-                ? new Layout(cluster, heat, collection).crowded()
-                : List.of());
+            outcome == Mover.Outcome.HOPELESS || extras.lacksRoom(collection),
+            outcome == null ? List.of() : new Layout(cluster, heat, collection).crowded());
     if (!verdict.equals(told.put(collection, verdict))) {
       news.put(collection.name(), verdict);
-    }
-  }
-
-  private static void setMember(
-      Set<CollectionPlan> set, CollectionPlan collection, boolean member) {
-    if (member) {
-      set.add(collection);
-    } else {
-      set.remove(collection);
     }
   }
 }

@@ -10,7 +10,8 @@
  *   <li>{@code PlacementAdviser}: what is looked at when. It works on its own picture, a {@code
  *       Cluster} of {@code NodePlan}s and {@code CollectionPlan}s.
  *   <li>{@code Mover} picks the nodes to try, and {@code MoveSearch} the best shards to move to one
- *       of them. {@code Clearing} makes way where none fits.
+ *       of them. {@code MoveRules} says what no move may do, and {@code Room} how much of a node it
+ *       may take. {@code Clearing} makes way where none fits.
  *   <li>Apart from all that, {@code Heat} says how many copies a hot collection wants, and {@code
  *       ExtraCopies} places and drops them.
  * </ol>
