@@ -251,6 +251,7 @@ class CompactionPolicyTest {
   void segmentsFitTheSlotButAreNeverTinyAndSpanShardsOnlyWhileSmall() {
     start(MB);
     assertThat(rig.call(new Call.Describe("shop")).maxSegmentBytes()).isEqualTo(256 * KB);
+    assertThat(rig.call(new Call.Describe("shop")).maxSpanningBytes()).isEqualTo(128 * KB);
     rig.restart("n1", 10_000 * MB);
     BuildRules rules = rig.call(new Call.Describe("shop"));
     assertThat(rules.maxSegmentBytes()).isEqualTo(200 * MB);
@@ -403,5 +404,57 @@ class CompactionPolicyTest {
     rig.call(rig.submit("shop", new Change.Compact(inputs, same, false)));
     worker.end(worker.running.getFirst(), null);
     assertThat(worker.compactions(3_000)).isEmpty();
+  }
+
+  @Test
+  void aWriteOverTheQuotaMakesAnyWasteDueForAWhile() {
+    start(1_000 * MB);
+    fill(10 * MB);
+    rig.call(new Call.SetQuota("shop", 100 * MB));
+    assertThatThrownBy(() -> rig.write("shop", MB)).hasMessageContaining("quota");
+    hide(1, KB);
+    assertThat(worker.compactions(500)).hasSize(1);
+  }
+
+  @Test
+  void aBulkLoadHasItsFullRunsMergedThoughTheyAreShortOfATier() {
+    start(1_000 * MB);
+    seal(12, ONE, 3 * MB);
+    assertThat(worker.compactions(500)).hasSize(2).allMatch(job -> job.inputs().size() == 5);
+  }
+
+  @Test
+  void aBulkLoadHasAllItsFullFreshRunsSplitAtOnce() {
+    start(1_000 * MB);
+    seal(7, ALL, 8 * MB);
+    assertThat(worker.compactions(500)).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void anOversizeSegmentIsCutNoFinerThanNeedBe() {
+    start(1_000 * MB);
+    seal(1, ALL, 60 * MB);
+    assertThat(worker.compactions(500)).singleElement().matches(job -> job.parts().size() == 2);
+  }
+
+  @Test
+  void aTinyFreshSegmentIsNotRewrittenForItsWasteAlone() {
+    start(1_000 * MB);
+    seal(1, ALL, 30 * KB);
+    assertThatThrownBy(() -> rig.write("shop", 70 * MB)).hasMessageContaining("lacks");
+    hide(900, 27 * KB);
+    assertThat(worker.compactions(1_500)).isEmpty();
+  }
+
+  @Test
+  void aCollectionThatIsFarBehindKeepsTheQuickLaneForMinorCompactions() {
+    start(10_000 * MB);
+    for (int seals = 0; seals < 2; seals++) {
+      rig.call(rig.submit("shop", new Change.Seal(List.of(rig.content("shop", ONE, 10, MB)))));
+    }
+    seal(70, ALL, 100);
+    assertThat(worker.compactions(3_000))
+        .anyMatch(job -> !job.gather())
+        .allMatch(job -> job.quick() == job.gather());
   }
 }
