@@ -44,11 +44,13 @@ The last two placed the same copies, so they show the noise, and the last missed
 | cause | rule |
 | --- | --- |
 | The load was 1.2 nodes' worth, which asked for six copies and kept ten. | A node is hot at 40%, and copies aim at 30%. |
-| Each extra copy was in four parts. A search then asks four nodes or more, and took about three times the CPU. Every part is an entry, so split copies also drew most of the searches. | A copy is split only if the others would be over 80% busy, and only until none is hot. |
+| Each extra copy was in four parts. A search then asks four nodes or more, and took about three times the CPU. Every part is an entry, so split copies also drew most of the searches. | A copy is split only if those asked for would be over 80% busy alone, and only until none is hot. |
 | An evicted part left its siblings, and the gap was filled with up to four more. In a run of 36 nodes, four copies had 24 entries. | The rest of a copy goes with its part. |
 | Copies followed the highest reading of 30 s. A collection that lacked room also dropped its own copies at each low reading, and then asked again. | Copies go by the mean of 30 s. Only one that has cooled gives way at once. |
 
-The rules were not measured one by one.
+The rules were not measured one by one. At full size, with the same seed and 210 s timed, they gave at most 8 entries. Freshness was 23.7 / 116 ms and searches 3.4 / 29.3, on 47 cores of nodes where there had been 60. That was one run, and had other changes too.
+
+The bar for splitting first counted whole extra copies too. One of those could then arrive between two nodes' first reports, and leave three copies at 67% for good.
 
 **Wrong guess: that the benchmark's probes fed the heat.** They come to about 1% of a node for each part, and count like any other search.
 

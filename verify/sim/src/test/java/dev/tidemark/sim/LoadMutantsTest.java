@@ -50,9 +50,9 @@ class LoadMutantsTest {
     var mutant =
         new Mutant(
             folder,
-            "planner/placement/MoveSearch.java",
-            "from.view().cornered() || isCramped(from)",
-            "false");
+            "planner/placement/MoveRules.java",
+            "!from.view().cornered() && !collection.isCrampedOn(from)",
+            "true");
     assertFails(mutant.run(Trials.RoomForOneCopy.class), "DEADLINE", "one copy of every shard");
   }
 
@@ -61,7 +61,7 @@ class LoadMutantsTest {
     var mutant =
         new Mutant(
             folder,
-            "planner.jobs.Workers.java",
+            "planner/jobs/Workers.java",
             "SICK_AFTER = 2",
             "SICK_AFTER = Integer.MAX_VALUE");
     assertFails(mutant.run(Trials.SickWorker.class), "DEADLINE");

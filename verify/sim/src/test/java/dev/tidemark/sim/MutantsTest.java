@@ -89,7 +89,7 @@ class MutantsTest {
   @Test
   void convertingFollowedWritesAsIfTheyWereAllTheRows() throws Exception {
     var mutant =
-        new Mutant(folder, "planner.jobs.Conversions.java", "inputs, whole,", "inputs, true,");
+        new Mutant(folder, "planner/jobs/Conversions.java", "inputs, whole,", "inputs, true,");
     assertFails(mutant.run(Trials.PatchSeeds.class), "lacks the rows of its seals");
   }
 

@@ -84,6 +84,21 @@ class HeadroomTest {
     assertThat(rig.log.revision()).isEqualTo(revision);
   }
 
+  /** The other node has the room only in its headroom, where its own writes would be refused. */
+  @Test
+  void aRefusedWriteMovesNothingIntoAnotherNodesHeadroom() {
+    rig.addNodes(2, 10_000 * MB);
+    List.of("shop", "other").forEach(name -> rig.create(name, 200, 1));
+    List.of("shop", "other").forEach(name -> rig.write(name, 46 * MB));
+    rig.pass(3_000);
+    long revision = rig.log.revision();
+
+    assertThatThrownBy(() -> rig.write("shop", 2 * MB)).hasMessageContaining("lacks");
+    rig.pass(2_000);
+
+    assertThat(rig.log.revision()).isEqualTo(revision);
+  }
+
   @Test
   void aRefusedPatchStartsTheMovesThatItsRowsNeed() {
     rig.addNodes(2, 1_000 * MB);

@@ -169,6 +169,20 @@ class HeatCopiesTest {
   }
 
   @Test
+  void aWholeCopyThatCameFirstHoldsUpNoSplitOnesForAnOverload() {
+    start(1);
+    rig.write("hot", 9 * MB);
+    rig.addNodes(1, 400 * MB);
+    rig.addNodes(6, 200 * MB);
+    search(0.5, 1_000);
+    assertThat(copies()).isEqualTo(2);
+
+    search(1.1, 1_000);
+
+    assertThat(copies()).isEqualTo(3);
+  }
+
+  @Test
   void oneNodeThatCannotLoadHoldsUpNoWaveAndIsThenAvoidedForAMinute() {
     start(20);
     FakeNode sick = rig.nodes.get("n2");

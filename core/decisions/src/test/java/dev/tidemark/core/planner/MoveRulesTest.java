@@ -246,6 +246,8 @@ class MoveRulesTest {
     rig.addNodes(1, 1_000 * MB);
     rig.pass(1_000);
     block("shop", 1, 300);
+    rig.nodes.get("n3").heat = Map.of("hot", 2_400_000L);
+    rig.report(rig.nodes.get("n3"));
     rig.call(new Call.Drain("n1", true));
     rig.pass(1_000);
     assertThat(rig.state("hot").placement().servedBy("n3").size()).isEqualTo(60);

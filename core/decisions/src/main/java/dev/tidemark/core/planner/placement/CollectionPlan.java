@@ -79,11 +79,6 @@ final class CollectionPlan {
     return Coverage.of(serving()).fewest(spec().allShards());
   }
 
-  /** How many of the copies beyond those asked for are each on one node. */
-  int wholeExtraCopies() {
-    return (int) serving().stream().filter(copy -> isWhole(copy) && !asked.contains(copy)).count();
-  }
-
   boolean isWhole(Copy copy) {
     return copy.shards().size() == spec().shards();
   }

@@ -30,7 +30,8 @@ final class Heat {
 
   /**
    * A search that uses a split copy takes about three times the CPU, most of it for messages. So
-   * copies are split only if the others would be this busy, and only until no node is hot.
+   * copies are split only if those asked for would be this busy alone, and only until no node is
+   * hot. Counting extra ones too would let the order of the first reports decide.
    */
   private static final double OVERLOADED = 0.8;
 
@@ -110,7 +111,7 @@ final class Heat {
   private void widen(CollectionPlan collection, int nodes) {
     double load = load(collection);
     int most = Math.min(nodes, MAX_COPIES);
-    boolean overloaded = load / (collection.copies() + collection.wholeExtraCopies()) > OVERLOADED;
+    boolean overloaded = load / collection.copies() > OVERLOADED;
     int copies = Math.min(copiesFor(load, WARM), most);
     int evenIfSplit = overloaded ? Math.min(copiesFor(load, HOT), most) : 0;
     if (copies > wantedCopies(collection) || evenIfSplit > wantedEvenIfSplit(collection)) {
