@@ -76,7 +76,7 @@ class ZonesTest extends FullCluster {
     // one.
     sim.store.slow = true;
     run(1_500);
-    assertThat(shardsInOne(NodeInfo::zone)).isPositive();
+    assertThat(sim.log.catalog.collections()).anyMatch(it -> !it.placement().moving().isEmpty());
     keepSearching(10, names.toArray(String[]::new));
 
     awaitApart("relabelling");

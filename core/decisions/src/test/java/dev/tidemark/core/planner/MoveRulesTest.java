@@ -1,22 +1,22 @@
 package dev.tidemark.core.planner;
 
-import dev.tidemark.model.Content;
-import dev.tidemark.model.Change;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tidemark.core.protocol.Timing;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.catalog.Coverage;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What no move may do, and how much room each kind may take. Sizes are in megabytes. */
