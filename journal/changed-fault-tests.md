@@ -290,3 +290,6 @@ A model that wrote none of them read these. Verdicts come from reading.
 | `HeatCopiesTest` and two set-ups use higher loads (1fbffbc9, ce495101). | They follow the new thresholds, and ask for the same copies. |
 | `HeapLimitTest` went with its class (6e0a839c). | Nothing replaces it: **no test bounds a node's heap**, which only benchmarks measure. |
 | `bench planner` counts each step of a chore as a turn, and no turn that found nothing to do (14c974f0). | The longest turn and a seal's wait mean what they did. **The percentiles of turns are not comparable** with earlier ones, since there are more and shorter turns. |
+| A drop's key gets 409 once its name is in use again, and the model no longer lets a drop forget its own key (1130949c). | `CallRulesTest` follows the changed rule, and the model is stricter. |
+| `ZonesTest` wants some copy to be moving when its searches begin, not some shard still placed in one zone (193b05c5). | As strict. It guards that searches meet a move, which this says directly. |
+| The mutant that keeps second copies changes `MoveRules` (fac8cdcb). | It takes out the same rule, and must fail for the same reason. |
