@@ -27,7 +27,10 @@ final class PushBack {
   /** How many of a collection's seals may wait to be served. Deletes get as many again. */
   static final int MAX_WAITING_SEALS = 2_000;
 
-  /** A load that has run this long is slow by itself, and fewer writes would not shorten it. */
+  /**
+   * A load that has run this long is slow by itself, and fewer writes would not shorten it. Nor
+   * would they shorten a take-over, which gets as long: seals then wait for the nodes to report.
+   */
   private static final long LONG_LOAD_MS = 5_000;
 
   private static final int MANY_SEALS = 256;
@@ -38,8 +41,10 @@ final class PushBack {
   static Optional<String> beforeBuilding(CollectionRuntime runtime) {
     ReplicaSet collection = runtime.replicas();
     List<Waiting.Seal> seals = collection.backlog().seals();
-    boolean longLoad = collection.now() - runtime.promotion().promotedAt() > LONG_LOAD_MS;
-    if (seals.size() >= (longLoad ? MANY_SEALS : FEW_SEALS)
+    boolean slowAnyway =
+        collection.now() - runtime.promotion().promotedAt() > LONG_LOAD_MS
+            || collection.listenedMs() < LONG_LOAD_MS;
+    if (seals.size() >= (slowAnyway ? MANY_SEALS : FEW_SEALS)
         && collection.lagMs() > MAX_LAG_MS
         && collection.waitedMs(seals.getLast()) < TRICKLE_MS) {
       return Optional.of(waiting(runtime));

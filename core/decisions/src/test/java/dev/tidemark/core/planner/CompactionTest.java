@@ -147,7 +147,18 @@ class CompactionTest {
   }
 
   @Test
+  void writersAreNotPushedBackWhileANewLeaderWaitsForItsNodes() {
+    rig.nodes.get("n1").loadsBefore = rig.state("shop").current().number() + 1;
+    IntStream.range(0, 10).forEach(_ -> seal(ShardSet.of(0), MB));
+    rig.pass(600);
+    assertThat(rig.call(new Call.Admit("shop", new Call.Write("key", 0, null), MB)).saved())
+        .isNull();
+  }
+
+  @Test
   void writersArePushedBackBeforeTheyBuildWhileServingLags() {
+    rig.pass(5_000); // The take-over is past.
+    seal(ShardSet.of(0), MB);
     var admit = new Call.Admit("shop", new Call.Write("key", 0, null), MB);
     FakeNode node = rig.nodes.get("n1");
     node.loadsBefore = rig.state("shop").current().number() + 1;

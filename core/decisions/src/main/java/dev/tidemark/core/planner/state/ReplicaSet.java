@@ -190,6 +190,11 @@ public final class ReplicaSet {
     return now() - savedAt.getOrDefault(change.number(), now());
   }
 
+  /** See {@link PlannerState#listenedMs}. */
+  public long listenedMs() {
+    return planner.listenedMs();
+  }
+
   /** How long ago a user last wrote to it or ordered a rewrite, or this planner started. */
   public long untouchedMs() {
     return now() - touchedAt;
