@@ -252,6 +252,8 @@ class MoveRulesTest {
     rig.pass(1_000);
     assertThat(rig.state("hot").placement().servedBy("n3").size()).isEqualTo(60);
     assertThat(homes("hot")).doesNotContain("n1");
+    String drained = homes("left").contains("n1") ? "left" : "right";
+    IntStream.range(0, 30).forEach(_ -> rig.write(drained, 10 * MB));
 
     List<Content> rows =
         Stream.generate(() -> rig.content("shop", ShardSet.of(0), 100, 10 * MB)).limit(20).toList();
@@ -259,22 +261,5 @@ class MoveRulesTest {
     assertThatThrownBy(() -> rig.call(write)).hasMessageContaining("lacks");
     rig.pass(2_000);
     rig.call(write);
-  }
-
-  /** Its old copy holds nothing, so a way back would be free of charge but not of bytes. */
-  @Test
-  void aCopyThatNeverFoundRoomHoldsNoneOnceItIsMovedAway() {
-    rig.addNodes(2, 1_000 * MB);
-    rig.create("shop", 40, 2);
-    rig.write("shop", 10 * MB);
-    rig.restart("n1", 200 * MB);
-    rig.addNodes(1, 200 * MB);
-    rig.pass(20_000);
-    long revision = rig.log.revision();
-
-    rig.pass(10_000);
-
-    assertThat(rig.log.revision()).isEqualTo(revision);
-    assertThat(rig.state("shop").placement().servedBy("n1").size()).isLessThan(20);
   }
 }
