@@ -32,7 +32,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Dead rows that nobody reported](dead-rows-on-split-copies.md): an emptied collection that kept full nodes full.
 - [Keeping copies in different zones](zones.md) †: what a zone cut showed.
 - [Copies for a collection that turns hot](hot-collections.md) †: how fast they come and go. See [Copies for heat cost freshness](heat-and-freshness.md).
-- [Copies for heat cost freshness](heat-and-freshness.md): why a hot collection gets fewer copies.
+- [Copies for heat cost freshness](heat-and-freshness.md): why a hot collection gets fewer copies, and seldom split ones.
+- [Placement and compaction in one sitting](reading-placement.md): how they were parted, and the rules that went.
 
 ## Coordinators and cells
 

@@ -73,7 +73,25 @@ Each step was timed on the quiet machine, the first two with a log of each event
 
 I expected the cold open to be a large part of the pause. It takes about 8 ms. In the second step the hold took 12 to 56 ms, and the edition 31 to 59 ms to become current, against 5 to 10 for a usual version. Much of that is probably code that runs for the first time.
 
-The publish is no longer the only cause. While the rows are copied, and before any publish, the median rises from about 10 ms to 22 to 34, and the slowest write of a second takes 54 to 104 ms, which alone is about the limit. Four jobs then run in the workers that also build the seals, and the store, the nodes' caches and the log share one disk. Which of these matters was not measured. The next thing to try is copying one shard at a time for a draft that follows.
+The publish is no longer the only cause. While the rows are copied, and before any publish, the median rises from about 10 ms to 22 to 34, and the slowest write of a second takes 54 to 104 ms, which alone is about the limit. Four jobs then run in the workers that also build the seals, and the store, the nodes' caches and the log share one disk. Which of these matters was not measured.
+
+### One job at a time
+
+These are single runs of 0.4.0 on virtual machines of 8 cores, after 45 or 60 s of warm-up, with nodes under half full. The machines' speeds differ by up to three times. Those on one machine had 400 searches a second.
+
+| machines | copying jobs | draft served | freshness p99 before, during | times |
+| --- | --- | --- | --- | --- |
+| three, with two for nodes | 4 | 2.2 s | 21, 63 ms | 3.0 |
+| the same | 1 | 5.6 s | 18, 53 ms | 2.95 |
+| one fast, with files on its disk | 1 | 4.5 s | 7.1, 38 ms | 5.4 |
+| one slow, with files in memory | 1 | 8.6 s | 28, 69 ms | 2.5 |
+| another slow one, the same | 4 | 5.1 s | 44, 381 ms | 8.8 |
+
+A run at 89% memory with all four nodes on one machine overloaded it, and had 209 and 1,516 ms.
+
+**The aim is missed in all of them,** and the limit of four jobs stays. One job only spares a machine that is short of cores, and makes the copy more than twice as long.
+
+The slowest twentieth of writes spend their extra time in the log's commit, the planner's queue and the network. That is so with no disk too, which points at the cores that these share with the copy. The median is highest in the copy's first second, which fits code that runs for the first time; we did not profile it. On the fast machine twice the usual p99 is 14 ms, and every second of the copy and the publish had a slower write. So a quicker usual write makes this aim harder.
 
 ## A trial as a user
 

@@ -47,7 +47,7 @@ We removed or disarmed each of the three packages' 68 named constants, and some 
 
 **Wrong guess: that a rule which no script misses can go.** A seal keeps its room while its lost indexes are replaced. A script on fake nodes showed no difference without that, so it was deleted, and ten seeds in 5,000 failed. On simulated nodes such a seal takes 15 s with the rule and 142 s without.
 
-Two rules still have no script: that extra shards count as room, and that a moving copy which never found room makes no move back free.
+[A later round](reading-placement.md) took out the rules that have no number.
 
 ## The drills at 85% memory
 
@@ -66,7 +66,7 @@ Each figure is from one run on virtual machines of 8 cores, a quarter of what th
 
 Worse runs came first. With everything on one machine, and an idle cluster left beside it by mistake, `storefront --scale 0.02` had a search p99 of 289 ms and 14 searches timed out, and `reshard` had 226 ms and 5.8 times its usual freshness. With the log on the store's disk, commits took up to 300 ms and `reshard` had 22 times. Its last run kept the workers' files in memory, to leave that disk to the log.
 
-On three machines `storefront` had searches of 220 to 240 ms in calm seconds too, which fits TCP's wait for a lost packet. That was not confirmed. Its slow batches went to the collection that was being rewritten, and were retried. At least some got `backlog`, and we did not count `no_room`. `reshard` is slower in every second of the copying, and not only at the publish. Copying one shard at a time is still the next thing to try.
+On three machines `storefront` had searches of 220 to 240 ms in calm seconds too, which fits TCP's wait for a lost packet. That was not confirmed. Its slow batches went to the collection that was being rewritten, and were retried. At least some got `backlog`, and we did not count `no_room`. `reshard` is slower in every second of the copying, and not only at the publish. [Copying one shard at a time](drafts-and-editions.md#one-job-at-a-time) did not cure it.
 
 At `c5034a12`, on three shared cores, a stream of small batches made compaction write 2.8 bytes for each of theirs. A slow replacement of a whole collection took 1.1 times its slowest load, and all 300 pinned readers beside a compaction finished.
 
