@@ -293,3 +293,4 @@ A model that wrote none of them read these. Verdicts come from reading.
 | A drop's key gets 409 once its name is in use again, and the model no longer lets a drop forget its own key (1130949c). | `CallRulesTest` follows the changed rule, and the model is stricter. |
 | `ZonesTest` wants some copy to be moving when its searches begin, not some shard still placed in one zone (193b05c5). | As strict. It guards that searches meet a move, which this says directly. |
 | The mutant that keeps second copies changes `MoveRules` (fac8cdcb). | It takes out the same rule, and must fail for the same reason. |
+| `CompactionTest` lets 5 s pass before it expects writers to be pushed back (60f624cb). | **Looser, by design**: a new leader's first 5 s allow 256 waiting seals. The earlier steps now test that, and the checks after it are unchanged. |
