@@ -109,7 +109,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Small objects on the heap](small-objects.md): no file or mapping for a tiny seal.
 - [Lanes, and telling a hung load from a slow one](loading.md) †: a seal never waits behind a large load.
 - [Keeping memory flat](flat-memory.md) †: the heap in a long run. See [Collectors, pauses and who goes first](collectors.md).
-- [Collectors, pauses and who goes first](collectors.md): ZGC, the cause of full collections, and control threads.
+- [Collectors, pauses and who goes first](collectors.md): G1 on nodes, ZGC, the cause of full collections, and control threads.
 - [A new cluster's slow seconds](cold-start.md): what the JVM compiles again.
 
 ## Networks, clients and tools

@@ -23,7 +23,7 @@ Nobody can act on these, so they are left to the constants in the code. The page
 | A node is passed over after 40 ms, or four times the usual time, without an answer. | `Patience`, `Peers`, `UsualLatency` |
 | Light searches run on the network thread, and the rest in a pool shared by time used. | `Turns`, `LoopTime`, `SearchPool`, `Refusals`; [shares and slow nodes](shares-and-slow-nodes.md) |
 | How many loads run at once, and when one is given up. | `Lanes`, `Loader`; [loading](loading.md) |
-| When a node collects its heap. | `HeapLimit`; [flat memory](flat-memory.md) |
+| When a node collects its heap. | `node.options`; [collectors](collectors.md#deleting-heaplimit) |
 | A worker's queues, and the shares of its heap. | `WriteLane`, `JobLanes`, `BuildMemory` |
 | How long a small write waits for others. | `Sealer`; [shared seals](shared-seals.md) |
 | The store's hedges, and its pace after `SlowDown`. | `Hedger`, `Throttle` |

@@ -30,9 +30,43 @@ The two finalists then ran side by side at full size, each with `HeapLimit`, on 
 | **serial** | 144 | 33.7 | 22,529 | 4.2 / 17 / 48 | 5, up to 239 ms | 131 | 239 |
 | G1 | 156 | 33.5 | 22,702 | 4.7 / 30 / 234 | 64 remarks, up to 145 ms | 62 | 274 |
 
-G1 pauses half as long in all, but its long pauses are no shorter and more frequent, and it takes 35 MiB more of an allowance of 300. So nodes keep the serial collector.
+G1 pauses half as long in all, but its long pauses are no shorter and more frequent, and it takes 35 MiB more of an allowance of 300. So nodes kept the serial collector at first.
 
-**`HeapLimit` stays, which misses our aim.** No `-Xmx` can replace it. The serial collector fills any heap with old garbage before it collects, and a heap small enough for the allowance would end a node whose requests and charged objects passed it for a moment. Its collections are among those five.
+## Deleting `HeapLimit`
+
+No `-Xmx` can replace it. The serial collector fills any heap with old garbage before it collects, and so does the parallel one: a program with 30 MB live grew to 1,490 MB of 1,500 under either. A heap small enough for the allowance would end a node whose requests and charged objects passed it for a moment.
+
+G1 had kept what a burst took because it grows the heap to save time, and its young generation with it. So we fixed the young generation at 48 MB and forbade that growth. The heap now grows only when it is full, a full heap starts a marking, and a marking shrinks it.
+
+These are three runs each of `bench --scale 0.02 --load 2 --seed 7`, with 45 s of warm-up and 45 s timed, on one virtual machine of 8 cores. It slowed by a few percent as they went, and the serial runs were on the whole earlier.
+
+| | serial, with `HeapLimit` | **G1** |
+| --- | --- | --- |
+| young pauses, ms: p50 | 4.3, 4.5, 4.7 | 5.3, 4.8, 5.1 |
+| six nodes' pauses in 50 s, ms | 1,274, 1,342, 1,396 | 838, 778, 849 |
+| nodes' cores | 1.91, 1.98, 2.02 | 2.11, 2.03, 2.04 |
+| search p99, ms | 8.8, 8.4, 9.9 | 10.9, 10.4, 10.7 |
+| freshness p99, ms | 63, 59, 56 | 59, 69, 64 |
+| most RSS, MiB | 412, 409, 406 | 450, 449, 451 |
+
+**G1 is not free:** about 5% more CPU, 1.5 ms on a search's p99, and 40 MiB. In return no node stops for a full collection, and no search waits for one. A marking still pauses to walk the compiled code, for 60 ms with one thread on that machine. In a soak it came every three minutes.
+
+In that soak of 12 minutes, a node used at most 241 MiB of its allowance of 300. The machine was overloaded, and the run failed its two guards on searches and two on growth, of segments and of the catalog.
+
+**Neither collector always keeps to 650 MiB** under [floods of large searches](pins-on-disk.md#floods-of-large-searches) on that machine, which is quicker than the one where that figure was set. The entry's heap holds up to 300 MB just after a marking. G1 adds up to 200 MB of large arrays, which bypass the young generation and start no collection while a marking or its mixed collections are under way. The cure would be to bound what those searches allocate, and was not built.
+
+| | the larger node's peak, MiB |
+| --- | --- |
+| serial, with `HeapLimit` | **671**, 620, **684** |
+| G1 | 554, 541, **681** |
+| G1 with regions of 4 MB; of 8 MB | 576; **664** |
+| G1 with a young generation of 32 MB, and one mixed collection | 615, **667**, 603 |
+
+| also tried, one run each | young pauses, ms: p50 | |
+| --- | --- | --- |
+| one thread for pauses, not two | 6.9 | |
+| promoting after one collection, not three, with one thread | 5.2 | It marked within two minutes. |
+| promoting after up to 15, with larger survivor spaces | 8.8, against 5.4 and 6.0 in runs near it | It promotes a third as much, but pauses five times as long as the rarer markings save. |
 
 ## Workers and coordinators
 

@@ -1,3 +1,5 @@
+> Partly overtaken by [Collectors, pauses and who goes first](collectors.md#deleting-heaplimit): nodes now use G1, and `HeapLimit` is gone.
+
 # Keeping memory flat
 
 ## The problem

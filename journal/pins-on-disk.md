@@ -49,3 +49,5 @@ Collecting without a rest would pause every other search for much of the time. S
 | --- | --- | --- |
 | before | 650, 662 | 151, 267 |
 | large searches wait | 543, 575 | 186, 171 |
+
+That wait went [with `HeapLimit`](collectors.md#deleting-heaplimit).
