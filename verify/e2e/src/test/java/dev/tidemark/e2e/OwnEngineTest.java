@@ -30,11 +30,13 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -172,6 +174,31 @@ class OwnEngineTest {
     long later = seal("crashes", segment("crashes", 0, 100));
     Eventually.holds(() -> assertThat(sum("crashes", later)).isEqualTo(111));
     Eventually.settled(client, "crashes");
+  }
+
+  @Test
+  void aFileThatWasDamagedOnANodesDiskNeverReachesIt() throws IOException {
+    create("damaged");
+    long change = seal("damaged", segment("damaged", 0, 987_650));
+    Eventually.settled(client, "damaged");
+    cluster.nodes().forEach(LocalProcess::kill);
+    var damaged = new ArrayList<Path>();
+    for (LocalProcess node : cluster.nodes()) {
+      try (Stream<Path> files = Files.list(node.dir().resolve("cache"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          if (Files.readString(file).equals("987650\n")) {
+            damaged.add(Files.writeString(file, "987651\n"));
+          }
+        }
+      }
+    }
+    assertThat(damaged).hasSize(2);
+
+    cluster.nodes().forEach(LocalProcess::start);
+    cluster.nodes().forEach(LocalProcess::awaitReady);
+    Eventually.settled(client, "damaged");
+    assertThat(sum("damaged", change)).isEqualTo(987_650);
+    client.admin().drop("damaged");
   }
 
   @Test

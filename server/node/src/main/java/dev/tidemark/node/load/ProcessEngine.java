@@ -18,6 +18,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import dev.tidemark.node.load.ObjectMemory.Home;
+import dev.tidemark.store.Checksums;
 import dev.tidemark.wire.Failures;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +61,9 @@ public final class ProcessEngine implements ServingEngine {
 
   @Override
   public Held load(CollectionSpec spec, StoredObject object, Path file) throws IOException {
+    if (!Checksums.matches(object, file)) {
+      throw new IOException(object.id() + " does not match its length and checksum");
+    }
     String path = file.toAbsolutePath().toString();
     await(engine.load(new EngineCall.Load(object.id(), path, object.charge(), settingsOf(spec))));
     return new Held(() -> await(engine.free(object.id())), Home.ENGINE, null, null);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Searching and merging are in {@code EngineSearch}.
  */
 public sealed interface ServingEngine extends Closeable permits BuiltInEngine, ProcessEngine {
-  /** Makes a file resident, and returns once it is. */
+  /** Makes a file resident, and returns once it is. It throws if the file is not the object. */
   Held load(CollectionSpec spec, StoredObject object, Path file) throws IOException;
 
   /**
