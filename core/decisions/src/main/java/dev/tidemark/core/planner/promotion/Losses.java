@@ -236,8 +236,13 @@ public final class Losses {
       return;
     }
     if (!isRecomputable(change)) {
-      if (collection.replicas().stream()
-          .anyMatch(replica -> ledgers.of(replica.node()).waitlist().hasOthersThan(collection))) {
+      // Nodes stop reporting what they are no longer to load. A loss that was given back at once
+      // never grew old enough to be mended, for as long as another collection waited (LossesTest).
+      boolean awaitsRestore =
+          lacksAnObject(change) && change.objects().stream().noneMatch(this::isGone);
+      if (!awaitsRestore
+          && collection.replicas().stream()
+              .anyMatch(it -> ledgers.of(it.node()).waitlist().hasOthersThan(collection))) {
         promotion.unstage(change, RETRY_MS);
       }
     } else if (stalls.merge(change.number(), 1, Integer::sum) >= MAX_STALLS) {
