@@ -76,6 +76,6 @@ With those mended, 5 of 51,500 further seeds failed, all by the model's fault: i
 
 Four seeds of `simulate` ended in a `NullPointerException` of the history. In the three that could be replayed, the last searches read the stage of a rollback that had come late, which no user can name. They now leave it out.
 
-One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. Two simulated seeds, 300950 and 7087, ended so. The first tried each prefix of a trail that an opaque draft's swap may have adopted, and those that lack the swap's file are now left out. The second had put a checkpoint on the wrong side of a compaction, and tried every order of a draft's later writes before it went back. The search now first asks whether the rest has an order without the drafts that are never published. That can only rule states out, and both seeds take seconds.
+One batch of histories from an overloaded machine was not decided in ten minutes, and was lost with its process. The search now gives up after five minutes, and the trial then fails and keeps its logs. A bound of 100,000 states failed right histories that take seconds. Two simulated seeds, 300950 and 7087, ended so. The first tried each prefix of a trail that an opaque draft's swap may have adopted, and those that lack the swap's file are now left out. The second had put a checkpoint on the wrong side of a compaction, and tried every order of a draft's later writes before it went back. The search now first asks whether the rest has an order without the drafts that are never published. That can only rule states out, and both seeds take seconds. At 665a7c79, 14,000 simulated seeds and 96 on real processes had no failure, and none was undecided.
 
 A pipeline's compaction got a final 400 if its collection's first patch came while it was built. It now gets the 409 that says to build again.
