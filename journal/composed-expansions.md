@@ -32,6 +32,8 @@ Our first rule was wrong: it read `Ryzen 2700X 3.4GHz` and `TX-49DX600` as sizes
 
 After that, 50 of the 13,233 queries still scored lower than in 0.3.0, and 24 higher. Most of the losers had no size in them. A size is one term, and it had also become one word of its row's length, so BM25 lifted a rival such as `i5 7400 4 x 3.0 ghz` above the right title. Joining should change what matches and nothing else, so a size now adds as many words as it is written in, as in 0.3.0. That was the only rule tried. Eight queries now score lower, and eight higher. The two sets cannot tell 0.4.0 from 0.3.0: they show only that nothing was lost.
 
+The last row is of 665a7c79. There, on a very busy machine and in turn with 0.3.0, a Cranfield query took 1,324, 1,559 and 1,346 µs of CPU against 1,923, 1,789 and 1,979, and a PriceRunner query 773, 837 and 513 against 1,299, 955 and 1,312.
+
 One kind of loss is left: `4 x 32gb` is a size, so `Redmi 4X` does not find a title that spells the model `redmi 4 x 32gb`.
 
 ## Days, and counting groups

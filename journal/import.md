@@ -13,7 +13,7 @@ Only the second was built: the first cannot meet the requirement at any speed.
 
 ## Checking before saving
 
-A file is read up to three times: to infer fields, to check, and to send. Inference from a sample fails late, as when the first fraction or leading zero is on line 20,002, and fields cannot be changed afterwards. With a whole pass first, a bad file leaves neither rows nor a wrongly typed collection. A stream cannot be read twice, so it is sampled.
+A file is read up to three times: to infer fields, to check, and, if it is large, to send. Inference from a sample fails late, as when the first fraction or leading zero is on line 20,002, and fields cannot be changed afterwards. With a whole pass first, a bad file leaves neither rows nor a wrongly typed collection. A stream cannot be read twice, so it is sampled.
 
 ## The CSV library
 
@@ -65,6 +65,8 @@ Eight samples were rewritten in 457 ways: a plain table, exports of Shopify, Woo
 | `&amp;` stayed in keywords, and escaped HTML in descriptions. | Both are read. |
 | A header with a line break, and `0000-00-00`, were refused. | Both are read. |
 
+At 665a7c79, with a ninth sample that is keyed by ids, 366 of 512 variants gave an identical result. We read the rest of the tables', the feed's and the keyed file's: each is an equal value spelled otherwise, a changed value kept as typed, or a refusal. A Shopify handle that is spelled otherwise on one line is another product.
+
 Still refused, by line and cause: `n/a`, `NaN` or words among prices, a row of units, and JSON that is not valid. An id of `11.0` stays as it is, with a warning.
 
 ## Objects keyed by ids
@@ -80,14 +82,32 @@ Still refused, by line and cause: `n/a`, `NaN` or words among prices, a row of u
 
 ## The CPU of an import
 
-The grocer's file five times over, 461,655 rows, was imported twice into a new cluster of two nodes. 0.3.0 and 0.4.0 took turns, three times each, on a very busy machine. The cluster's CPU includes the 8 s after the import.
+Each file was imported twice into a new cluster of two nodes, on a virtual machine of 8 cores. 0.3.0 and 665a7c79 took turns, three times each. The figures are CPU seconds of the command and the cluster together, with the 8 s after the import. The command was tuned on the first file. The others were made from PriceRunner, Cranfield and the grocer's purchases, and only the third was profiled.
 
-| CPU seconds | 0.3.0 | 0.4.0 |
+| | first import: 0.3.0 | 0.4.0 | medians | second: 0.3.0 | 0.4.0 | medians |
+| --- | --- | --- | --- | --- | --- | --- |
+| 461,655 groceries, CSV | 54.4, 43.7, 43.9 | 52.8, 48.6, 48.7 | **+11%** | 34.1, 31.5, 30.6 | 27.7, 29.2, 27.1 | -12% |
+| 282,488 offers, CSV | 50.4, 58.6, 54.8 | 44.6, 65.3, 58.7 | **+7%** | 31.8, 36.8, 34.2 | 28.6, 31.9, 31.6 | -8% |
+| 42,000 abstracts, JSON Lines | 39.2, 35.3, 34.4 | 39.2, 48.7, 42.8 | **+21%** | 20.4, 25.0, 23.4 | 25.2, 26.0, 21.7 | **+8%** |
+| 75,000 purchases, CSV | 23.7, 19.4, 19.7 | 25.7, 19.9, 22.1 | **+12%** | 16.0, 13.8, 13.1 | 14.4, 11.3, 13.4 | -3% |
+
+**A new cluster's first import is dearer than in 0.3.0.** The command takes about 40% less. The cluster takes 25 to 54% more for the first import, and 16 to 66% more for the second. `bench large` does not use the command, and loaded 29,394, 32,051 and 33,094 rows a CPU-second at 6f382e34, against 36,453, 37,754 and 36,393.
+
+### The command
+
+Judging a repeated text once, finding the id without a stream, and less inlining took it from about 24 s for the groceries to 17. Three more changes, which were not timed apart, took it to 10:
+
+- The check keeps its lines if they fit in an eighth of the heap, so such a file is not read a third time. That pass was a sixth of the samples. A temporary file would suit any size, but can fill a disk that nobody chose.
+- It takes back the JVM's own compile thresholds. Compiling was over a fifth of the samples.
+- No row passes through a stream or a pattern to learn that it is an ordinary one.
+
+The serial collector saved another 4%. It was left out, as it fills the whole heap with a long file's garbage.
+
+### The cluster
+
+For the abstracts' first import, one run took the coordinators 4.7 s more than in 0.3.0, the nodes 2.6 and the worker 2.8. The [earlier second compiler](collectors.md) is most of the coordinators' share, and ZGC's threads are 0.8 s of it. The worker's own profile is flat, and its thresholds made no clear difference. We did not separate ZGC's barriers from its other work.
+
+| tried | saved, of about 45 s | why it was not kept |
 | --- | --- | --- |
-| the command, second import | 17.5, 19.1, 22.8 | 15.0, 16.1, 18.2 |
-| the cluster, first import | 28.6, 28.4, 32.0 | 46.0, 43.4, 45.4 |
-| the cluster, second import | 12.8, 13.7, 15.4 | 19.4, 17.7, 21.0 |
-
-The command had been 7 to 15% dearer than in 0.3.0. In single runs, judging a repeated text once and finding the id without a stream took it from about 24 s to 19, and less inlining to 17. The serial collector gave 15, but would clash with a collector named in `TIDEMARK_JAVA_OPTS`.
-
-**The cluster's share is worse than in 0.3.0.** By thread, the largest rise is in the second compiler, which now [starts earlier](collectors.md), and ZGC adds some. It fades as the processes warm: a fourth import took 13.7 s against 11.3.
+| 0.3.0's thresholds on coordinators | 2.5 s | With the next, it brought that import level with 0.3.0's. But from 45 to 90 s into a quarter of box size at twice its load, freshness p50 was 17.4 and 15.0 ms, against 13.4 and 12.2. |
+| Higher thresholds for the JDK's class loading and lambda linking | 1 to 2 s, which is within the noise | It does not close the gap, and its effect on freshness was not timed alone. |
