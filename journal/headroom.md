@@ -70,6 +70,22 @@ On three machines `storefront` had searches of 220 to 240 ms in calm seconds too
 
 At `c5034a12`, on three shared cores, a stream of small batches made compaction write 2.8 bytes for each of theirs. A slow replacement of a whole collection took 1.1 times its slowest load, and all 300 pinned readers beside a compaction finished.
 
+## The last runs
+
+At `193b05c5`, one of 100,620 seeds failed. In seed 8065 a seal's lost index was not rebuilt for two minutes. Another collection waited for room, so the seal gave its own back at once. Its nodes then stopped reporting the loss, which never grew old enough to be mended. A seal now keeps its room for those 2 s.
+
+At `665a7c79` all 100,620 passed: 66,300 plain, 9,750 each with drafts and with patches, 7,800 with late calls, 4,290 loaded and 2,730 packed. On a virtual machine of 8 cores, compaction wrote 2.8 bytes for each of a stream of small batches, a slow replacement took 1.1 times its slowest load, and all 300 pinned readers finished.
+
+**A feed of patches now takes a node past its limit.** It changes one number in rows of 4 KB, 3,000 to a batch, on a node with a budget of 128 MiB, which may take 556 in all. On two such machines:
+
+| build | MiB resident at most |
+| --- | --- |
+| `c5034a12` | 372, 372, 375, 392 |
+| `665a7c79` | **598, 600, 608, 675, 676** |
+| the same with the earlier node options, which have the serial collector | 379, 388 |
+
+So [the node's JVM options](collectors.md) are the cause. It is not mended.
+
 ## Left as it is
 
 A segment stores its texts as words only from 4,096 rows, so 2 MB of long texts can take twice the bytes that they would in a larger segment. Lowering that changes the bytes that a pipeline's segments are checked against.
