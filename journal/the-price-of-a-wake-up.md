@@ -83,3 +83,21 @@ The table's first two rows are the price of rows of half the size: a row is prin
 Alone on the machine, 0.3.0 gave 59,014 and then 0.4.0 gave 44,076, once each. The workers' collector was our wrong guess. In a profile of the first pair, over half of the difference was the second compiler: [its lower thresholds](collectors.md#the-compilers-and-huge-pages) make it work within the import's one minute. The rest is spread over the worker's build.
 
 It is not only a cold cost. `38aab2ab` and 0.3.0 each imported three times into one cluster, side by side. They gave 42,343, 64,409 and 64,357, against 48,994, 70,114 and 78,227. **We did not trace the warm difference.** In the cold profile the worker had these costs that 0.3.0 lacked, of about 1% each: weighing a body's words, sizing large rows, and the thread for bulk bytes.
+
+## The final runs
+
+Each took turns with 0.3.0 (`aac657e6`) on 32 virtual cores, three times. No answer or row was wrong.
+
+| | 0.3.0 | 0.4.0 |
+| --- | --- | --- |
+| `feed` at `38aab2ab`, shortened to 90 + 30 s: writes per CPU-second, 16 writers | 1,461, 1,432, 1,582 | 1,308, 1,399, 1,468 |
+| 256 writers | 5,640, 5,215, 5,152 | 5,373, 5,926, 5,792 |
+| `large` at `38aab2ab`: rows per CPU-second | 31,647, 36,884, 36,802 | 29,515, 29,190, 28,741 |
+| box size at `60f624cb`, 150 + 60 s: p99 of seals of up to five rows, ms | 40.7, 37.9, 37.9 | 21.9, 21.0, 20.2 |
+| searches per CPU-second | 552, 542, 550 | 490, 474, 510 |
+| eight times its load at `665a7c79`, shortened to 130 + 45 s: searches unanswered | 45%, 45%, 55% | 15%, 16%, 15% |
+| searches per CPU-second | 663, 654, 526 | 1,138, 1,155, 1,155 |
+
+At box size the extra CPU is the workers' and coordinators'. 0.4.0 freed objects about 40% more often, so it probably did that much more of the rebuild that never rests. We did not time it at a fixed rate of rebuilding.
+
+At eight times the load, both scanned an eighth of the usual share of answers, to spare the generator. The machine was still full at 27 cores, and all six runs failed both search guards.
