@@ -45,6 +45,12 @@ Two clusters of 8 nodes and 1,200 collections ran side by side at 400 seals a se
 
 A rehearsal took 1.6 to 5 s of one thread there. The election is untouched: Ratis looks at its timer only once in each timeout.
 
+In a later run the slowest save took 4.0 s, and its attempts show why. The hottest collection's first seals waited over 500 ms for the nodes to report, so the planner refused the next as a `backlog`, and the client paused. Fewer writes do not shorten a take-over, so in a leader's first 5 s as many may wait as behind a long load. We passed over waiting only for the holders' first reports, since the planner's turns stay long for a second or two after those.
+
+## A worker that is silent
+
+A node gave a worker a second, and one more for each 500 KB, before it asked another. So bulk writes waited 4.3 s for a worker that a cut had taken away. The worker is now probed every 500 ms whatever the write's size, and is left when a probe has had no answer for a second. One that answers keeps its time, so nothing is built twice for being large.
+
 ## One layer retries
 
 | layer | did | does |

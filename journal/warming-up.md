@@ -27,8 +27,6 @@ A copy counts towards another node's `safe_to_stop` only if its own node is not 
 
 Searches' p99 was still 512 ms over that run, and missed its guard. Its worst seconds followed the stop of the first and the third zone, each a third of all the cores, and not the return of a cold one.
 
-[At full size](full-size-0.4.0.md#faults-at-the-peak) no search then timed out, but the hottest collection still took 33 s to be seen at every entry. The rule keeps a cold node from being the only copy, and not from being an entry.
-
 | passed over, by reasoning | why |
 | --- | --- |
 | A pause between zones | The right one depends on the machine and the load. |
@@ -36,3 +34,18 @@ Searches' p99 was still 512 ms over that run, and missed its guard. Its worst se
 | Made-up searches at the start | They cost as much compiling, for other shapes of query than the real ones. |
 | Warm once, warm for good | A node that starts idle would count as warm with nothing compiled. |
 | Judging by latency | A cold node that clients avoid looks quick. |
+
+## Ready, and an entry
+
+That rule keeps a cold node from being the only copy, and not from being an entry. At full size the hottest collection still took 33 s to be seen at every entry, and the late one was always a node that had restarted and was not yet ready. Status listed every live holder, and clients were told of every holder, alive or not.
+
+*Ready* had its own fault. A node counted a load that was failing as done, so a script took its 200 as leave to wipe the last other copy.
+
+Now a node is ready once it has loaded each copy that it was given at its start, and it says so in its reports. A collection's entries are its holders that are ready, in status and in what clients are told. The list of nodes that are not ready goes out with the directory, outside the log. In the next restart at full size the slowest freshness was 3.8 s, though [heat had changed too](full-size-0.4.0.md#the-trial).
+
+| passed over, by reasoning | why |
+| --- | --- |
+| Never ready while any load fails | One bad file would keep a restarted cluster from its load balancer, and with it the call that drops the collection. So a collection that no other node serves either is not waited for. |
+| Dropping an entry whenever it lags | Freshness would improve by leaving the slow ones out of the count. |
+| No entries if no holder is ready | A node that is loading other collections may have the only copy of this one. |
+| Never `settled` with a node down | 0.3.0 promised that `--wait` ends then. It is `rolling` only for the 20 s in which the node may be restarting. |
