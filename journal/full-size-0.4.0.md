@@ -1,12 +1,12 @@
 # Running 0.4.0 at full size
 
-The final runs are of `c5034a12`, one of each. [An earlier run](#the-earlier-run), of `0b3f5acf`, follows them. Times are p50 / p99 in ms.
+The final runs are of `665a7c79`, one of each. Three earlier sets follow them: [a trial](#the-trial) of `7c69e482`, [the runs of `c5034a12`](#the-runs-of-c5034a12), and [the earlier run](#the-earlier-run), of `0b3f5acf`. Times are p50 / p99 in ms.
 
-The machines were virtual, with 8 AMD EPYC cores and 32 GB. Their traffic went through tunnels that use their own cores, their speeds differ, and other tenants took up to 5% of their time. They were not the earlier run's machines. The store was [the stand-in](many-machines-launcher.md), in memory and made slow, so no figure is a real store's. Each of 39 machines ran:
+The machines were virtual, with 8 AMD EPYC cores and 32 GB, and each set had other ones. Their traffic went through tunnels that use their own cores, and their speeds differ. Other tenants took about 2% of the nodes' machines, and **up to 1.9 cores of the coordinator that led after the failover**. The store was [the stand-in](many-machines-launcher.md), in memory and made slow, so no figure is a real store's. Each of 39 machines ran:
 
 ```sh
 T="--topology examples/topologies/tidewell.json --machine NAME"
-B="bench tidewell --scale 1 --seed 14794414902759 --set searches.scanned_share=0.002 $T"
+B="bench tidewell --scale 1 --seed 74562665677271 --set searches.scanned_share=0.002 $T"
 tidemark up $T &
 tidemark $B --warmup 150 --seconds 600
 tidemark $B --warmup 15 --seconds 390 &    # with faults, and from its second 85:
@@ -14,21 +14,112 @@ verify/bench/restart-in-turn examples/topologies/tidewell.json NAME data 5
 tidemark $B --warmup 15 --seconds 60 --set seals.rate=RATE --set seals.bulk_share=0
 ```
 
-We added hosts' names to the topology, and set `memory_bytes` to 216,927,000 for this seed's rows. One answer in 500 was compared with a full scan, and every hit was checked.
+We added hosts' names to the topology, and set `memory_bytes` to 216,110,000, which is 1.065 times what `bench plan` gives for this seed. One answer in 500 was compared with a full scan, and every hit was checked.
 
-| | aim | 0.3.0 | earlier run | final run | |
-| --- | --- | --- | --- | --- | --- |
-| all seals, p99 | 150 | 341 | 104 | 175 | **missed** |
-| seals of up to 200 rows | 20 / 50 | about 43 at p50 | 18.8 / 55.6 | 25.0 / 130 | **missed** |
-| seals of 10,000 rows | 180 / 400 | 363 / 728 | 131 / 272 | 163 / 463 | **missed** at p99 |
-| the slowest batch | 1 s | over a minute | 1.5 s | 1.6 s | **missed** |
-| small writes a second, with p99 within 100 | 3,200 | under 400 | 1,600 | 1,600 | **missed** |
-| cores in use on nodes | 35 | 57 | 48 | 60 | **missed** |
-| the slowest save when the leader is killed | 3 s | 11 s | 2.2 s | 2.5 s | met |
-| the slowest save after a zone's cut heals | 5 s | 28 s | 4.5 s | 6.1 s | **missed** |
-| 1,000 nodes at 4,000 seals a second, p99 | 150 | collapsed | 332 | 1,049 | **missed** |
+| | aim | 0.3.0 | `0b3f5acf` | `c5034a12` | trial | final | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| all seals, p99 | 150 | 341 | 104 | 175 | 116 | 107 | met |
+| seals of up to 5 rows | 20 / 50 | about 43 at p50 | 18.4 / 48.9 | 24.6 / 129 | 23.2 / 60.9 | 20.6 / 54.5 | **missed** |
+| seals of 200 rows | 20 / 50 | | 22.0 / 92.7 | 28.8 / 150 | 27.4 / 69.6 | 24.2 / 62.0 | **missed** |
+| seals of 10,000 rows | 180 / 400 | 363 / 728 | 131 / 272 | 163 / 463 | 162 / 276 | 147 / 283 | met |
+| the slowest batch | 1 s | over a minute | 1.5 s | 1.6 s | 0.40 s | 0.47 s | met |
+| small writes a second, with p99 within 100 | 3,200 | under 400 | 1,600 | 1,600 | under 3,200 | under 1,600 | **missed** |
+| cores in use on nodes | 35 | 57 | 48 | 60 | 47 | 49 | **missed** |
+| the slowest save when the leader is killed | 3 s | 11 s | 2.2 s | 2.5 s | 4.0 s | 4.1 s | **missed** |
+| the slowest save after a zone's cut heals | 5 s | 28 s | 4.5 s | 6.1 s | 3.5 s | 3.9 s | met |
+| searches unanswered while every node restarts | 0.01% | | 0.42% | 0.025% | 0.05% | 0.89% | **missed** |
+| 1,000 nodes at 4,000 seals a second, p99 | 150 | collapsed | 332 | 1,049 | | 281, shortened | **missed** |
+
+Five minutes at 89% memory with moving heat was not run.
 
 ## Ten minutes at the peak
+
+300 nodes held 1,200 collections at 84 to 87% of their memory, and served 43,733 searches and 400 seals a second. All nine guards passed: of 31 million answers none was wrong, and no search went unanswered. Searches took 3.1 / 17.7, and 291 at most. Nodes used 48.7 cores, workers 4.6 and coordinators 3.1, which is 776 searches per CPU-second. The planner's thread was 38% busy.
+
+Freshness was 21.1 / 107, and 148 at p99.5, with 1.03% bulk seals drawn. The worst collection's p99 was 471. No write was refused or sent twice, and no collection had over 10 entries.
+
+| mean ms by stage | up to 5 rows | their slowest 5% | 200 rows | their slowest 5% | 10,000 rows | their slowest 5% |
+| --- | --- | --- | --- | --- | --- | --- |
+| client and probe | 2.3 | 8.7 | 2.7 | 9.4 | 2.3 | 8.6 |
+| receive | 0.1 | 0.1 | 0.3 | 0.8 | 24.8 | 50.5 |
+| network | 11.2 | 16.7 | 12.3 | 18.7 | 17.7 | 31.7 |
+| wait and rules | 0.1 | 0.2 | 0.2 | 0.2 | 14.0 | 20.2 |
+| parse and build | 0.4 | 0.4 | 1.7 | 2.3 | 24.4 | 32.2 |
+| upload | 0 | 0 | 0 | 0 | 59.4 | 111 |
+| queue | 1.7 | 2.6 | 1.7 | 2.5 | 1.8 | 2.1 |
+| commit | 6.0 | 16.1 | 6.3 | 18.1 | 5.7 | 7.9 |
+| behind, room, load, open and offer | 1.1 | 3.5 | 1.8 | 5.2 | 7.3 | 10.5 |
+| all | 22.8 | 48.5 | 26.9 | 57.3 | 157 | 275 |
+
+- **Small seals** are half network and a quarter commit. Their tail is in those two and the probe. Building, queueing, loading and opening are under a fifth of their time.
+- **The three slowest batches** were bulk seals whose bodies took about 300 ms over one hop. We don't know why. The body that once took 1,357 ms did not recur, and nothing was changed for it.
+- **Nodes' cores** are 34 for network threads, 6.7 for the search pools, 2.8 for the link threads and 2.5 for the compilers. In the trial's profiles, 42 to 50% of the network threads' time was the engine, which runs light searches there.
+
+## Faults at the peak
+
+These came in one run of 390 s. None of 17.7 million answers was wrong, all 159,692 batches were served, and everything settled afterwards. The last machine was ready in second 318. We did not record when the last copy was back in sync. **Two guards failed**, both on searches during the restart.
+
+| second | fault | slowest save | slowest freshness | searches unanswered |
+| --- | --- | --- | --- | --- |
+| 5 | the leader is killed | **4.1 s** | 4.6 s | 0 |
+| 25 | a machine with 12 nodes loses power, and starts again | under 1.2 s | under 2 s | 0 |
+| 62 to 82 | a zone's 108 nodes are cut off | 5.2 s, and 3.9 s as it healed | 5.2 s | 0 |
+| 85 to 318 | every node restarts, three to five machines at a time | 3.0 s, still from the cut | 7.1 s | **152,517 of 17.1 million** |
+
+- **The leader.** The next one's planner started about a second after the kill. The slowest saves that were traced then waited 2.3 to 2.9 s for rules and a commit. None of them was refused, so [sparing a take-over the backlog rule](failure-at-peak.md#after-the-leader-is-killed) removed the trial's cause and gained nothing. The new leader was on the machine with stolen time.
+- **The cut.** The save of 5.2 s was a bulk seal that tried two nodes of the silent zone in turn, for 2.6 s each. Those of 3 to 3.9 s at the healing waited on one worker in that zone, which `up` had started again, cold, on the machine that lost power.
+- **The restart shed 0.89% of searches**, all in seconds 115 to 150, and searches' p99 was 1,712. Whenever a generator shed one, nearly all of its 4,000 under way were of one hot collection, and once of another. Each had two entries, and then one when the first machines stopped. The machine with the first one's last entry was 90% busy, and that collection got a third entry only in second 161. `safe_to_stop` asks whether the other copy is in sync and warm, and not whether it can carry the load. [Heat now gives a large collection fewer copies](heat-and-freshness.md), which mended the peak's tail, and probably made this worse. It is not mended.
+- **Freshness during the restart** no longer [waits for nodes that are not ready](warming-up.md#ready-and-an-entry). The 7.1 s were that same collection's, at an entry that had just become ready and answered no probe for six seconds.
+
+## Small writes a second
+
+Under the full search load, with no bulk seals, 15 s of warm-up and 60 s timed, straight after the faults. **They are much worse than any earlier run's.**
+
+| offered | saved, of each second's | freshness | slowest save | mean ms in network; queue; commit | searches shed | memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,600 | all | 119 / 954 | 2.1 s | 46; 12; 121 | none, p99 37.9 | 88% |
+| 3,200 | 3,084 | 754 / never | 38 s | 121; 52; 797 | 1.3% | 88% |
+| 6,400 | 5,428 | 1,188 / never | 62 s | 188; 114; 840 | 4.9% | 90% |
+| 12,800 | 6,334 | never | 75 s | 158; 320; 606 | 3.1% | 91% |
+
+The time is in the commit. The killed coordinator was still down, as in the runs of `c5034a12`. But the leader's machine lost 1.1 to 1.9 of its cores to other tenants in the first step, and 0.4 to 1.3 in the next two, where the leader of the ten minutes had lost 0.3. Its planner's thread ran for 60% of the time at 1,600, and 80% at 6,400.
+
+So the machine is the likeliest cause, and **we did not show it**: the steps were not repeated on another. Two changes also came after the trial, which had 94.7 / 289 at 3,200. They are `14c974f0`, which keeps background steps out of seals' turns, and `38aab2ab`, which paces the spare follower.
+
+Writes still do not collapse: the most were saved at the highest rate, though that counts those saved after the minute had ended. Refusals were mostly `backlog` at 3,200, and `no_room` from 6,400. The searches that were shed waited behind the hottest collection, which had nearly all of its generator's 4,000 under way. It takes 13% of the writes, and each of its entries answers a probe for every one. No answer was wrong, but the checker left 68,913 unjudged at 3,200 and 107,206 at 12,800, which fails its guard.
+
+On 30 nodes we tried bounding the benchmark's probes to 128 at an entry. Searches did no better in one pair of runs, so the benchmark is unchanged.
+
+## 1,000 nodes in one cell
+
+`tiny --scale 1` with `tiny.json`, seed 49435662282037, on 35 of the machines, without the one that had lost time. **The run was shortened** for lack of time, to 110 s after 100 s of warm-up, so it does not show five minutes. It held 4,000 seals a second over 12,000 collections, and passed every guard. **Freshness was 76.3 / 281**, and 1.2 s at most, in the first second. Searches took 3.1 / 14.0. No write was refused, and 14 batches were made late.
+
+Small seals spent a mean of 32 ms in the network, 30 in the planner's queue and 35 in commit. Their slowest 5% spent 51, 97 and 95.
+
+## The soak
+
+`bench soak --scale 0.02`, seed 138719285138000, at 93% memory on a machine of its own. That is a quarter of box size. **All 26 guards passed.** None of 1.6 million answers was wrong, and freshness was 8.6 / 59.6. One bulk batch took 4.1 s, because a node lacked 0.5 MB for it and refused it with `no_room`. By quarter, the nodes' live heaps were 70.0, 72.8, 73.8 and 73.6 MiB, and the coordinators' 178, 182, 190 and 200. The latter is within its guard, but has not levelled off.
+
+## Power loss on every machine
+
+Three machines each ran a coordinator, a worker, two nodes and a third of a stand-in that syncs. Eight writers sent batches of 10,000 rows and sixteen sent small ones, from a fourth machine, by a script that is not in the repository. All three lost power at once, dropping unsynced writes, and then again. The second time the nodes' disks were also emptied.
+
+All 1,233 acknowledged bulk batches and 9,681 small ones had all their rows afterwards. Of the 48 in flight, 11 were whole and 37 absent. [The control](#power-loss-everywhere), with a store that does not sync, was not repeated.
+
+## The trial
+
+This was `7c69e482`, with the seed that had given `c5034a12` its tail. The peak was timed for only 210 s, at 85% memory, and passed every guard. No collection had over 8 entries, where there had been dozens. Searches took 3.4 / 29.3, and the two busiest nodes reached 3.3 and 3.4 of their four cores.
+
+- **At 3,200 writes a second**, for 45 s with a profiler on the leader for 20 of them, freshness was 94.7 / 289 and every guard passed. The planner's thread and the adviser's were each 77% busy. Means were 34 ms in the network, 30 in the queue and 52 in commit.
+- **When the leader was killed**, the hottest collection was refused for a `backlog`, and its slowest save took 4.0 s.
+- **The restart's** slowest freshness was 3.8 s, and a cold entry after the power loss took 7.4 s. The restart shed 7,014 searches in five seconds, behind a collection that had just become the hottest.
+- **At 6,400 a second**, 3.8% of searches were shed, behind the hottest collection.
+
+## The runs of `c5034a12`
+
+These had seed 14794414902759 and `memory_bytes` of 216,927,000, and the same commands. Other tenants took up to 5% of the machines' time. What they call not mended or not traced is as it stood then.
+
+### Their ten minutes
 
 300 nodes held 1,200 collections at 84 to 87% of their memory, and served 43,752 searches and 400 seals a second. All nine guards passed: of 32 million answers none was wrong, and no search went unanswered. Searches took 3.7 / 35.8, and 811 at most. Nodes used 60.5 cores, workers 5.8 and coordinators 3.5, which is 627 searches per CPU-second. The planner's thread was 42% busy, and its courier 19%.
 
@@ -53,7 +144,7 @@ Freshness was 25.1 / 175, and 233 at p99.5, with 1.00% bulk seals drawn. The wor
 - **The next slowest** were small seals of the hottest collection, at 1.2 s. They were saved in 20 ms, and one entry then took 370 ms over the offer and about 800 over the probe.
 - **Nodes' cores** are 44 for network threads, 6.7 for the search pools, 3.7 for the link threads and 2.8 for the compilers.
 
-### Why it is worse than the earlier run
+#### Why it is worse than the earlier run
 
 The code, the seed and the machines all differ, and we could not afford to run both commits at full size. There are two pieces of evidence, and they do not settle it.
 
@@ -68,7 +159,7 @@ The code, the seed and the machines all differ, and we could not afford to run b
 
 So look first at how many entries [heat](heat-and-freshness.md) gives a collection.
 
-## Faults at the peak
+### Their faults
 
 These came in one run of 390 s. None of 18 million answers was wrong, and all 160,863 batches were served. No copy was missing from second 332, with the load still on, and everything settled afterwards.
 
@@ -84,7 +175,7 @@ These came in one run of 390 s. None of 18 million answers was wrong, and all 16
 - **The restart** now [waits for warm nodes](warming-up.md), which took 14 to 34 s before each zone. No search timed out or was refused, where 14,000 did in the earlier run. But in seconds 227 and 228 the generators shed 4,185 unsent, while one of them ran 553 ms late. That and a search p99 of 70.7 **missed two guards**.
 - **Freshness during the restart** had a p99 of 14 s over the whole run, from three spells of whichever collection was hottest. Those seals were saved within 200 ms, and their traces end within 2.4 s. The last entry to answer was each time on a machine that had just restarted and took 35 to 40 s to be ready, where most took 20, and each spell ended within seconds of that. So a node seems to be listed as an entry before it is ready. The waiting probes piled up meanwhile, and the shedding came at the end of the longest spell. This is not mended.
 
-## Small writes a second
+### Their small writes
 
 Under the full search load, with no bulk seals, 15 s of warm-up and 60 s timed. They ran in this order, from a minute after the restart.
 
@@ -100,7 +191,7 @@ Up to 3,200 every guard passed. The bottleneck is still the planner's thread, wh
 
 Writes do not collapse: at twice the rate that the cell can hold, it saved as many as at any step. That is counted from the generators' logs, between seconds 5 and 55. They shed 1.5% and 45% of the batches, and nodes refused about 190,000 attempts in the last step, mostly `no_room`. **Searches did suffer** in both steps: the generators shed those that found 4,000 under way. We did not trace what those waited for. The checker left 147,638 and 464,845 answers unjudged there, which fails its guard, and found none wrong among 7.6 million.
 
-## 1,000 nodes in one cell
+### Their 1,000 nodes
 
 `tiny --scale 1` with `tiny.json`, seed 183217836386153, on 35 of the machines, for five minutes after 150 s of warm-up. It held 4,000 seals a second over 12,000 collections, and passed every guard. **Freshness was 132 / 1,049**, and 12.9 s at most. The worst collection's p99 was 6.6 s. Searches took 3.1 / 13.6.
 
@@ -113,7 +204,7 @@ The planner's thread was 90% busy, and is the bottleneck. That close to its limi
 
 The seals of over 3 s have traces of under 1 s, so their time went before their last attempt. A generator cannot make a batch while unsaved ones hold every row of its collection, and these have only some hundreds. 55,397 batches were made late, nearly all by the three generators that had the slowest collections. We did not count refusals here, so retries are not ruled out.
 
-## The soak
+### Their soak
 
 `bench soak --scale 0.02`, seed 14859905594280, at 91% memory on a machine of its own. That is a quarter of box size: it takes over half of one such machine, and a drill cannot be spread over several. **All 26 guards passed.** None of 1.6 million answers was wrong, and freshness was 12.5 / 75.3. Four nodes' live heaps together were 73.1, 76.6, 80.9 and 81.8 MiB by quarter.
 
@@ -126,7 +217,7 @@ The earlier run [failed that guard](#its-soak). We ran its seed again, and dumpe
 
 Nothing else grew by over 0.2 MB. The first kind stayed until 2 MB of later ones pushed it out, and now goes after 10 s like a large delivery. That seed then gave 70.8, 73.3, 75.7 and 76.9 MiB at `675753e7`, which had other changes too.
 
-## The simulator
+### Their simulator runs
 
 Beside these runs, five machines ran 100,620 seeds of `tidemark simulate`. **33 failed.**
 
@@ -204,8 +295,6 @@ The bottleneck is the planner's thread, whose longer turns show in both stages. 
 The planner's thread was 88% busy, and the slowest 5% of seals spent 143 ms in its queue and 104 in commit. Its largest parts were the barrier and the ledger at 15%, saving at 12%, reports at 10% and commands at 8%. No method had over 3% by itself.
 
 ### Power loss everywhere
-
-This was not run again.
 
 Three machines each ran a coordinator, a worker, two nodes and a third of a stand-in that syncs. Eight writers sent batches of 10,000 rows and sixteen sent small ones, from a fourth machine. All three lost power at once, dropping unsynced writes, and then again. The second time the nodes' disks were also emptied.
 
