@@ -45,7 +45,7 @@ Two clusters of 8 nodes and 1,200 collections ran side by side at 400 seals a se
 
 A rehearsal took 1.6 to 5 s of one thread there. The election is untouched: Ratis looks at its timer only once in each timeout.
 
-In a later run the slowest save took 4.0 s, and its attempts show why. The hottest collection's first seals waited over 500 ms for the nodes to report, so the planner refused the next as a `backlog`, and the client paused. Fewer writes do not shorten a take-over, so in a leader's first 5 s as many may wait as behind a long load. We passed over waiting only for the holders' first reports, since the planner's turns stay long for a second or two after those.
+In a later run the slowest save took 4.0 s, and its attempts show why. The hottest collection's first seals waited over 500 ms for the nodes to report, so the planner refused the next as a `backlog`, and the client paused. Fewer writes do not shorten a take-over, so in a leader's first 5 s as many may wait as behind a long load. We passed over waiting only for the holders' first reports, since the planner's turns stay long for a second or two after those. In [the one run since](full-size-0.4.0.md#faults-at-the-peak), the slowest saves met no refusal and still took 4.1 s.
 
 ## A worker that is silent
 

@@ -94,7 +94,7 @@ On 30 nodes we tried bounding the benchmark's probes to 128 at an entry. Searche
 
 `tiny --scale 1` with `tiny.json`, seed 49435662282037, on 35 of the machines, without the one that had lost time. **The run was shortened** for lack of time, to 110 s after 100 s of warm-up, so it does not show five minutes. It held 4,000 seals a second over 12,000 collections, and passed every guard. **Freshness was 76.3 / 281**, and 1.2 s at most, in the first second. Searches took 3.1 / 14.0. No write was refused, and 14 batches were made late.
 
-Small seals spent a mean of 32 ms in the network, 30 in the planner's queue and 35 in commit. Their slowest 5% spent 51, 97 and 95.
+Small seals spent a mean of 32 ms in the network, 30 in the planner's queue and 35 in commit. Their slowest 5% spent 51, 97 and 95. The planner's thread was 87% busy, and is still the bottleneck.
 
 ## The soak
 
