@@ -86,6 +86,8 @@ The time is in the commit. The killed coordinator was still down, as in the runs
 
 So the machine is the likeliest cause, and **we did not show it**: the steps were not repeated on another. Two changes also came after the trial, which had 94.7 / 289 at 3,200. They are `14c974f0`, which keeps background steps out of seals' turns, and `38aab2ab`, which paces the spare follower.
 
+A smaller cell showed no such loss. It had three coordinators and 42 nodes on nine machines, and took 3,600 seals a second into 4,000 collections, for 60 s after 80 s of warm-up. Freshness was 26.9 / 104 at `665a7c79`, and then 58.6 / 163 at `c5034a12`, with 10.5 and 22.7 ms in the commit. That is one run each, with few searches and no coordinator down. The first failed its last guard on a refused connection, probably because our script stopped the nodes as soon as their own part had ended.
+
 Writes still do not collapse: the most were saved at the highest rate, though that counts those saved after the minute had ended. Refusals were mostly `backlog` at 3,200, and `no_room` from 6,400. The searches that were shed waited behind the hottest collection, which had nearly all of its generator's 4,000 under way. It takes 13% of the writes, and each of its entries answers a probe for every one. No answer was wrong, but the checker left 68,913 unjudged at 3,200 and 107,206 at 12,800, which fails its guard.
 
 On 30 nodes we tried bounding the benchmark's probes to 128 at an entry. Searches did no better in one pair of runs, so the benchmark is unchanged.

@@ -76,6 +76,15 @@ At `193b05c5`, one of 100,620 seeds failed. In seed 8065 a seal's lost index was
 
 At `665a7c79` all 100,620 passed: 66,300 plain, 9,750 each with drafts and with patches, 7,800 with late calls, 4,290 loaded and 2,730 packed. On a virtual machine of 8 cores, compaction wrote 2.8 bytes for each of a stream of small batches, a slow replacement took 1.1 times its slowest load, and all 300 pinned readers finished.
 
+The drills ran once each at that commit, with 150 s of warm-up. All but `churn` had 32 cores.
+
+| drill | memory | result |
+| --- | --- | --- |
+| `storefront`, 180 s | 89% | **8 of 10 guards.** 5,965 of 833,361 searches went unanswered, and their p99 was 4.8 s. Most failed as `overloaded`, some for too many pinned cursors on a node. Freshness p99 was 1.1 s, and no answer was wrong. It was not traced. |
+| `swap` | 83% | 14 of 14 |
+| `roll` | 92% | 12 of 12 |
+| `churn`, on 8 cores | 89% | 13 of 13, **but it tested no slow load**: the load was served in 1.2 s, where it should take 90. The worker probably sent the bytes straight to the nodes, past the store that the drill slows. |
+
 **A feed of patches now takes a node past its limit.** It changes one number in rows of 4 KB, 3,000 to a batch, on a node with a budget of 128 MiB, which may take 556 in all. On two such machines:
 
 | build | MiB resident at most |
