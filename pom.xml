@@ -3,11 +3,12 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidemark</groupId>
   <artifactId>tidemark</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Serves every search from one whole version of the data.</description>
 
   <modules>
+    <module>verify/known</module>
     <module>core/model</module>
     <module>core/decisions</module>
     <module>clients/api</module>
@@ -30,6 +31,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <lucene.version>10.6.0</lucene.version>
+    <!-- Fault tests tagged "slow" run only with -Pslow. -->
+    <excludedGroups>slow</excludedGroups>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone>
   </properties>
 
@@ -104,6 +107,12 @@
         <groupId>dev.tidemark</groupId>
         <artifactId>tidemark-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tidemark</groupId>
+        <artifactId>tidemark-known</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>dev.tidemark</groupId>
@@ -240,6 +249,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>slow</id>
+      <properties>
+        <groups>slow</groups>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <!-- Spotless and Error Prone on all code, and NullAway on the source alone. -->
     <profile>
       <id>lint</id>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidemark</groupId>
     <artifactId>tidemark</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidemark-e2e</artifactId>
@@ -14,6 +14,10 @@
     <dependency>
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-tools</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-known</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

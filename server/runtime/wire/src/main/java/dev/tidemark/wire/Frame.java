@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frame {
   /** Rises when a release can no longer talk to the one before. */
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   static final int MAX_BYTES = 128 << 20;
   static final int LENGTH_BYTES = 4;

@@ -1,0 +1,26 @@
+package dev.tidemark.known;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks a test that asserts the right behaviour, and fails because of one of the README's known
+ * issues. It counts as skipped while it fails for that reason. It fails the build if it fails for
+ * another, or passes.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(ExpectedFailure.class)
+public @interface KnownBug {
+  /** The bug's name in journal/bugs. */
+  String id();
+
+  /** A regular expression that is found in the message of the bug's failure. */
+  String fails();
+
+  /** Whether the bug shows only in some runs, so that a pass proves nothing. */
+  boolean race() default false;
+}
