@@ -158,7 +158,7 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   void refusesALaterFormat() {
     byte[] entry = Format.encode(new LogEntry.Planned(shop.batches.getFirst()));
     entry[0]++;
-    assertThatThrownBy(() -> replica.apply(entry)).hasMessageContaining("found format 4");
+    assertThatThrownBy(() -> replica.apply(entry)).hasMessageContaining("found format 5");
   }
 
   @Test
