@@ -259,6 +259,10 @@ public final class ReplicatedLog implements Closeable {
     return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
   }
 
+  RaftLog raftLog() {
+    return division.getRaftLog();
+  }
+
   /** Where the log ends, leaving out what comes after {@code through}. */
   LogEnd logEnd(long through) {
     RaftLog log = division.getRaftLog();
