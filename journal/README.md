@@ -71,6 +71,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What a publish still got wrong](what-a-publish-still-got-wrong.md): deleted rows' revisions, partly filled copies, deletes by filter, and a breach that was not traced.
 - [Importing files](import.md) †: order under parallel batches, and types that lose nothing. See [Types that leave room for tomorrow's file](types-for-tomorrow.md).
 - [Types that leave room for tomorrow's file](types-for-tomorrow.md): import takes the wide type, and reads conventions from the file.
+- [A condition is saved as it was written](conditions-as-written.md): days as ranges, and when a delete by filter may run under another type.
 
 ## The object store
 

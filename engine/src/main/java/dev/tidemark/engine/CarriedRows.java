@@ -1,7 +1,6 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Edit;
-import dev.tidemark.api.Filter;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
@@ -71,11 +70,12 @@ public final class CarriedRows {
       throws IOException {
     PieceRows first = collection.open(delete, RowMerge.shardsOf(delete)).getFirst();
     var own = new RowParser(draftRules.spec());
-    List<Filter> filter;
+    RowConditions filter;
     try {
       // Each of its lines has the filter as its condition.
-      byte[] line = Step.unpack(first.table().steps(0), number).getFirst().line();
-      filter = own.storedLine(line).edit().condition();
+      Step step = Step.unpack(first.table().steps(0), number).getFirst();
+      filter =
+          RowConditions.carried(step, parser.storedLine(step.line()), parser.spec(), own.spec());
     } catch (TidemarkException e) {
       throw new MisfitException("a delete by filter", e);
     }
@@ -87,7 +87,7 @@ public final class CarriedRows {
         List.of(),
         walk -> {
           RowFields fields = new RowHistory(walk.entries(), own).fields();
-          return fields != null && RowConditions.hold(filter, RowValues.byName(fields))
+          return fields != null && filter.holdFor(RowValues.byName(fields))
               ? row(walk, null, RowMark.PLAIN)
               : null;
         },

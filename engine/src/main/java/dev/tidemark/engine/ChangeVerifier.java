@@ -82,6 +82,15 @@ final class ChangeVerifier {
     SealedRow wanted;
     try {
       Step.unpack(row.steps(), 0).forEach(step -> lines.add(parser.storedLine(step.line())));
+      // A pipeline of 0.4.0 spells days out, which takes a condition past the limits.
+      boolean limited = row.hasConditionAsWritten();
+      for (Row line : lines) {
+        if (limited) {
+          parser.check(line.edit().condition());
+        } else {
+          line.edit().condition().forEach(filter -> filter.check(spec));
+        }
+      }
       if (lines.isEmpty()) {
         var edit = new Edit(false, List.of(), Math.max(0, row.mark().revision()), List.of());
         lines.add(lineOf(row).with(edit));
@@ -95,6 +104,7 @@ final class ChangeVerifier {
         lines.stream().allMatch(line -> line.id().equals(row.idText()))
             && wanted.mark().equals(row.mark())
             && (Arrays.equals(wanted.steps(), row.steps())
+                || Arrays.equals(Step.packedEarlier(wanted, true), row.steps())
                 || Arrays.equals(Step.unbounded(wanted), row.steps()))
             && wanted.isDelete() == row.isDelete()
             && (!revised || Math.abs(rules.age() - epoch) < RowHistory.KEPT_EPOCHS / 4),

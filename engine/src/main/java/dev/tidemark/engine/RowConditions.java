@@ -1,28 +1,73 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.api.Filter;
-import java.util.Arrays;
+import dev.tidemark.api.Row;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.TidemarkException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Tests filters on one row's values, where a search tests them on columns. */
+/** A saved line's condition. It tests one row's values, where a search tests columns. */
 final class RowConditions {
-  private RowConditions() {}
+  private static final Set<FieldType> NUMBERS = EnumSet.of(FieldType.LONG, FieldType.DOUBLE);
 
-  /** {@code filters} have been checked against the collection. */
-  static boolean hold(List<Filter> filters, Map<String, Object> row) {
+  private final List<Filter> filters;
+  private final boolean asWritten;
+
+  /** {@code line} is the step's, and was saved under {@code spec}. */
+  RowConditions(Step step, Row line, CollectionSpec spec) {
+    filters = line.edit().condition().stream().map(filter -> filter.check(spec)).toList();
+    asWritten = step.asWritten();
+  }
+
+  /**
+   * The condition of a line that was saved under {@code from}, for rows of {@code to}. Dates and
+   * keywords compare differently, so a filter that was judged again under the other type would undo
+   * an acknowledged write ({@code RetypedDraftTest}).
+   *
+   * @throws TidemarkException unless it means the same there
+   */
+  static RowConditions carried(Step step, Row line, CollectionSpec from, CollectionSpec to) {
+    for (Filter leaf : line.edit().condition().stream().flatMap(Filter::leaves).toList()) {
+      String field = Objects.requireNonNull(leaf.field());
+      FieldType was = Checks.field(from, "filter", field).type();
+      FieldType is = Checks.field(to, "filter", field).type();
+      boolean same =
+          was == is
+              || leaf.equals(Filter.exists(field, !Boolean.FALSE.equals(leaf.exists())))
+              || (NUMBERS.containsAll(List.of(was, is))
+                  && step.asWritten()
+                  && leaf.operands().allMatch(RowConditions::isExactAsEitherNumber));
+      if (!same) {
+        throw Checks.bad(
+            "filter: field %s has another type, under which other rows would pass"
+                .formatted(Checks.quote(field)));
+      }
+    }
+    return new RowConditions(step, line, to);
+  }
+
+  private static boolean isExactAsEitherNumber(Object operand) {
+    return operand instanceof Number number && Math.abs(number.doubleValue()) < 0x1p53;
+  }
+
+  boolean holdFor(Map<String, Object> row) {
     return filters.stream().allMatch(filter -> holds(filter, row));
   }
 
-  private static boolean holds(Filter filter, Map<String, Object> row) {
+  private boolean holds(Filter filter, Map<String, Object> row) {
     if (filter.any() != null) {
       return filter.any().stream().anyMatch(part -> holds(part, row));
     }
     if (filter.all() != null) {
-      return hold(filter.all(), row);
+      return filter.all().stream().allMatch(part -> holds(part, row));
     }
     if (filter.not() != null) {
       return !holds(filter.not(), row);
@@ -37,7 +82,7 @@ final class RowConditions {
     return values.stream().map(SortableBytes::of).anyMatch(each -> passes(each, filter));
   }
 
-  private static boolean passes(byte[] value, Filter filter) {
+  private boolean passes(byte[] value, Filter filter) {
     return (filter.in() == null
             || filter.in().stream().anyMatch(one -> is(value, one, order -> order == 0)))
         && is(value, filter.eq(), order -> order == 0)
@@ -47,7 +92,9 @@ final class RowConditions {
         && is(value, filter.lte(), order -> order <= 0);
   }
 
-  private static boolean is(byte[] value, @Nullable Object bound, IntPredicate order) {
-    return bound == null || order.test(Arrays.compareUnsigned(value, SortableBytes.of(bound)));
+  private boolean is(byte[] value, @Nullable Object operand, IntPredicate order) {
+    return operand == null
+        || order.test(
+            (asWritten ? ValueRange.of(operand) : ValueRange.only(operand)).placeOf(value));
   }
 }

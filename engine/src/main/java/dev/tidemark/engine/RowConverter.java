@@ -79,9 +79,10 @@ final class RowConverter implements RowMerge.Sink {
     }
   }
 
-  /** A condition on a field that is gone is refused, since nobody could say whether it holds. */
+  /** A condition that would not mean the same is refused. */
   private Step converted(Step step) {
     Row old = oldParser.storedLine(step.line());
+    RowConditions.carried(step, old, oldParser.spec(), to);
     Edit edit = old.edit();
     var line =
         new Row(
@@ -93,6 +94,6 @@ final class RowConverter implements RowMerge.Sink {
                 edit.removed().stream().filter(names::contains).toList(),
                 edit.revision(),
                 edit.condition()));
-    return step.as(step.seal(), parser.storedLine(line.line()).line());
+    return step.as(step.seal(), line.line());
   }
 }

@@ -170,7 +170,7 @@ final class RowHistory {
       return false;
     }
     if (write.step != null) {
-      if (!carryOut(parser.storedLine(write.step.line()), write.step.bounded())) {
+      if (!carryOut(write.step)) {
         return false;
       }
     } else {
@@ -185,7 +185,8 @@ final class RowHistory {
   }
 
   /** Returns false if the line is ignored. */
-  private boolean carryOut(Row line, boolean bounded) {
+  private boolean carryOut(Step step) {
+    Row line = parser.storedLine(step.line());
     Edit edit = line.edit();
     RowFields outcome = line.delete() ? null : line.values();
     if (edit.readsRow()) {
@@ -194,14 +195,14 @@ final class RowHistory {
         return false;
       }
       Map<String, Object> values = RowValues.byName(before);
-      if (!RowConditions.hold(edit.condition(), values)) {
+      if (!new RowConditions(step, line, parser.spec()).holdFor(values)) {
         return false;
       }
       if (edit.patch()) {
         values.putAll(line.values());
         edit.removed().forEach(values::remove);
         Row patched = parser.row(line.id(), values);
-        if (bounded && growsPastLimit(before, patched)) {
+        if (step.bounded() && growsPastLimit(before, patched)) {
           return false;
         }
         outcome = patched.values();

@@ -32,6 +32,11 @@ public record SealedRow(
     return fields == null;
   }
 
+  /** Whether any of its steps has a condition that is saved as its caller wrote it. */
+  public boolean hasConditionAsWritten() {
+    return steps.length > 0 && Step.unpack(steps, seal).stream().anyMatch(Step::asWritten);
+  }
+
   /** As {@link RowFields#json}, and empty for a delete. */
   public byte[] json() {
     return fields == null ? NOTHING : fields.json();

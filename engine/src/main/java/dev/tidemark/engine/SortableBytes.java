@@ -33,7 +33,7 @@ public final class SortableBytes {
     };
   }
 
-  private static byte[] ofLong(long value) {
+  static byte[] ofLong(long value) {
     var bytes = new byte[Long.BYTES];
     NumericUtils.longToSortableBytes(value, bytes, 0);
     return bytes;

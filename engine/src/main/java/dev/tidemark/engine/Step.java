@@ -14,27 +14,50 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
  *
  * @param bounded whether it is a patch that may not grow its row past the limit. 0.3.0 had no such
  *     rule, and the patches that it saved keep their meaning.
+ * @param asWritten whether it has a condition, and that is as its caller wrote it. Earlier releases
+ *     rounded its fractions for a whole field, and a bare day that they saved means midnight.
  * @param line as {@link Row#line}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Step(long seal, RowMark mark, boolean deletes, boolean bounded, byte[] line) {
+record Step(
+    long seal, RowMark mark, boolean deletes, boolean bounded, boolean asWritten, byte[] line) {
   private static final int DELETES = 1;
   private static final int BOUNDED = 2;
+  private static final int AS_WRITTEN = 4;
 
   Step(long seal, RowMark mark, Row row) {
-    this(seal, mark, row.delete(), row.edit().patch(), row.line());
+    this(
+        seal,
+        mark,
+        row.delete(),
+        row.edit().patch(),
+        !row.edit().condition().isEmpty(),
+        row.line());
   }
 
   /** The same write under another number, or in other words. */
   Step as(long newSeal, byte[] newLine) {
-    return new Step(newSeal, mark, deletes, bounded, newLine);
+    return new Step(newSeal, mark, deletes, bounded, asWritten, newLine);
   }
 
   /** A row's steps as 0.3.0 packs them. */
   static byte[] unbounded(SealedRow row) {
+    return packedEarlier(row, false);
+  }
+
+  /** A row's steps as 0.4.0 packs them, or 0.3.0 if there are no {@code bounds}. */
+  static byte[] packedEarlier(SealedRow row, boolean bounds) {
     List<Step> steps =
         unpack(row.steps(), row.seal()).stream()
-            .map(step -> new Step(step.seal, step.mark, step.deletes, false, step.line))
+            .map(
+                step ->
+                    new Step(
+                        step.seal,
+                        step.mark,
+                        step.deletes,
+                        bounds && step.bounded,
+                        false,
+                        step.line))
             .toList();
     return steps.isEmpty() ? row.steps() : pack(row.shard(), row.id(), steps).steps();
   }
@@ -47,7 +70,10 @@ record Step(long seal, RowMark mark, boolean deletes, boolean bounded, byte[] li
       for (Step step : steps) {
         out.writeVLong(step.seal);
         out.writeVInt(step.mark.kind().code());
-        out.writeVInt(step.deletes ? DELETES : step.bounded ? BOUNDED : 0);
+        out.writeVInt(
+            (step.deletes ? DELETES : 0)
+                | (step.bounded ? BOUNDED : 0)
+                | (step.asWritten ? AS_WRITTEN : 0));
         out.writeZLong(step.mark.revision());
         out.writeVLong(step.mark.epoch());
         out.writeVInt(step.line.length);
@@ -76,8 +102,9 @@ record Step(long seal, RowMark mark, boolean deletes, boolean bounded, byte[] li
             new Step(
                 seal == SealedRow.UNNUMBERED ? rowSeal : seal,
                 mark,
-                flag == DELETES,
-                flag == BOUNDED,
+                (flag & DELETES) != 0,
+                (flag & BOUNDED) != 0,
+                (flag & AS_WRITTEN) != 0,
                 line));
       }
     } catch (IOException e) {

@@ -37,7 +37,8 @@ final class Model {
       return;
     }
     if (edit.readsRow()
-        && (old == null || !edit.condition().stream().allMatch(f -> passes(old, f)))) {
+        && (old == null
+            || !edit.condition().stream().allMatch(f -> passes(old, f.check(Samples.spec(1)))))) {
       return;
     }
     revisions.merge(line.id(), edit.revision(), Math::max);

@@ -11,5 +11,6 @@ public record DeleteRequest(List<Filter> filter) {
     if (filter.isEmpty()) {
       throw Checks.bad("filter needs at least one condition");
     }
+    Filter.checkSize(filter);
   }
 }

@@ -8,7 +8,8 @@ import java.util.List;
  * @param patch whether it changes only the fields that it names, and only if the row exists
  * @param removed the fields that a patch sets to null
  * @param revision the line is ignored unless this is above the row's last revision
- * @param condition if there is one, the line is ignored unless the row exists and passes it
+ * @param condition if there is one, the line is ignored unless the row exists and passes it. It is
+ *     as the caller wrote it, and not yet {@linkplain Filter#check checked}.
  */
 public record Edit(boolean patch, List<String> removed, long revision, List<Filter> condition) {
   public static final long NO_REVISION = -1;

@@ -95,7 +95,7 @@ public record Filter(
     return new Filter(field, null, null, null, null, null, null, exists);
   }
 
-  static void checkSize(List<Filter> filters) {
+  public static void checkSize(List<Filter> filters) {
     int count = count(filters, 0);
     if (count > Limits.MAX_FILTERS) {
       throw Checks.bad(
@@ -115,17 +115,33 @@ public record Filter(
     return count;
   }
 
+  /** The conditions on single fields that it is made of. */
+  public Stream<Filter> leaves() {
+    return field != null ? Stream.of(this) : parts().stream().flatMap(Filter::leaves);
+  }
+
+  /** All that it compares its field with. */
+  public Stream<Object> operands() {
+    return Stream.concat(
+        Stream.of(eq, gt, gte, lt, lte).filter(Objects::nonNull),
+        in == null ? Stream.empty() : in.stream());
+  }
+
   private List<Filter> parts() {
     return any != null ? any : all != null ? all : not != null ? List.of(not) : List.of();
   }
 
   /** The same {@code any}, {@code all} or {@code not}, of other parts. */
-  Filter withParts(UnaryOperator<Filter> change) {
+  private Filter withParts(UnaryOperator<Filter> change) {
     List<Filter> parts = parts().stream().map(change).toList();
     return any != null ? anyOf(parts) : all != null ? allOf(parts) : except(parts.getFirst());
   }
 
-  Filter check(CollectionSpec spec) {
+  /**
+   * What it asks of rows of this definition. A fraction is rounded for a whole field, so the result
+   * is for testing rows, and never for saving ({@code RetypedDraftTest}).
+   */
+  public Filter check(CollectionSpec spec) {
     if (field == null) {
       return withParts(part -> part.check(spec));
     }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
@@ -24,6 +25,10 @@ public final class RowJson {
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .build();
+
+  /** Limits are for input. 0.4.0 saved conditions deeper than it read ({@code WholeDaysTest}). */
+  static final JsonFactory SAVED_TOKENS =
+      TOKENS.rebuild().streamReadConstraints(StreamReadConstraints.defaults()).build();
 
   private RowJson() {}
 

@@ -16,12 +16,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
@@ -120,20 +120,32 @@ public final class RowParser {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE, "a row takes at most " + Limits.MAX_ROW_BYTES + " bytes");
     }
-    return line(bytes, offset, length, WholeDays::spelledOut);
+    Row row = line(RowJson.TOKENS, bytes, offset, length);
+    check(row.edit().condition());
+    return row;
   }
 
-  /** A row again, from the {@link Row#line} that a segment kept. That may be of any length. */
+  /** Refuses a new condition that is past the limits, or does not suit the fields. */
+  public void check(List<Filter> condition) {
+    Filter.checkSize(condition);
+    condition.forEach(filter -> filter.check(spec));
+  }
+
+  public CollectionSpec spec() {
+    return spec;
+  }
+
+  /** A row again, from the {@link Row#line} that a segment kept, of any length and depth. */
   public Row storedLine(byte[] line) {
-    return line(line, 0, line.length, UnaryOperator.identity());
+    return line(RowJson.SAVED_TOKENS, line, 0, line.length);
   }
 
-  private Row line(byte[] bytes, int offset, int length, UnaryOperator<Filter> days) {
+  private Row line(JsonFactory tokens, byte[] bytes, int offset, int length) {
     CharBuffer text = Json.decode(bytes, offset, length);
     try (JsonParser in =
-        RowJson.TOKENS.createParser(
+        tokens.createParser(
             ObjectReadContext.empty(), text.array(), text.arrayOffset(), text.limit())) {
-      return line(in, days);
+      return line(in);
     } catch (JacksonException e) {
       throw Checks.bad(JsonErrors.describe(e));
     }
@@ -162,7 +174,7 @@ public final class RowParser {
     return values;
   }
 
-  private Row line(JsonParser in, UnaryOperator<Filter> days) {
+  private Row line(JsonParser in) {
     var values = new RowValues(fields, places);
     @Nullable Object[] keys = new Object[KEYS.size()];
     var seen = new BitSet(linePlaces.size());
@@ -194,7 +206,7 @@ public final class RowParser {
                 patch,
                 patch ? nulls(seen, values) : List.of(),
                 revision(keys[3]),
-                condition(keys[4]).stream().map(days).toList())
+                condition(keys[4]))
             : Edit.NONE;
     return new Row(id, delete, delete ? RowValues.NONE : values, edit);
   }
@@ -219,16 +231,14 @@ public final class RowParser {
     return revision;
   }
 
-  private List<Filter> condition(@Nullable Object value) {
+  private static List<Filter> condition(@Nullable Object value) {
     if (!(value instanceof Filter[] filters)) {
       return List.of();
     }
     if (filters.length == 0) {
       throw Checks.bad("\"" + IF + "\" needs at least one filter");
     }
-    return Checks.list(IF, Arrays.asList(filters), Limits.MAX_FILTERS).stream()
-        .map(filter -> filter.check(spec))
-        .toList();
+    return Checks.list(IF, Arrays.asList(filters), Limits.MAX_FILTERS);
   }
 
   private static boolean flag(String key, @Nullable Object value) {

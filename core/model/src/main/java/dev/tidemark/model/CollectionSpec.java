@@ -295,6 +295,13 @@ public record CollectionSpec(
         .toList();
   }
 
+  /** Whether it has one of the other's fields with another type. */
+  public boolean retypesAnyOf(CollectionSpec other) {
+    List<String> dropped = other.fieldsNotIn(this);
+    return other.fields.stream()
+        .anyMatch(field -> !dropped.contains(field.name()) && !fields.contains(field));
+  }
+
   public boolean hasLayoutOf(CollectionSpec other) {
     return shards == other.shards && fields.equals(other.fields) && indexes.equals(other.indexes);
   }

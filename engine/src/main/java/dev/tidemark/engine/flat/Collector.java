@@ -2,7 +2,6 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.VectorQuery;
-import dev.tidemark.api.WholeDays;
 import dev.tidemark.engine.FacetCounts;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
@@ -52,7 +51,7 @@ final class Collector {
   Collector(SearchContext context, int level) {
     this.query = context.query;
     this.level = level;
-    query.request().filter().forEach(filter -> require(WholeDays.spelledOut(filter)));
+    context.filters.forEach(this::require);
     counts = FacetCounts.forSearch(query.facets().size());
     for (int f = 0; f < counts.size(); f++) {
       facets.add(new FacetCounter(placeOf(query.facets().get(f)), counts.get(f), context.heap));
@@ -75,7 +74,7 @@ final class Collector {
     } else {
       nearest = new NearestRows(context, vector, top);
       counted = null;
-      require(Filter.exists(vector.field(), true));
+      require(RowFilter.of(Filter.exists(vector.field(), true), query.spec()));
     }
   }
 
@@ -165,8 +164,7 @@ final class Collector {
         grouping == null ? null : grouping.groups);
   }
 
-  private void require(Filter filter) {
-    RowFilter compiled = RowFilter.of(filter, query.spec());
+  private void require(RowFilter compiled) {
     if (compiled instanceof RowFilter.OnField onField) {
       plain.add(onField);
     } else {

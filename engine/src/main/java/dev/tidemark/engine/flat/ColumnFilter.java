@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.ValueRange;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -123,12 +125,14 @@ final class ColumnFilter {
       return;
     }
     listed = new BitSet();
-    for (byte[] value : condition.listed) {
-      int place = column.place(value);
-      int ordinal = place / 2;
-      if (place % 2 == 0 && ordinal >= lowest && ordinal <= highest && !listed.get(ordinal)) {
-        listed.set(ordinal);
-        count += column.start(ordinal + 1) - column.start(ordinal);
+    for (ValueRange range : condition.listed) {
+      int first = column.place(range.first());
+      int last = Arrays.equals(range.first(), range.last()) ? first : column.place(range.last());
+      int from = Math.max(lowest, (first + 1) / 2);
+      int to = Math.min(highest, last / 2);
+      if (from <= to) {
+        listed.set(from, to + 1);
+        count += column.start(to + 1) - column.start(from);
       }
     }
   }

@@ -31,6 +31,9 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
   /** Format 3 with steps that rows share. Only a segment that gains by it has it. */
   static final int FORMAT_4 = 4;
 
+  /** Format 4 with conditions as they were written. Only a segment with one has it. */
+  static final int FORMAT_5 = 5;
+
   /** The parts that follow those of the fields. Format 2 has only its JSON there. */
   static final int SHAPES = 0;
 
@@ -51,8 +54,8 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     try {
       int format = in.getInt();
       require(
-          format >= FORMAT_2 && format <= FORMAT_4,
-          "a rows object has format %d, and this release reads 2 to 4",
+          format >= FORMAT_2 && format <= FORMAT_5,
+          "a rows object has format %d, and this release reads 2 to 5",
           format);
       return new RowsHeader(format, in.getInt(), in.getLong(), readInts(in), readInts(in));
     } catch (IndexOutOfBoundsException | BufferUnderflowException e) {

@@ -56,7 +56,7 @@ final class RowsObject implements RowTable {
       columns = new Column[keptReaders(bytes, header)];
       int marksAt = header.lastPartAt(RowsHeader.MARKS);
       idFilter = header.lastPartAt(RowsHeader.ID_FILTER);
-      byte[] firstId = header.format() == RowsHeader.FORMAT_4 ? ids.get(0) : null;
+      byte[] firstId = header.format() >= RowsHeader.FORMAT_4 ? ids.get(0) : null;
       marks = marksAt == idFilter ? null : new StoredMarks(bytes, marksAt, size, firstId);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new InvalidObjectException("a rows object is malformed", e);

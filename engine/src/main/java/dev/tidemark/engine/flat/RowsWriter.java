@@ -48,7 +48,7 @@ final class RowsWriter {
     return write(spec, rows, StoredMarks.repeatedIn(rows));
   }
 
-  /** It has format 3 if nothing is {@code repeated}. */
+  /** It has the lowest format that can hold the rows and what is {@code repeated}. */
   static byte[] write(CollectionSpec spec, List<SealedRow> rows, @Nullable RepeatedSteps repeated) {
     var writer = new RowsWriter(spec, rows);
     for (int place = 0; place < spec.fields().size(); place++) {
@@ -57,6 +57,9 @@ final class RowsWriter {
     writer.parts.add(writer::writeShapes);
     writer.parts.add(out -> StoredMarks.write(out, rows, repeated));
     writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
+    if (rows.stream().anyMatch(SealedRow::hasConditionAsWritten)) {
+      return writer.finish(RowsHeader.FORMAT_5);
+    }
     return writer.finish(repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
   }
 

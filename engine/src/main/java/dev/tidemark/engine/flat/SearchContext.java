@@ -23,6 +23,10 @@ final class SearchContext {
 
   final Query query;
   final HeapAllowance heap;
+
+  /** The request's filters, which all of a query's levels share. */
+  final List<RowFilter> filters;
+
   private final Vocabulary vocabulary;
   private final Deadline deadline;
   private final @Nullable List<WantedId> ids;
@@ -33,6 +37,8 @@ final class SearchContext {
     this.query = query;
     this.vocabulary = vocabulary;
     this.deadline = deadline;
+    filters =
+        query.request().filter().stream().map(each -> RowFilter.of(each, query.spec())).toList();
     List<String> given = query.request().ids();
     ids = given == null ? null : given.stream().distinct().map(this::locate).toList();
   }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Each row's {@link RowMark} and steps. It takes no bytes in a segment whose rows are all plain.
  *
- * <p>In format 4 the first row has steps that are one delete. Any other row whose steps are the
- * same but for its id stores none.
+ * <p>From format 4 on, if the first row's steps are one delete, any other row whose steps are the
+ * same but for its id may store none.
  */
 final class StoredMarks {
   final long newestEditEpoch;
@@ -26,7 +26,7 @@ final class StoredMarks {
   private final Strings steps;
   private final @Nullable RepeatedSteps repeated;
 
-  /** {@code firstId} is null unless the format is 4. */
+  /** {@code firstId} is null before format 4. */
   StoredMarks(ByteBuffer bytes, int at, int rows, byte @Nullable [] firstId) {
     newestEditEpoch = bytes.getLong(at);
     kinds = Numbers.readWithWidth(bytes, at + Long.BYTES);
@@ -83,6 +83,8 @@ final class StoredMarks {
 
   byte[] steps(int row, IntFunction<byte[]> ids) {
     byte[] own = steps.get(row);
-    return repeated != null && own.length == 0 ? repeated.forId(ids.apply(row)) : own;
+    return repeated != null && own.length == 0 && kinds.get(row) == RowMark.Kind.STEPS.code()
+        ? repeated.forId(ids.apply(row))
+        : own;
   }
 }

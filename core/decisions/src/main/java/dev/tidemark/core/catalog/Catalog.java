@@ -200,7 +200,7 @@ public final class Catalog {
             false,
             format < 3 ? owner.newestSpec().fieldsNotIn(record.spec()) : List.of(),
             false,
-            format < 3 ? null : Trail.from(rows));
+            format < 3 ? null : Trail.from(rows, format));
     createDraft(record.spec(), draft, record.fromCurrent() ? rows : null);
   }
 

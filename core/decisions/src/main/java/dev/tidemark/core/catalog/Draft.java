@@ -61,6 +61,11 @@ public record Draft(
         || (seal.deleteCount() > 0 && trail != null && !trail.noRevisions());
   }
 
+  /** Whether it has just its collection's rows. */
+  boolean isUnchangedCopy() {
+    return fromCurrent && !changed;
+  }
+
   /** Whether it still notes the collection's writes. */
   public boolean takesWritesOf(CollectionState collection) {
     return !overrun
@@ -81,6 +86,7 @@ public record Draft(
               || (mirrors()
                   && spec.edition() == 0
                   && !spec.opaque()
+                  && !draft.newestSpec().retypesAnyOf(spec)
                   && leftOut.containsAll(spec.fieldsNotIn(draft.newestSpec())));
       return sawAll
           ? Optional.empty()
@@ -91,6 +97,10 @@ public record Draft(
       return Optional.of(
           "%s was published or rolled back as change %d after the draft began, and that would be undone"
               .formatted(spec.name(), spec.edition()));
+    }
+    if (fromCurrent && trail.mayBeMisjudgedBy(draft.newestSpec())) {
+      return Optional.of(
+          "the draft is from before 0.5.0 and changes a field's type, so it may have undone later conditional writes");
     }
     return Optional.ofNullable(trail.missed())
         .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param ownSources those of which the draft has saved a position. The collection's never move
  *     them.
  * @param noRevisions whether it is known that no row of the start or an entry has a revision
+ * @param judgesOnce false if 0.4.0 began it, whose copies judged conditions again by their own
+ *     fields
  */
 public record Trail(
     SavedRows start,
@@ -33,7 +35,8 @@ public record Trail(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Overlay overlay,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ownSources,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRevisions) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRevisions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgesOnce) {
   public Trail {
     ownSources = Objects.requireNonNullElse(ownSources, List.of());
   }
@@ -61,7 +64,7 @@ public record Trail(
    */
   public record Overlay(SavedRows beneath, long carried, boolean tombstones) {}
 
-  static Trail from(SavedRows start) {
+  static Trail from(SavedRows start, int format) {
     return new Trail(
         start,
         start.spec(),
@@ -70,7 +73,8 @@ public record Trail(
         null,
         null,
         List.of(),
-        lackRevisions(start.pieces()));
+        lackRevisions(start.pieces()),
+        format >= 4);
   }
 
   private static boolean lackRevisions(List<Piece> pieces) {
@@ -81,6 +85,15 @@ public record Trail(
   /** Whether the collection has had no publish or rollback since the start. */
   public boolean isOf(CollectionState collection) {
     return start.spec().edition() == collection.newestSpec().edition();
+  }
+
+  /** Whether a copy with these fields may have judged a condition otherwise than the collection. */
+  boolean mayBeMisjudgedBy(CollectionSpec copy) {
+    return !judgesOnce
+        && copy.retypesAnyOf(source)
+        && entries.stream()
+            .flatMap(entry -> entry.segments().stream())
+            .anyMatch(segment -> segment.content().editCount() > 0);
   }
 
   public boolean isBehind() {
@@ -158,7 +171,8 @@ public record Trail(
         overlay,
         missed,
         ownSources,
-        noRevisions && lackRevisions(entry.pieces()));
+        noRevisions && lackRevisions(entry.pieces()),
+        judgesOnce);
   }
 
   Trail folded(List<Entry> run, List<Segment> outputs) {
@@ -167,24 +181,36 @@ public record Trail(
     shorter.subList(at, at + run.size()).clear();
     shorter.add(at, new Entry(run.getLast().through(), outputs, false));
     return new Trail(
-        start, source, List.copyOf(shorter), carried, overlay, missed, ownSources, noRevisions);
+        start,
+        source,
+        List.copyOf(shorter),
+        carried,
+        overlay,
+        missed,
+        ownSources,
+        noRevisions,
+        judgesOnce);
   }
 
   Trail carriedThrough(long seal, @Nullable Overlay over) {
-    return new Trail(start, source, entries, seal, over, missed, ownSources, noRevisions);
+    return new Trail(
+        start, source, entries, seal, over, missed, ownSources, noRevisions, judgesOnce);
   }
 
   Trail withSource(CollectionSpec newer) {
-    return new Trail(start, newer, entries, carried, overlay, missed, ownSources, noRevisions);
+    return new Trail(
+        start, newer, entries, carried, overlay, missed, ownSources, noRevisions, judgesOnce);
   }
 
   Trail missing(String what) {
-    return new Trail(start, source, entries, carried, overlay, what, ownSources, noRevisions);
+    return new Trail(
+        start, source, entries, carried, overlay, what, ownSources, noRevisions, judgesOnce);
   }
 
   Trail owning(Set<String> sources) {
     List<String> all =
         Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
-    return new Trail(start, source, entries, carried, overlay, missed, all, noRevisions);
+    return new Trail(
+        start, source, entries, carried, overlay, missed, all, noRevisions, judgesOnce);
   }
 }

@@ -84,7 +84,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       Trail.Entry entry = entries.get(at);
       if (source.opaque() || (meansTheSameHere(entry) && !sharesAJob(entry, entries))) {
         edit.follow(source, entry.segments());
-      } else if (entry.byFilter()) {
+      } else if (entry.byFilter() && !edit.draft().isUnchangedCopy()) {
         edit.convert(Transfer.Kind.REFILTERED, source, entry.pieces(), 0);
         if (!trail().noRevisions()) {
           keepRevisionsOf(entry, after);
@@ -114,15 +114,20 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
    * Whether a seal's lines do in the draft just what they did in the collection, so that no worker
    * need read any rows to find out. All do in a copy with no writes of its own, and that stays so
    * only if it takes a delete by filter as it is. Run again, the filter could take a row that was
-   * written beside it and spared ({@code TrailEditTest}).
+   * written beside it and spared ({@code TrailEditTest}). If the copy has changed or dropped a
+   * field, only the collection's rows can say what a condition did ({@code RetypedDraftTest}).
    */
   private boolean meansTheSameHere(Trail.Entry entry) {
     Draft draft = edit.draft();
+    boolean judgesAlike =
+        !trail().judgesOnce()
+            || before.newestSpec().fields().containsAll(trail().source().fields());
     return entry.segments().stream()
         .allMatch(
             segment ->
                 segment.origin() == Segment.Origin.SEAL
-                    && ((draft.fromCurrent() && !draft.changed())
+                    && ((draft.isUnchangedCopy()
+                            && (judgesAlike || segment.content().editCount() == 0))
                         || !draft.needsRowsFor(segment.content())));
   }
 

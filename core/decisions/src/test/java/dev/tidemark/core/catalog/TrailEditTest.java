@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
@@ -79,5 +81,25 @@ class TrailEditTest {
   void withRowsOfItsOwnItRunsTheFilterAgain() {
     save(DRAFT, 0);
     assertThat(carry()).contains(Transfer.Kind.REFILTERED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, FOLLOWED, true", "4, CARRIED, false"})
+  void aRetypedCopyTakesAnEditsOutcomeOrIsRefused(int format, Transfer.Kind kind, boolean refused) {
+    CollectionSpec dates = withOneField("days", FieldType.DATE);
+    catalog.replay(new CatalogRecord.Created(dates));
+    var copy = new CatalogRecord.Drafted(withOneField("days/copy", FieldType.KEYWORD), true, true);
+    catalog.apply(new Batch(catalog.position(), catalog.term(), List.of(copy)), format);
+    save("days", 1);
+    catalog.replay(new CatalogRecord.Followed("days/copy", Map.of(), true));
+
+    CollectionState draft = catalog.collection("days/copy").orElseThrow();
+    assertThat(draft.sealsBehindNext().getLast().transfer().kind()).isEqualTo(kind);
+    assertThat(draft.draft().obstacle(catalog.collection("days").orElseThrow(), draft).isPresent())
+        .isEqualTo(refused);
+  }
+
+  private static CollectionSpec withOneField(String name, FieldType type) {
+    return new CollectionSpec(name, 0, 1, 1, List.of(Field.of("day", type)), Map.of());
   }
 }
