@@ -49,7 +49,7 @@ public final class Query {
     after = request.cursor() == null ? null : CursorText.read(spec, ordering, request.cursor());
     facets = fields("facets", request.facets());
     stats = fields("stats", request.stats());
-    shards = shardsOf(spec, request.ids());
+    shards = loosens() ? spec.allShards() : shardsOf(spec, request.ids());
   }
 
   /**
@@ -70,7 +70,12 @@ public final class Query {
     return request;
   }
 
-  /** The shards that can have a match: all of them, unless it looks up ids. Never none. */
+  /** Whether it gives up words until enough rows match, among all rows and whatever its ids. */
+  public boolean loosens() {
+    return request.query() != null && !words.isEmpty();
+  }
+
+  /** The shards that bear on the answer: all of them, unless it only looks up ids. Never none. */
   public ShardSet shards() {
     return shards;
   }
@@ -82,7 +87,7 @@ public final class Query {
 
   /** Whether it ranks both by a query's words and by a vector. */
   public boolean isHybrid() {
-    return request.vector() != null && request.query() != null && !words.isEmpty();
+    return request.vector() != null && loosens();
   }
 
   /** How many hits each part must bring, of each level. */
@@ -95,8 +100,8 @@ public final class Query {
    * Whether a query stops at a level, given the sums up to it. What holds for some shards holds for
    * all, so a part may leave out the levels after the one that settles it alone.
    *
-   * <p>Filters have no say. Otherwise a shopper who chose a brand with 3 matches would be shown 10,
-   * and the searches of one page could count different rows ({@code QuerySearchTest}).
+   * <p>Filters and ids have no say. Otherwise a shopper who chose a brand with 3 matches would be
+   * shown 10, and the searches of one page could count different rows ({@code QuerySearchTest}).
    *
    * <p>The more words there are, the less it says that a row lacks some. So a long query that gives
    * up words takes in more rows, and leaves the choice to their scores.

@@ -28,7 +28,6 @@ record QueryModel(SearchRequest request) {
   Map<String, Integer> ranks(Collection<Row> rows) {
     List<Graded> all =
         rows.stream()
-            .filter(row -> request.ids() == null || request.ids().contains(row.id()))
             .map(this::grade)
             .filter(Objects::nonNull)
             .sorted(Comparator.comparingInt(Graded::level))
@@ -41,7 +40,8 @@ record QueryModel(SearchRequest request) {
       if (i >= enough && each.level > before) {
         break;
       }
-      if (request.filter().stream().allMatch(filter -> passes(each.row, filter))) {
+      if ((request.ids() == null || request.ids().contains(each.row.id()))
+          && request.filter().stream().allMatch(filter -> passes(each.row, filter))) {
         settled.put(each.row.id(), each.rank);
       }
     }

@@ -27,6 +27,19 @@ class QuerySearchTest extends ShelfTest {
     shelf.want("notes", new IndexSettings.Text("folded", 2));
   }
 
+  @Test
+  void idsNeverLoosenAQuery() {
+    shelf.seal(
+        rows(
+            IntStream.range(0, 20)
+                .mapToObj("{'id':'t%d','title':'oak table'}"::formatted)
+                .toArray(String[]::new)));
+    shelf.seal(rows("{'id':'chair','title':'oak chair'}", "{'id':'lamp','title':'table lamp'}"));
+    assertThat(ids("{'query':'oak table','ids':['t1','chair','lamp']}")).containsExactly("t1");
+    assertThat(ids("{'query':'oak table','ids':['chair'],'limit':5}")).isEmpty();
+    assertThat(ids("{'query':'chair lamp','ids':['t1','lamp']}")).containsExactly("lamp");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "dril, drill",

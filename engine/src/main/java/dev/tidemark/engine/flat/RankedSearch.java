@@ -8,6 +8,7 @@ import dev.tidemark.model.ShardSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
 
   private BitSet dead = new BitSet(0);
 
+  /** Its rows that have the search's ids. The others only count towards a level's being enough. */
+  private int @Nullable [] named;
+
   RankedSearch(SearchContext context) {
     this.context = context;
     words = context.words();
@@ -44,7 +48,8 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
 
   @Override
   public void visit(OpenSegment visited, ShardSet shards, BitSet deadRows) throws IOException {
-    int[] found = context.lookUp(visited.rows, shards);
+    named = context.lookUp(visited.rows, shards);
+    int[] found = context.query.loosens() ? null : named;
     if (found != null && found.length == 0) {
       return;
     }
@@ -98,6 +103,9 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     }
     unfiltered[level]++;
     Collector collector = collector(level);
+    if (named != null && Arrays.binarySearch(named, row) < 0) {
+      return;
+    }
     collector.enter(segment, dead);
     float boosted = booster == null ? relevance : relevance * booster.factor(row);
     // No relevance lifts a row past one with a closer match of all the words.
