@@ -49,7 +49,7 @@ public final class HttpServer implements AutoCloseable {
     tls = wire.tls().map(Tls::publicServer).orElse(null);
     tokens = config.tokens() == null ? null : new Tokens(config.tokens());
     if (tokens != null) {
-      wire.health().require(tokens::whyLocked).warn(tokens::warning);
+      wire.health().require(tokens::whyLocked);
     }
     boolean checkHost = tokens == null && address.getAddress().isLoopbackAddress();
     var metrics = new Metrics(service);

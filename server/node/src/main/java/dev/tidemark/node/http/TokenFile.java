@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The tokens that a node takes. The file holds only their hashes. A token is 256 random bits, so a
@@ -50,35 +51,48 @@ public record TokenFile(int format, List<Entry> tokens) {
 
   /** Adds a token, making the file if need be, and returns it. It cannot be had again. */
   public static String issue(Path file, Grant grant) throws IOException {
-    var entries = new ArrayList<>(Files.exists(file) ? read(file).tokens() : List.of());
-    if (entries.stream().anyMatch(entry -> entry.grant().name().equals(grant.name()))) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT, "there is already a token named " + Checks.quote(grant.name()));
-    }
     byte[] secret = new byte[32];
     RANDOM.nextBytes(secret);
     String token = "tm_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
-    entries.add(new Entry(hash(token), grant));
-    write(file, entries);
+    edit(
+        file,
+        entries -> {
+          if (entries.stream().anyMatch(entry -> entry.grant().name().equals(grant.name()))) {
+            throw new TidemarkException(
+                ErrorCode.CONFLICT, "there is already a token named " + Checks.quote(grant.name()));
+          }
+          entries.add(new Entry(hash(token), grant));
+        });
     return token;
   }
 
   public static void revoke(Path file, String name) throws IOException {
-    var entries = new ArrayList<>(read(file).tokens());
-    if (!entries.removeIf(entry -> entry.grant().name().equals(name))) {
-      throw new TidemarkException(
-          ErrorCode.NOT_FOUND, "there is no token named " + Checks.quote(name));
-    }
-    write(file, entries);
+    edit(
+        file.toRealPath(),
+        entries -> {
+          if (!entries.removeIf(entry -> entry.grant().name().equals(name))) {
+            throw new TidemarkException(
+                ErrorCode.NOT_FOUND, "there is no token named " + Checks.quote(name));
+          }
+        });
   }
 
-  /** Replaces the file whole, since running nodes read it. */
-  private static void write(Path file, List<Entry> entries) throws IOException {
-    String json =
-        Json.MAPPER
-            .writerWithDefaultPrettyPrinter()
-            .writeValueAsString(new TokenFile(FORMAT, entries));
-    DurableFiles.replace(file, out -> out.write((json + "\n").getBytes(StandardCharsets.UTF_8)));
+  /**
+   * Replaces the file whole, since running nodes read it. Edits take turns, or one would write back
+   * a token that another has just revoked (TokenFileTest). A file lock is held by a whole process,
+   * so its threads take turns first.
+   */
+  private static synchronized void edit(Path file, Consumer<List<Entry>> change)
+      throws IOException {
+    try (var _ = DurableFiles.lock(file)) {
+      var entries = new ArrayList<>(Files.exists(file) ? read(file).tokens() : List.of());
+      change.accept(entries);
+      String json =
+          Json.MAPPER
+              .writerWithDefaultPrettyPrinter()
+              .writeValueAsString(new TokenFile(FORMAT, entries));
+      DurableFiles.replace(file, out -> out.write((json + "\n").getBytes(StandardCharsets.UTF_8)));
+    }
   }
 
   static String hash(String token) {

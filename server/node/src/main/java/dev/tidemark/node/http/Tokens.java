@@ -3,7 +3,6 @@ package dev.tidemark.node.http;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,9 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells who is calling, from a token file that is read again every second. A file that is there and
- * cannot be opened may revoke any token, so none is taken meanwhile. One that is missing or
- * malformed is taken to be half-way through an edit.
+ * Tells who is calling, from a token file that is read again every second. A file that cannot be
+ * used may revoke any token, so none is taken meanwhile.
  */
 final class Tokens implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Tokens.class);
@@ -31,7 +29,7 @@ final class Tokens implements AutoCloseable {
   private final ScheduledExecutorService reloader =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("tokens").factory());
   private volatile Map<String, Holder> byHash = Map.of();
-  private volatile boolean unreadable;
+
   private volatile boolean locked;
 
   @SuppressWarnings("FutureReturnValueIgnored") // It handles its own failures.
@@ -58,30 +56,17 @@ final class Tokens implements AutoCloseable {
   private void reload() {
     try {
       load();
-      unreadable = false;
       locked = false;
-    } catch (IOException e) {
-      boolean nowLocked =
-          !(e instanceof NoSuchFileException || e.getCause() instanceof TidemarkException);
-      if (!unreadable || nowLocked != locked) {
-        LOG.error(
-            "{}, since the file cannot be used: {}",
-            nowLocked ? "Refusing every token" : "Keeping the tokens last read",
-            e.toString());
+    } catch (IOException | RuntimeException e) {
+      if (!locked) {
+        LOG.error("Refusing every token, since the file cannot be used: {}", e.toString());
       }
-      locked = nowLocked;
-      unreadable = true;
+      locked = true;
     }
   }
 
   Optional<String> whyLocked() {
     return locked ? Optional.of(LOCKED) : Optional.empty();
-  }
-
-  Optional<String> warning() {
-    return unreadable && !locked
-        ? Optional.of(file + " is missing or malformed, so the tokens last read are kept")
-        : Optional.empty();
   }
 
   /** The grant of an {@code Authorization} header, counting the call against its rate. */

@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
@@ -7,9 +8,11 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -38,6 +41,37 @@ public final class DurableFiles {
       sync(draft);
     }
     move(draft, target);
+  }
+
+  /**
+   * Waits until no other process has this lock on {@code file}, and holds it until it is closed.
+   * The lock is a file beside it, since {@link #replace} makes a new file each time.
+   */
+  public static Closeable lock(Path file) throws IOException {
+    boolean exists = Files.exists(file);
+    Path target = exists ? file.toRealPath() : file;
+    Path lock = target.resolveSibling(target.getFileName() + ".lock");
+    FileChannel channel =
+        FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      channel.lock();
+      if (exists && !Files.getOwner(lock).equals(Files.getOwner(target))) {
+        giveTo(Files.getOwner(target), lock);
+      }
+      return channel;
+    } catch (IOException | RuntimeException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** A lock that root left would otherwise keep the file's owner from ever editing it. */
+  private static void giveTo(UserPrincipal owner, Path lock) throws IOException {
+    try {
+      Files.setOwner(lock, owner);
+    } catch (FileSystemException _) {
+      // Only root may, and only root's lock is in the way.
+    }
   }
 
   private static void copyAccess(Path from, Path to) throws IOException {
