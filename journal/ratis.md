@@ -50,6 +50,9 @@ Read from the source of 3.3.0, or found in the trials. Check each again before c
 | It formats on start, stores under `/tmp`, takes no snapshots, and logs each commit index as a further entry. | `RatisSettings` and `ReplicatedLog` |
 | `takeSnapshot` runs on the apply thread. | One call starts a background write, and a later one reports it. |
 | A snapshot from the leader is not synced before the log is purged. | `Snapshots` syncs it. |
-| A crash while it swaps the snapshot directory can leave a log with no snapshot. | The member refuses to start. |
+| A crash while it swaps the snapshot directory can leave a log with no snapshot. | [The directory is put in order](opening-a-directory.md) before Ratis starts. |
+| It keeps log files that overlap a snapshot from the leader. | `Receiver` [cuts the log first](bugs/LOG-1.md). |
+| It checks an append's term under its lock, and appends outside it. | A vote [takes the same lock](bugs/LOG-9.md) as an append. |
+| It syncs neither the entries that it finds at a start nor the name of a new file. | `Opening` and `RatisFolder` do. |
 | An entry must fit the append buffer. | `Parts` splits entries at 1 MB. |
-| A damaged entry stops it from starting. | In a group, the log is cut there, and the gate treats it as an old disk. |
+| A damaged entry stops it from starting. | It never sees one at a start: see [Opening a directory](opening-a-directory.md). |

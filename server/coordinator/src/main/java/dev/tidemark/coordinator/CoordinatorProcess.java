@@ -90,6 +90,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     config.snapshotEvery(),
                     replica,
                     new LogNews()));
+        wire.health().warn(log::warning);
         PlannerLoop planner =
             parts.own(
                 new PlannerLoop(

@@ -27,12 +27,36 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  public Path root() {
+    return root;
+  }
+
   public Path log() {
     return root.resolve("raft");
   }
 
   public Path roster() {
     return root.resolve("roster");
+  }
+
+  /** How far the log has been applied. */
+  public Path applied() {
+    return root.resolve("applied");
+  }
+
+  /** Where the files of a damaged log are kept, until an operator deletes them. */
+  public Path setAside() {
+    return root.resolve("set-aside");
+  }
+
+  /** An operator's word that a lone member may start once without what its log has lost. */
+  public Path acceptLoss() {
+    return root.resolve("accept-loss");
+  }
+
+  /** Left by a member that a majority contradicted, so that its next start is on an empty log. */
+  public Path diverged() {
+    return root.resolve("diverged");
   }
 
   /** Where a snapshot is written before it is whole. */

@@ -97,9 +97,18 @@ public final class Format {
     out.write(packed);
   }
 
-  public static <T> T readPreface(InputStream in, Class<T> type) throws IOException {
+  /** Takes what {@link #writePreface} wrote off {@code in}, still packed. */
+  public static InputStream preface(InputStream in) throws IOException {
     int length = new DataInputStream(in).readInt();
-    return unpack(new ByteArrayInputStream(in.readNBytes(Math.max(0, length))), type);
+    return new ByteArrayInputStream(in.readNBytes(Math.max(0, length)));
+  }
+
+  /** Checks the checksum of what {@link #pack} wrote, and closes {@code in}. */
+  public static void verify(InputStream in) throws IOException {
+    try (in;
+        var gzip = new GZIPInputStream(in, BUFFER_BYTES)) {
+      gzip.transferTo(OutputStream.nullOutputStream());
+    }
   }
 
   public static <T> T unpack(byte[] packed, Class<T> type) {

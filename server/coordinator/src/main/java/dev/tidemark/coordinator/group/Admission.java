@@ -74,15 +74,14 @@ final class Admission {
   /** Whoever comes to lead must know that the log may have lost its end. */
   private boolean allKnowOfForce(RollCall round) throws IOException {
     if (forcedAtMs == 0) {
-      forcedAtMs = Math.max(System.currentTimeMillis(), roster.forcedAtMs() + 1);
-      roster.forced(roster.group(), forcedAtMs);
+      forcedAtMs = roster.forceNow();
     }
     return round.heard().stream().allMatch(status -> status.forcedAtMs() >= forcedAtMs);
   }
 
   private static String needsForce(RollCall round) {
     List<Member> blanks = round.unexplainedBlanks();
-    return ("because %s started on an empty directory while %s have all restarted, so nobody can"
+    return ("because %s started on an empty or damaged directory while %s have all restarted, so nobody can"
             + " vouch for what the lost disk held. Bring it back, or accept the risk with: %s")
         .formatted(
             blanks,

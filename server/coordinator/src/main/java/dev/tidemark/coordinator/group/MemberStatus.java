@@ -6,7 +6,7 @@ import java.util.Set;
 /**
  * What a member says of itself when polled, whether or not the gate is holding it.
  *
- * @param blank whether it began on an empty directory and has yet to catch up
+ * @param blank whether it began on an empty or damaged directory and has yet to catch up
  * @param absent the members that are {@link Attendance absent} in its committed log, and that no
  *     later entry calls back
  * @param givenUp the seats whose disks an operator has told it to do without

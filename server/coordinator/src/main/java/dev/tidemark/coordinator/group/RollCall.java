@@ -66,10 +66,11 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
         .toList();
   }
 
-  /** Whether the group is new: all have answered, and none has ever had an entry. */
+  /** Whether the group is new: all have answered, and none has ever had an entry or a term. */
   boolean isFounding() {
     return answers.size() == seats.size()
-        && answers.values().stream().allMatch(status -> status.logEnd().equals(LogEnd.EMPTY));
+        && answers.values().stream()
+            .allMatch(s -> s.term() == 0 && s.logEnd().equals(LogEnd.EMPTY));
   }
 
   boolean takesPart(String seat) {

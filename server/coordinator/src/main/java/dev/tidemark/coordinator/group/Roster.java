@@ -83,9 +83,17 @@ public final class Roster {
     watcher.accept(members());
   }
 
-  /** Whether the directory was empty, and so cannot tell what its seat once confirmed. */
+  /**
+   * Whether the directory was empty or damaged, and so cannot tell what its seat once confirmed.
+   */
   public boolean isBlank() {
     return group == NO_GROUP || filling;
+  }
+
+  /** Saves that the log has lost entries, and so is worth no more than an empty one. */
+  public synchronized void markBlank() throws IOException {
+    save(group, seats, true, forcedAtMs);
+    filling = true;
   }
 
   /** Saves that the log has caught up, and is as good as any other from now on. */
@@ -97,8 +105,8 @@ public final class Roster {
   }
 
   /**
-   * The time of day at which the group last went on without a disk that it needed, or 0. Its log
-   * may have lost its end then.
+   * The time of day at which the group last went on without something that it may have
+   * acknowledged, such as a disk that it needed, or 0.
    */
   public long forcedAtMs() {
     return forcedAtMs;
@@ -110,6 +118,12 @@ public final class Roster {
       save(group, seats, filling, atMs);
       forcedAtMs = atMs;
     }
+  }
+
+  /** Saves a new {@link #forcedAtMs}, and returns it. */
+  public synchronized long forceNow() throws IOException {
+    forced(group, Math.max(System.currentTimeMillis(), forcedAtMs + 1));
+    return forcedAtMs;
   }
 
   public void giveUp(Set<String> ids) {

@@ -57,10 +57,6 @@ final class RatisSettings {
     // Entries are never retried, and the planner has few in flight, however many their parts.
     RaftServerConfigKeys.RetryCache.setExpiryTime(p, millis(1_000));
     RaftServerConfigKeys.Write.setByteLimit(p, SizeInBytes.valueOf("2GB"));
-    if (members > 1) {
-      // A log cut short at a torn or damaged entry is only an old disk, which the gate handles.
-      Log.setCorruptionPolicy(p, Log.CorruptionPolicy.WARN_AND_RETURN);
-    }
 
     Snapshot.setAutoTriggerEnabled(p, true);
     // ReplicaMachine decides when one is due.

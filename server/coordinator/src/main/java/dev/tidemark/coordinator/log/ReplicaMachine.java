@@ -2,6 +2,9 @@ package dev.tidemark.coordinator.log;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Attendance;
+import dev.tidemark.coordinator.log.files.AppliedMark;
+import dev.tidemark.coordinator.log.files.RatisFolder;
+import dev.tidemark.coordinator.log.files.SnapshotFile;
 import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Faults;
 import java.io.IOException;
@@ -30,13 +33,12 @@ import org.apache.ratis.util.LifeCycle;
 final class ReplicaMachine extends BaseStateMachine {
   static final Message ACCEPTED = Message.valueOf("accepted");
 
-  /** What a snapshot of format 1 starts with, having nothing before the replica's state. */
-  private static final int GZIP_MAGIC = 0x1f;
-
   /** Entries carry rows, so their number alone bounds neither the disk nor the time to restart. */
   static final long MAX_LOG_BYTES = 64 << 20;
 
   private final Replica replica;
+  private final RatisFolder folder;
+  private final AppliedMark mark;
   private final Snapshots snapshots;
   private final int snapshotEvery;
   private final Faults faults;
@@ -48,11 +50,15 @@ final class ReplicaMachine extends BaseStateMachine {
 
   ReplicaMachine(
       Replica replica,
+      RatisFolder folder,
+      AppliedMark mark,
       Path snapshotDraft,
       int snapshotEvery,
       Faults faults,
       ReplicatedLog.Listener listener) {
     this.replica = replica;
+    this.folder = folder;
+    this.mark = mark;
     this.snapshots = new Snapshots(snapshotDraft);
     this.snapshotEvery = snapshotEvery;
     this.faults = faults;
@@ -77,6 +83,7 @@ final class ReplicaMachine extends BaseStateMachine {
       listener.failed(new IOException("could not apply log entry " + entry.getIndex(), e));
       throw e;
     }
+    mark.raiseTo(entry.getIndex());
     bytesSinceSnapshot += entry.getSerializedSize();
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(accepted ? ACCEPTED : Message.EMPTY);
@@ -152,7 +159,12 @@ final class ReplicaMachine extends BaseStateMachine {
         && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(1_000_000);
     }
-    return CompletableFuture.completedFuture(null);
+    try {
+      folder.syncNewNames();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** Ratis is about to install the leader's snapshot. */
@@ -190,10 +202,10 @@ final class ReplicaMachine extends BaseStateMachine {
     }
     Path file = snapshot.getFile().getPath();
     try (var in = new PushbackInputStream(Files.newInputStream(file))) {
-      int first = in.read();
-      in.unread(first);
       Attendance stored =
-          first == GZIP_MAGIC ? Attendance.EVERYONE : Format.readPreface(in, Attendance.class);
+          SnapshotFile.hasPreface(in)
+              ? Format.unpack(Format.preface(in), Attendance.class)
+              : Attendance.EVERYONE;
       replica.restore(in);
       attendance = stored;
     } catch (IOException e) {
@@ -201,6 +213,7 @@ final class ReplicaMachine extends BaseStateMachine {
     }
     parts.clear();
     bytesSinceSnapshot = 0;
+    mark.raiseTo(snapshot.getIndex());
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
 

@@ -12,11 +12,15 @@ import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.group.Witness;
+import dev.tidemark.coordinator.log.files.AppliedMark;
+import dev.tidemark.coordinator.log.files.Opening;
+import dev.tidemark.coordinator.log.files.RatisFolder;
 import dev.tidemark.wire.Faults;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -95,8 +99,11 @@ public final class ReplicatedLog implements Closeable {
     this.listener = listener;
     List<RaftPeer> seats =
         roster.members().stream().map(m -> RaftPeer.newBuilder().setId(m.id()).build()).toList();
+    var folder = new RatisFolder(directory.log().resolve(GROUP.getUuid().toString()));
+    AppliedMark mark = Opening.open(directory, folder, roster);
     machine =
-        new ReplicaMachine(replica, directory.snapshotDraft(), snapshotEvery, faults, listener);
+        new ReplicaMachine(
+            replica, folder, mark, directory.snapshotDraft(), snapshotEvery, faults, listener);
     attendance = new AttendanceLog(machine);
     server =
         RaftServer.newBuilder()
@@ -112,7 +119,6 @@ public final class ReplicatedLog implements Closeable {
     try {
       server.start();
       division = server.getDivision(GROUP);
-      checkNoGap();
     } catch (IOException | CompletionException | IllegalStateException e) {
       server.close();
       Throwable cause = e instanceof CompletionException ? e.getCause() : e;
@@ -124,7 +130,7 @@ public final class ReplicatedLog implements Closeable {
     receiver = new Receiver(division, machine, roster, gate, blocking);
     reads = new ReadRounds(roster, network, loop, this::leadingTerm);
     poller = new Poller(roster, gate, apart, witness, this::status);
-    watcher = new Watcher(this, division, roster, gate, poller);
+    watcher = new Watcher(this, directory, division, roster, gate, poller);
     watching = Thread.ofPlatform().daemon().name("group-watcher").start(this::watch);
   }
 
@@ -244,6 +250,11 @@ public final class ReplicatedLog implements Closeable {
         && attendance.vouchesForAll();
   }
 
+  /** What is wrong with this member's disk, in words for an operator. */
+  public Optional<String> warning() {
+    return watcher.warning();
+  }
+
   public Poller poller() {
     return poller;
   }
@@ -275,14 +286,6 @@ public final class ReplicatedLog implements Closeable {
       last = snapshot.getTermIndex();
     }
     return last == null ? LogEnd.EMPTY : new LogEnd(last.getTerm(), last.getIndex());
-  }
-
-  /** Ratis would wait for the missing entries for ever, and meanwhile vote as if it had them. */
-  private void checkNoGap() throws IOException {
-    RaftLog log = division.getRaftLog();
-    if (log.getStartIndex() > log.getSnapshotIndex() + 1) {
-      throw new IOException("the snapshot of entries before " + log.getStartIndex() + " is gone");
-    }
   }
 
   /** Asked only once the gate has let the member stand, which the watcher does. */

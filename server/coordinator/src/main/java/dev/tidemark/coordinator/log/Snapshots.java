@@ -18,7 +18,6 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,6 @@ final class Snapshots implements StateMachineStorage {
   @Override
   public synchronized void init(RaftStorage raftStorage) throws IOException {
     storage = raftStorage.getStorageDir();
-    FileUtils.deleteFully(storage.getTmpDir()); // What is left of transfers that broke off.
     findLatest();
   }
 

@@ -1,10 +1,13 @@
 package dev.tidemark.coordinator.log;
 
+import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.group.Attendance;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.RejoinGuard;
 import dev.tidemark.coordinator.group.Roster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
@@ -24,6 +27,7 @@ final class Watcher {
   private static final int STALLED_ROUNDS = 6;
 
   private final ReplicatedLog member;
+  private final DataDirectory directory;
   private final RaftServer.Division division;
   private final Roster roster;
   private final RejoinGuard gate;
@@ -36,13 +40,18 @@ final class Watcher {
   /** From giving up the lead until the log is written again, lest it win the lead straight back. */
   private volatile boolean diskHangs;
 
+  private volatile boolean hasSetAside;
+
   Watcher(
       ReplicatedLog member,
+      DataDirectory directory,
       RaftServer.Division division,
       Roster roster,
       RejoinGuard gate,
       Poller poller) {
     this.member = member;
+    this.directory = directory;
+    hasSetAside = Files.exists(directory.setAside());
     this.division = division;
     this.roster = roster;
     this.gate = gate;
@@ -51,6 +60,13 @@ final class Watcher {
 
   boolean diskHangs() {
     return diskHangs;
+  }
+
+  Optional<String> warning() {
+    return hasSetAside
+        ? Optional.of(
+            "its log was cut or damaged. Check its disk, and then delete " + directory.setAside())
+        : Optional.empty();
   }
 
   /** Runs one round and rests. Throws if the member cannot go on. */
@@ -68,6 +84,7 @@ final class Watcher {
       roster.markWhole();
     }
     keepAttendance();
+    hasSetAside = hasSetAside && Files.exists(directory.setAside());
     if (!roster.seats(roster.self())) {
       throw new IOException(
           "this coordinator was replaced: its seat belongs to " + roster.seat(roster.self().id()));

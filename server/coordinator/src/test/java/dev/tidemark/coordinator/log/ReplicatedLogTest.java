@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -57,7 +56,7 @@ class ReplicatedLogTest {
       assertThat(group.get("c1").log.snapshotIndex()).isNegative();
       String padding = "x".repeat(Parts.MAX_BYTES / 2);
       group.write(Math.toIntExact(ReplicaMachine.MAX_LOG_BYTES / padding.length()), padding);
-      writeUntilSnapshot(group);
+      group.writeUntilSnapshot("c1");
       assertThat(group.get("c1").log.snapshotIndex()).isLessThan(1_000);
     }
   }
@@ -178,7 +177,7 @@ class ReplicatedLogTest {
       group.assertNothingLost();
       group.stop("c2");
       for (Path segment : group.files("c2", "log_inprogress")) {
-        flipByte(segment, Files.size(segment) - 10);
+        Damage.flip(segment, Files.size(segment) - 10, 0);
       }
       group.startAll().assertNothingLost();
       group.stopAll();
@@ -187,22 +186,9 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void aDamagedSnapshotIsRefused() throws IOException {
-    try (var group = new TestGroup(dir, 1, 5).startAll()) {
-      writeUntilSnapshot(group);
-      group.stopAll();
-      Path snapshot = group.files("c1", "snapshot.").getFirst();
-      flipByte(snapshot, Files.size(snapshot) - 6);
-      assertThatIOException()
-          .isThrownBy(() -> group.start("c1"))
-          .withMessageContaining("could not read the snapshot");
-    }
-  }
-
-  @Test
   void aSnapshotThatDoesNotFitStopsTheMemberAndLosesNothing() throws IOException {
     try (var group = new TestGroup(dir, 1, 5).startAll()) {
-      writeUntilSnapshot(group);
+      group.writeUntilSnapshot("c1");
       TestGroup.Running member = group.get("c1");
       member.ledger.diskFull = true;
       TestGroup.until("it fails", () -> group.tryWrite(member, "") && member.failure.isDone());
@@ -210,20 +196,5 @@ class ReplicatedLogTest {
       group.stopAll();
       group.startAll().assertNothingLost();
     }
-  }
-
-  private static void writeUntilSnapshot(TestGroup group) {
-    TestGroup.until(
-        "a snapshot",
-        () -> {
-          group.write(1);
-          return group.get("c1").log.snapshotIndex() > 0;
-        });
-  }
-
-  private static void flipByte(Path file, long at) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    bytes[Math.toIntExact(at)] ^= 1;
-    Files.write(file, bytes);
   }
 }

@@ -301,6 +301,25 @@ final class TestGroup implements AutoCloseable {
     write(count, "");
   }
 
+  void writeUntilSnapshot(String id) {
+    until(
+        "a snapshot",
+        () -> {
+          write(1);
+          return get(id).log.snapshotIndex() > 0;
+        });
+  }
+
+  /** Only whole files are trimmed, so this fills some. */
+  void writeUntilTrimmed(String id) {
+    until(
+        "the log is trimmed",
+        () -> {
+          write(1, "y".repeat(Parts.MAX_BYTES / 4));
+          return get(id).log.firstIndex() > 5;
+        });
+  }
+
   /** Every running member ends up with one list, which has each confirmed entry, in order. */
   void assertNothingLost() {
     write(1);
