@@ -62,11 +62,14 @@ public final class Json {
   /**
    * Reads a request's body. An empty body stands for {@code {}}.
    *
-   * @throws TidemarkException a {@code bad_request} that names the key at fault
+   * @throws TidemarkException a {@code bad_request} that names the key at fault, or {@code
+   *     too_large}
    */
   public static <T> T read(byte[] body, Class<T> type) {
-    try (JsonParser in =
-        body.length == 0 ? MAPPER.createParser("{}") : parser(body, 0, body.length)) {
+    CharBuffer text =
+        body.length == 0 ? CharBuffer.wrap("{}".toCharArray()) : decode(body, 0, body.length);
+    JsonSkim.check(text);
+    try (JsonParser in = MAPPER.createParser(text.array(), text.arrayOffset(), text.limit())) {
       return Checks.required("a JSON object", MAPPER.readValue(in, type));
     } catch (JacksonException e) {
       throw Checks.bad(JsonErrors.describe(e));
@@ -80,11 +83,6 @@ public final class Json {
 
   public static byte[] write(Object value) {
     return MAPPER.writeValueAsBytes(value);
-  }
-
-  private static JsonParser parser(byte[] bytes, int offset, int length) {
-    CharBuffer text = decode(bytes, offset, length);
-    return MAPPER.createParser(text.array(), text.arrayOffset(), text.limit());
   }
 
   /** For a user's bytes: Jackson would guess at the encoding and let overlong UTF-8 through. */

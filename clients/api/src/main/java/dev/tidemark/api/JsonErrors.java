@@ -50,7 +50,7 @@ public final class JsonErrors {
       case StreamConstraintsException _ ->
           "the JSON is nested more than "
               + Limits.MAX_NESTING
-              + " deep, or has an oversized key or number";
+              + " deep, or has an oversized key, string or number";
       case InputCoercionException _ -> "the number is out of range";
       case UnexpectedEndOfInputException _ -> "the JSON ends too soon";
       case StreamReadException syntax ->

@@ -4,11 +4,14 @@ import dev.tidemark.model.CollectionSpec;
 
 /** The stated limits on input. Anything past one is refused before it is saved or searched. */
 public final class Limits {
-  /** A body of rows. */
+  /** A body of rows, or a pipeline's change. */
   public static final int MAX_WRITE_BYTES = 32 << 20;
 
   /** Any other body. */
   public static final int MAX_REQUEST_BYTES = 1 << 20;
+
+  /** The keys, values and brackets of a request. Only a pipeline's change can have so many. */
+  public static final int MAX_JSON_TOKENS = 1 << 20;
 
   public static final int MAX_ROW_BYTES = 1 << 20;
 

@@ -288,15 +288,21 @@ public final class RowParser {
       case START_ARRAY -> {
         var items = new ArrayList<@Nullable Object>();
         while (in.nextToken() != JsonToken.END_ARRAY) {
-          items.add(value(in, in.currentToken()));
+          // No field holds an array in an array, so an empty one stands for any.
+          items.add(
+              in.isExpectedStartArrayToken()
+                  ? skipped(in, List.of())
+                  : value(in, in.currentToken()));
         }
         yield items;
       }
-      default -> {
-        in.skipChildren();
-        yield Map.of();
-      }
+      default -> skipped(in, Map.of());
     };
+  }
+
+  private static Object skipped(JsonParser in, Object standIn) {
+    in.skipChildren();
+    return standIn;
   }
 
   /** The rest of an array, with NaN for what is not a number. */

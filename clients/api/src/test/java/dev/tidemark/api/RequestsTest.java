@@ -165,4 +165,21 @@ class RequestsTest {
     assertThat(read.row()).hasToString(row);
     assertThat(Json.write(read)).isEqualTo(bytes(hit));
   }
+
+  /** A node could not pass such a request on to another, and answered 500. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'filter':[{'field':'brand','eq':'oak HALF'}]}",
+        "{'filter':[{'field':'HALF','eq':'oak'}]}",
+        "{'facets':['HALF']}",
+        "{'cursor':'HALF'}",
+        "{'weights':{'HALF':1}}"
+      })
+  void halfOfACharacterIsRefusedWhereverItStands(String json) {
+    byte[] body = bytes(json.replace('\'', '"').replace("HALF", "\\ud83d"));
+    assertThatThrownBy(() -> Json.read(body, SearchRequest.class))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST)
+        .hasMessageContaining("surrogate pair");
+  }
 }

@@ -7,7 +7,9 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.relay.BodyRelay;
 import dev.tidemark.wire.Lines;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -18,8 +20,11 @@ final class Body {
   /** Charged beside the bytes, so that the number of requests is bounded too. */
   private static final int OVERHEAD = 4 << 10;
 
-  /** A list of short strings takes about this many times its JSON once it is parsed. */
-  private static final int PARSED_OVER_JSON = 8;
+  /** For all the parsed bodies of one kind of call. */
+  static final long PARSED_ROOM = 64 << 20;
+
+  /** About what a short string or half of a list takes once it is parsed. */
+  private static final int TOKEN_BYTES = 48;
 
   private static final byte[] EMPTY = new byte[0];
 
@@ -27,7 +32,7 @@ final class Body {
   private final int limit;
   private byte[] bytes = EMPTY;
   private int length;
-  private Runnable releaseShare = () -> {};
+  private final List<Runnable> releases = new ArrayList<>(0);
   private @Nullable BodyRelay relay;
 
   /**
@@ -83,18 +88,23 @@ final class Body {
   }
 
   /**
-   * Takes a large search's room among its collection's, until {@link #release}, if there is any.
+   * Takes the room for large JSON once it is parsed, among its collection's and until {@link
+   * #release}, if there is any. None takes over half, so one body never shuts all others out.
    */
   boolean takeParsed(Shares room, String collection) {
-    if (length <= OVERHEAD) {
-      return true;
+    return length <= OVERHEAD || take(room, collection, Math.min(parsedBytes(), PARSED_ROOM / 2));
+  }
+
+  /** By its length alone, nested lists took five times their charge ({@code LargeBodiesTest}). */
+  private long parsedBytes() {
+    long tokens = 0;
+    for (int at = 0; at < length; at++) {
+      switch (bytes[at]) {
+        case '[', ']', '{', '}', ',', ':' -> tokens++;
+        default -> {}
+      }
     }
-    long parsed = (long) PARSED_OVER_JSON * length;
-    boolean taken = room.tryTake(collection, parsed);
-    if (taken) {
-      releaseShare = () -> room.release(collection, parsed);
-    }
-    return taken;
+    return (long) Character.BYTES * length + TOKEN_BYTES * tokens;
   }
 
   /** Whether a search asks for a change, if it is small enough to skim for next to nothing. */
@@ -117,10 +127,13 @@ final class Body {
 
   /** Counts a write against its collection's share, until {@link #release}, if there is any. */
   boolean takeRelayed(Shares room, String collection) {
-    long bytes = (long) OVERHEAD + length;
-    boolean taken = room.tryTakeOrFirst(collection, bytes);
+    return take(room, collection, (long) OVERHEAD + length);
+  }
+
+  private boolean take(Shares room, String collection, long amount) {
+    boolean taken = room.tryTakeOrFirst(collection, amount);
     if (taken) {
-      releaseShare = () -> room.release(collection, bytes);
+      releases.add(() -> room.release(collection, amount));
     }
     return taken;
   }
@@ -134,8 +147,8 @@ final class Body {
 
   void release() {
     share.release();
-    releaseShare.run();
-    releaseShare = () -> {};
+    releases.forEach(Runnable::run);
+    releases.clear();
     bytes = EMPTY;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Limits;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
@@ -81,13 +82,20 @@ record Endpoint(
     return new Endpoint("draft_" + name, method, longer, access, handler);
   }
 
-  /** Whether it takes a large body. */
+  /** Whether its body counts among the writes under way. */
   boolean saves() {
     return access == Access.WRITE && method.equals(HttpMethod.POST);
   }
 
   boolean takesRows() {
     return saves() && path.getLast().equals("rows");
+  }
+
+  int maxBodyBytes() {
+    if (takesRows() || (saves() && path.getLast().equals("changes"))) {
+      return Limits.MAX_WRITE_BYTES;
+    }
+    return access == Access.OPEN ? 0 : Limits.MAX_REQUEST_BYTES;
   }
 
   private boolean isVariable(int index) {

@@ -1,7 +1,6 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
-import dev.tidemark.api.Limits;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
@@ -34,7 +33,8 @@ final class HttpAdmission {
   private final Room others;
   private final Room replies;
   private final Shares relayedWrites;
-  private final Shares parsedSearches = new Shares(OTHERS_BYTES);
+  private final Shares parsedSearches = new Shares(Body.PARSED_ROOM);
+  private final Shares parsedCalls = new Shares(Body.PARSED_ROOM);
 
   HttpAdmission(
       List<Endpoint> endpoints,
@@ -84,11 +84,7 @@ final class HttpAdmission {
       throw Checks.bad("send the body without a Content-Encoding");
     }
     long length = HttpUtil.getContentLength(head, 0L);
-    Body body =
-        endpoint.saves()
-            ? new Body(writes, Limits.MAX_WRITE_BYTES, length)
-            : new Body(
-                others, endpoint.access() == Access.OPEN ? 0 : Limits.MAX_REQUEST_BYTES, length);
+    var body = new Body(endpoint.saves() ? writes : others, endpoint.maxBodyBytes(), length);
     if (endpoint.takesRows() && !HttpUtil.isTransferEncodingChunked(head)) {
       body.relayTo(service.relayAhead(variables.getFirst(), length));
     }
@@ -131,8 +127,9 @@ final class HttpAdmission {
     return relayedWrites;
   }
 
-  Shares parsedSearches() {
-    return parsedSearches;
+  /** The room for what a call's JSON takes once it is parsed. */
+  Shares parsed(Endpoint endpoint) {
+    return endpoint.access() == Access.SEARCH ? parsedSearches : parsedCalls;
   }
 
   /** For large replies, which clients may be slow to take. */

@@ -264,14 +264,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       answer(context, current, null, new TidemarkException(ErrorCode.OVERLOADED, why));
       return;
     }
-    if (admitted.endpoint().access() != Access.SEARCH) {
-      run(context, current, admitted, 0);
+    Endpoint endpoint = admitted.endpoint();
+    String collection =
+        endpoint.aboutCollection() ? admitted.variables().getFirst() : "the cluster";
+    if (!endpoint.takesRows()
+        && !admitted.body().takeParsed(admission.parsed(endpoint), collection)) {
+      String why = "too many large requests for " + collection + " are under way on this node";
+      answer(context, current, null, new TidemarkException(ErrorCode.OVERLOADED, why));
       return;
     }
-    String collection = admitted.variables().getFirst();
-    if (!admitted.body().takeParsed(admission.parsedSearches(), collection)) {
-      String why = "too many large searches of " + collection + " are under way on this node";
-      answer(context, current, null, new TidemarkException(ErrorCode.OVERLOADED, why));
+    if (endpoint.access() != Access.SEARCH) {
+      run(context, current, admitted, 0);
       return;
     }
     service.queue(
