@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Reads go through the log](reads-through-the-log.md) †: the way before that.
 - [Cells behind one address](cells.md) †: several groups, and one directory of names.
 - [Fencing a cell that has been replaced](ghost-cells.md) †: what a cell must learn before it acknowledges anything. See [A reply is final, and a name says which one it means](final-replies.md).
+- [Stopping one request, and a drop under a stream of writes](stopping-one-request.md): why a hang-up does not fence the whole call.
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 

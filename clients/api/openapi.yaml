@@ -220,8 +220,9 @@ paths:
       summary: Stop the attempts of calls that you have given up
       description: >-
         Once it is answered, no attempt that bore one of these idempotency keys and a write token
-        can take effect, unless it has already. It covers the collection's drafts, and needs no
-        collection of that name to exist. A key can be sent again, with a fresh token.
+        can take effect, unless it has already, nor can a write without a token that a node has
+        read. It covers the collection's drafts, and needs no collection of that name to exist. A
+        key can be sent again, with a fresh token.
       security: [{token: [write]}, {token: [admin]}]
       requestBody:
         required: true
@@ -511,7 +512,8 @@ paths:
       summary: Make a draft
       description: >-
         The collection's searches never see it. Other shards, fields or indexes need an admin
-        token. It answers once the draft is served, or after 2.5 seconds.
+        token. It answers once the draft is served, or after 2.5 seconds. If the draft exists, and
+        was made otherwise or it or the collection has been written since, it answers 409.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -2049,8 +2051,8 @@ components:
               type: string
               enum:
                 [bad_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
-                 duplicate, cursor_expired, stale_token, expired_token, too_large, overloaded, backlog,
-                 over_quota, log_full, internal, no_room, not_leader, behind, view_not_held, timeout,
+                 duplicate, cursor_expired, stale_token, expired_token, fenced, too_large, overloaded,
+                 backlog, over_quota, log_full, internal, no_room, not_leader, behind, view_not_held, timeout,
                  unavailable]
             message: {type: string}
             retryable: {type: boolean}

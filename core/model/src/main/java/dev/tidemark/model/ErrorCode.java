@@ -19,6 +19,8 @@ public enum ErrorCode {
   STALE_TOKEN(412),
   /** The call's token is so old that the catalog cannot tell whether an attempt took effect. */
   EXPIRED_TOKEN(412),
+  /** A {@link #STALE_TOKEN} whose cause is a fence. A node tells clients only that it is stale. */
+  FENCED(412),
   TOO_LARGE(413),
   /** A queue is full. */
   OVERLOADED(429),
@@ -56,10 +58,12 @@ public enum ErrorCode {
   }
 
   /**
-   * Whether it finds fault with what was asked, in a way that a change of the collection may cure.
+   * Whether it tells the caller that no attempt of the call will take effect. A change of the
+   * collection may cure its cause, so it is true only once the call has been fenced. The other
+   * final refusals need no fence: whatever cures them makes the call's token stale.
    */
   public boolean judgesTheCall() {
-    return this == BAD_REQUEST || this == CONFLICT || this == TOO_LARGE;
+    return httpStatus == 400 || httpStatus == 403 || httpStatus == 409 || httpStatus == 413;
   }
 
   /** Whether the attempt that got it may have taken effect, or may yet. */

@@ -38,6 +38,14 @@ public final class TidemarkException extends RuntimeException {
         ErrorCode.UNAVAILABLE, getMessage() + "; an earlier attempt has had no answer");
   }
 
+  /** This failure to answer a call that has taken effect, which no refusal may then deny. */
+  public TidemarkException afterEffect() {
+    return code.leavesDoubt()
+        ? this
+        : new TidemarkException(
+            ErrorCode.UNAVAILABLE, "the call has taken effect, but has no reply: " + getMessage());
+  }
+
   public @Nullable WriteToken freshToken() {
     return freshToken;
   }

@@ -13,8 +13,10 @@ import java.util.regex.Pattern;
  * @param epoch the upload epoch. The token expires when that closes.
  * @param revision counts the times that a collection was created, dropped or given settings, and
  *     that a node or cell was drained or forgotten
+ * @param passage names the one request that a node is passing on with it, so that the node can
+ *     fence that request and leave the call's others. It is 0 in a token that a client holds.
  */
-public record WriteToken(long epoch, long revision) {
+public record WriteToken(long epoch, long revision, long passage) {
   /** Borne by a caller that has no token yet. It is always refused, and so fetches one. */
   public static final WriteToken NONE = new WriteToken(-1, -1);
 
@@ -22,6 +24,15 @@ public record WriteToken(long epoch, long revision) {
   public static final WriteToken FIRST = new WriteToken(0, 0);
 
   private static final Pattern FORM = Pattern.compile("([0-9]{1,18})\\.([0-9]{1,18})");
+
+  public WriteToken(long epoch, long revision) {
+    this(epoch, revision, 0);
+  }
+
+  /** The same moment, as a node passes it on for one request. */
+  public WriteToken inPassage(long id) {
+    return equals(NONE) ? this : new WriteToken(epoch, revision, id);
+  }
 
   /** Reads what {@link #toString} wrote. */
   public static WriteToken parse(String text) {

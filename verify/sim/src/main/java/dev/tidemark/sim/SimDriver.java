@@ -236,13 +236,13 @@ final class SimDriver {
       }
       this.<R>repeat(
           outcome ->
-              new Arrival(key, digest(), token, 0, 0, NEVER_HANGS_UP)
+              new Arrival(sim.nextId(), key, digest(), token, 0, 0, NEVER_HANGS_UP)
                   .send(hindsight, attempt, this::fence, outcome),
           this::done);
     }
 
-    private void fence(Outcome<Call.Fenced> outcome) {
-      call(new Call.Fence(owner, List.of(key)), outcome);
+    private void fence(String fenced, Outcome<Call.Fenced> outcome) {
+      call(new Call.Fence(owner, List.of(fenced)), outcome);
     }
 
     /** Its attempts are left wherever they are, for the fence alone to stop. */
@@ -256,6 +256,7 @@ final class SimDriver {
     private void fenceAndEnd() {
       Runnable fenced = () -> then.accept(Reply.of(Reply.Code.FENCED, ""));
       fence(
+          key,
           new Outcome<>(
               _ -> fenced.run(),
               why -> sim.clock.after(1, why.code().retryable() ? this::fenceAndEnd : fenced)));

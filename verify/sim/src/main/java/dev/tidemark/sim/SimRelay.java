@@ -7,6 +7,7 @@ import dev.tidemark.core.write.Hindsight;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ final class SimRelay extends Peer {
   /** A call on a new connection, which the node has only now accepted. */
   Arrival arrival(String key, @Nullable WriteToken token, BooleanSupplier hungUp) {
     return new Arrival(
+        sim.nextId(),
         key,
         0,
         token,
@@ -94,7 +96,7 @@ final class SimRelay extends Peer {
         known,
         (token, ended) ->
             call(new Call.Guarded<>(call, arrival.key(), token), ended.done(), ended.refused()),
-        fence(Call.collectionOf(call), arrival),
+        fence(Call.collectionOf(call)),
         outcome);
   }
 
@@ -111,13 +113,13 @@ final class SimRelay extends Peer {
             after(turn * HEDGE_MS, () -> first.ask(this, to, reply -> to.seal(batch, reply)));
           }
         },
-        fence(collection, arrival),
+        fence(collection),
         outcome);
   }
 
-  private Consumer<Outcome<Call.Fenced>> fence(String collection, Arrival arrival) {
-    var fence = new Call.Fence(collection, List.of(arrival.key()));
-    return ended -> call(fence, ended.done(), ended.refused());
+  private BiConsumer<String, Outcome<Call.Fenced>> fence(String collection) {
+    return (key, ended) ->
+        call(new Call.Fence(collection, List.of(key)), ended.done(), ended.refused());
   }
 
   /** Keeps the first of any number of answers. */

@@ -36,7 +36,7 @@ class TokenMutantsTest {
 
   @Test
   void withoutFencesACallThatWasGivenUpTakesEffect() throws Exception {
-    assertCaught(RULES, "Fences.stop(catalog, collection, key, token)", "false", "after its fence");
+    assertCaught(RULES, "firstGood > token.revision()", "false", "after its fence");
   }
 
   @Test

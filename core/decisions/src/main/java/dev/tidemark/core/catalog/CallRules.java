@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
@@ -10,6 +11,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +61,8 @@ public final class CallRules {
       return true;
     }
     if (!missing) {
-      subjects(catalog, call.call()).guards().forEach(guard -> check(catalog, call.token(), guard));
-      checkFence(catalog, call.token(), Call.collectionOf(call.call()), call.key());
+      List<String> guards = subjects(catalog, call.call()).guards();
+      check(catalog, call.token(), Call.collectionOf(call), call.key(), guards);
     }
     return false;
   }
@@ -102,7 +104,8 @@ public final class CallRules {
   public static CatalogRecord.Called receipt(Catalog catalog, Call.Guarded<?> call) {
     return new CatalogRecord.Called(
         key(catalog, call),
-        subjects(catalog, call.call()).changes(),
+        Stream.concat(subjects(catalog, call.call()).changes().stream(), usedBy(call.call()))
+            .toList(),
         digest(catalog, call),
         Receipts.family(Call.collectionOf(call)));
   }
@@ -140,14 +143,12 @@ public final class CallRules {
   private static Subjects subjects(Catalog catalog, Call<?> call) {
     return switch (call) {
       case Call.Create create when catalog.collection(create.spec().name()).isPresent() ->
-          new Subjects(
-              settings(create.spec().name()),
-              List.of(settings(create.spec().name()), wanted(create.spec().name())));
+          only(settings(create.spec().name()));
       case Call.Create create ->
           new Subjects(settings(create.spec().name()), both(create.spec().name()));
       case Call.Drop drop ->
           new Subjects(
-              List.of(existence(drop.collection()), wanted(drop.collection())),
+              List.of(existence(drop.collection()), use(drop.collection())),
               both(drop.collection()));
       case Call.CompactAll compact -> new Subjects(existence(compact.collection()), List.of());
       case Call.CreateDraft create ->
@@ -194,9 +195,18 @@ public final class CallRules {
     return "collection " + collection;
   }
 
-  /** Whoever creates a collection that exists is about to fill it, so an earlier drop is late. */
-  private static String wanted(String collection) {
-    return "the last create of " + collection;
+  /** Whoever changes a collection or its draft still wants it, so an earlier drop is late. */
+  private static Stream<String> usedBy(Call<?> call) {
+    String name =
+        call instanceof Call.CreateDraft create ? create.draft() : Call.collectionOf(call);
+    return Stream.of(name, DraftName.owner(name))
+        .filter(each -> !each.isEmpty())
+        .distinct()
+        .map(CallRules::use);
+  }
+
+  private static String use(String collection) {
+    return "the use of " + collection;
   }
 
   private static String settings(String collection) {
@@ -209,9 +219,8 @@ public final class CallRules {
     Receipts.Receipt receipt = ofChange(catalog, spec, key(spec, write));
     if (receipt == null) {
       if (write.token() != null) {
-        check(catalog, write.token(), existence(spec.name()));
-        checkFence(catalog, write.token(), spec.name(), write.key());
-        catalog.receipts().requireRoom();
+        check(catalog, write.token(), spec.name(), write.key(), List.of(existence(spec.name())));
+        catalog.receipts().requireRoom(DraftName.owner(spec.name()));
       }
       if (write.source() != null) {
         Sources.check(catalog.collection(spec.name()).orElseThrow().sources(), write.source());
@@ -326,7 +335,8 @@ public final class CallRules {
     return catalog.revisions().of(existence(collection));
   }
 
-  private static void check(Catalog catalog, WriteToken token, String subject) {
+  private static void check(
+      Catalog catalog, WriteToken token, String collection, String key, List<String> guards) {
     WriteToken now = catalog.token();
     if (token.equals(WriteToken.NONE)) {
       throw TidemarkException.withToken(
@@ -341,19 +351,23 @@ public final class CallRules {
           "the call may have waited too long to be carried out: send it again",
           now);
     }
-    if (catalog.revisions().of(subject) > token.revision()) {
-      throw stale(catalog, token, subject + " has changed since this call began");
+    // It comes first, since a node renews a token that is stale for any other cause.
+    long firstGood = Fences.firstGood(catalog, collection, key, token);
+    if (firstGood > token.revision()) {
+      throw TidemarkException.withToken(
+          ErrorCode.FENCED,
+          "the attempts with this key have been fenced",
+          new WriteToken(token.epoch(), firstGood));
     }
-  }
-
-  private static void checkFence(Catalog catalog, WriteToken token, String collection, String key) {
-    if (Fences.stop(catalog, collection, key, token)) {
-      throw stale(catalog, token, "the attempts with this key and token have been fenced");
+    for (String subject : guards) {
+      if (catalog.revisions().of(subject) > token.revision()) {
+        throw stale(catalog, token, subject + " has changed since this call began");
+      }
     }
   }
 
   /** The epoch stays, as it bounds how long ago the call's first attempt can have been sent. */
-  private static TidemarkException stale(Catalog catalog, WriteToken token, String why) {
+  public static TidemarkException stale(Catalog catalog, WriteToken token, String why) {
     return TidemarkException.withToken(
         ErrorCode.STALE_TOKEN, why, new WriteToken(token.epoch(), catalog.token().revision()));
   }

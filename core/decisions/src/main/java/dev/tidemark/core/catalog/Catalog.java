@@ -272,6 +272,8 @@ public final class Catalog {
   private void save(CollectionEdit edit, CatalogRecord.Saved saved) {
     var receipt = new Receipts.Receipt(saved.digest(), edit.save(saved.change(), saved.external()));
     edit.reach(saved.sources());
+    receipts.charge(
+        DraftName.owner(saved.collection()), saved.keys().size() + saved.writes().size());
     saved.keys().forEach(key -> receipts.put(key, receipt));
     for (CatalogRecord.Write write : saved.writes()) {
       receipts.put(write.key(), new Receipts.Receipt(write.digest(), receipt.change()));

@@ -47,6 +47,9 @@ public sealed interface CatalogRecord {
       long change,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) long family)
       implements CatalogRecord {
+    /** Of no call. It only makes a token that is later than all that came before. */
+    public static final Called NEXT_REVISION = new Called(0, List.of(), 0, 0);
+
     /** The receipt of a call that saved a change. */
     public Called saving(long number) {
       return new Called(key, subjects, number, family);

@@ -66,6 +66,15 @@ public record Draft(
     return fromCurrent && !changed;
   }
 
+  /** Whether a draft that began now would be no different. */
+  public boolean isAsNew(CollectionState collection) {
+    return !changed
+        && trail != null
+        && trail.isOf(collection)
+        && trail.missed() == null
+        && collection.counters().seal() <= trail.start().through();
+  }
+
   /** Whether it still notes the collection's writes. */
   public boolean takesWritesOf(CollectionState collection) {
     return !overrun

@@ -18,7 +18,11 @@ public final class Fences {
   private Fences() {}
 
   public static List<CatalogRecord.Called> records(Catalog catalog, Call.Fence call) {
-    catalog.receipts().requireRoom();
+    // A token may cover any number of names that no collection has, so those have one share.
+    String owner = DraftName.owner(call.collection());
+    String tenant = catalog.collection(owner).isPresent() ? owner : "";
+    catalog.receipts().requireRoom(tenant);
+    catalog.receipts().charge(tenant, call.keys().size());
     long firstGood = catalog.token().revision() + 1;
     return call.keys().stream()
         .map(
@@ -27,14 +31,23 @@ public final class Fences {
         .toList();
   }
 
-  /** Whether the key has been fenced since the token. */
-  static boolean stop(Catalog catalog, String collection, String key, WriteToken token) {
-    return catalog.revisions().of(ANY) > token.revision()
-        && catalog
-            .receipts()
-            .find(key(collection, key))
-            .filter(fence -> fence.change() > token.revision())
-            .isPresent();
+  /** What to fence in order to stop one request with a key. No client's key has a line end. */
+  public static String ofPassage(String key, long passage) {
+    return key + "\n" + passage;
+  }
+
+  /** The first revision that the fences of a key and of the token's passage let pass. */
+  static long firstGood(Catalog catalog, String collection, String key, WriteToken token) {
+    if (catalog.revisions().of(ANY) <= token.revision()) {
+      return 0;
+    }
+    return Math.max(
+        firstGood(catalog, collection, key),
+        firstGood(catalog, collection, ofPassage(key, token.passage())));
+  }
+
+  private static long firstGood(Catalog catalog, String collection, String key) {
+    return catalog.receipts().find(key(collection, key)).map(Receipts.Receipt::change).orElse(0L);
   }
 
   private static long key(String collection, String key) {

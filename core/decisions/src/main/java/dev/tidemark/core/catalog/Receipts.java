@@ -1,5 +1,6 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Sha256;
@@ -8,8 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -29,7 +32,7 @@ public final class Receipts {
    */
   public static final int KEPT_EPOCHS = 2 * Catalog.OPEN_EPOCHS;
 
-  /** Past this many, an epoch takes only its even share: 10,000 writes a second by default. */
+  /** Enough for 10,000 writes a second by default. Past this many, each collection has a share. */
   static final int AMPLE = 12_000_000;
 
   /** That of a call other than a write has its {@link #family} as {@code digest}. */
@@ -94,10 +97,18 @@ public final class Receipts {
   /** The epoch that ended last, until later receipts have each paid for a step of its packing. */
   private EpochReceipts.@Nullable Packing closing;
 
+  private long ofEarlierEpochs;
+
+  /** What each collection has added in this epoch past {@link #AMPLE}. No image has it. */
+  private final Map<String, Long> charged = new HashMap<>();
+
+  private long chargedInAll;
+
   /** Restores an {@link #image}, whose last element is the epoch in progress. */
   Receipts(List<Packed> image) {
     finished = new ArrayDeque<>(image);
     long[] triples = finished.isEmpty() ? new long[0] : finished.removeLast().triples();
+    ofEarlierEpochs = countFinished();
     for (int at = 0; at < triples.length; at += 3) {
       put(triples[at], new Receipt(triples[at + 1], triples[at + 2]));
     }
@@ -128,24 +139,27 @@ public final class Receipts {
     return Optional.ofNullable(receipt);
   }
 
-  /**
-   * Whether new writes must wait for the next epoch, which bounds the heap at twice {@link #AMPLE}.
-   */
-  boolean isFull() {
-    if (open.size() < AMPLE / KEPT_EPOCHS) {
-      return false;
-    }
-    return open.size()
-            + (closing == null ? 0 : closing.source().size())
-            + finished.stream().mapToLong(epoch -> epoch.triples().length / 3).sum()
-        >= AMPLE;
+  private boolean isCrowded() {
+    return ofEarlierEpochs + open.size() >= AMPLE;
   }
 
-  void requireRoom() {
-    if (isFull()) {
+  /** Counts receipts that a collection, with its drafts, is about to add. */
+  void charge(String collection, int count) {
+    if (isCrowded()) {
+      charged.merge(collection, (long) count, Long::sum);
+      chargedInAll += count;
+    }
+  }
+
+  /**
+   * Past {@link #AMPLE} the collections share a fixed room in each epoch, which bounds the heap at
+   * twice that. Whoever floods it is refused while as much is left for the others.
+   */
+  void requireRoom(String collection) {
+    if (!Shares.allows(charged.getOrDefault(collection, 0L), chargedInAll, AMPLE / KEPT_EPOCHS)) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
-          "the catalog remembers too many recent writes; send fewer, larger ones");
+          "the catalog remembers too many of this collection's recent writes and fences; send fewer, larger ones");
     }
   }
 
@@ -170,6 +184,13 @@ public final class Receipts {
     while (finished.size() >= KEPT_EPOCHS) {
       finished.removeFirst();
     }
+    ofEarlierEpochs = countFinished() + closing.source().size();
+    charged.clear();
+    chargedInAll = 0;
+  }
+
+  private long countFinished() {
+    return finished.stream().mapToLong(epoch -> epoch.triples().length / 3).sum();
   }
 
   List<Packed> image() {

@@ -8,6 +8,7 @@ import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
 import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
+import dev.tidemark.core.planner.runtime.DropGuard;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.status.CellView;
@@ -19,8 +20,11 @@ import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.CollectionStatus;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Answers calls. Every answer, even a refusal, waits until this planner is known still to lead. */
 final class Calls {
@@ -74,20 +78,39 @@ final class Calls {
     Consumer<Object> reply =
         value -> hold.accept(() -> responder.reply(call.replyType().cast(value)));
     Consumer<TidemarkException> refuse = refusal -> hold.accept(() -> responder.refuse(refusal));
+    // What fails once a call has been carried out, such as its listing, must not deny that it was.
+    Consumer<TidemarkException> afterEffect = why -> refuse.accept(why.afterEffect());
     try {
       if (!(call instanceof Call.Guarded<R> guarded)) {
         carryOut(call, reply, refuse);
       } else if (guarded.call() instanceof Call.Steer) {
         drafts.handle(guarded, new Outcome<>(reply, refuse));
       } else if (CallRules.isRepeat(planner.catalog(), guarded)) {
-        answerRepeat(guarded.call(), reply, refuse);
+        answerRepeat(guarded.call(), reply, afterEffect);
       } else {
+        if (guarded.call() instanceof Call.Drop drop) {
+          requireNoWriteSince(guarded.token(), drop.collection());
+        }
         CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);
-        carryOut(guarded.call(), reply, refuse);
+        carryOut(guarded.call(), reply, afterEffect);
         planner.record(receipt);
       }
     } catch (TidemarkException refusal) {
       refuse.accept(refusal);
+    }
+  }
+
+  /** See {@link DropGuard}. */
+  private void requireNoWriteSince(WriteToken token, String collection) {
+    List<DropGuard> guards =
+        Stream.concat(Stream.of(collection), planner.catalog().draftsOf(collection).stream())
+            .map(name -> runtimes.get(name).dropGuard())
+            .toList();
+    if (guards.stream().anyMatch(guard -> guard.mayBeWrittenSince(token))) {
+      guards.forEach(DropGuard::holdWrites);
+      planner.record(CatalogRecord.Called.NEXT_REVISION);
+      throw CallRules.stale(
+          planner.catalog(), token, collection + " may have been written since this call began");
     }
   }
 

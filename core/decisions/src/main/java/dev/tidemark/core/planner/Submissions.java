@@ -60,6 +60,9 @@ record Submissions(PlannerState planner, Trails trails) {
     runtime.replicas().record(saved);
     trails.saved(runtime, call, saved.sources());
     runtime.saved(call.change());
+    if (!call.writes().isEmpty()) {
+      runtime.dropGuard().written();
+    }
     return new Call.Saved(runtime.state().counters().change(), false);
   }
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * How a client's call that changes something came to this node. Times are those of {@link
  * Hindsight.Clock}.
  *
+ * @param id of this request, and of no other with its key. It is not 0.
  * @param key the same for all attempts of the call
  * @param digest of its path and body, as in {@link Call.Guarded}. A write has its own.
  * @param token the client's own, if it sent one
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param readMs when the node read its head
  */
 public record Arrival(
+    long id,
     String key,
     long digest,
     @Nullable WriteToken token,
@@ -44,7 +46,7 @@ public record Arrival(
 
   /** The same call with a token that can only fetch the answer to an earlier attempt. */
   public Arrival asQuestion() {
-    return new Arrival(key, digest, WriteToken.NONE, connectedMs, readMs, caller);
+    return new Arrival(id, key, digest, WriteToken.NONE, connectedMs, readMs, caller);
   }
 
   /**
@@ -52,13 +54,14 @@ public record Arrival(
    *
    * @param known what this node has heard of that cell
    * @param attempt may make several copies, all with the one token
-   * @param fence has that cell fence the call's key
+   * @param fence has that cell fence a key
    */
   public <R> void send(
       Hindsight known,
       BiConsumer<WriteToken, Outcome<R>> attempt,
-      Consumer<Outcome<Call.Fenced>> fence,
+      BiConsumer<String, Outcome<Call.Fenced>> fence,
       Outcome<R> outcome) {
-    new Passage<>(this, attempt, fence, outcome).send(token != null ? token : known.stamp(this));
+    new Passage<>(this, known, attempt, fence, outcome)
+        .send(token != null ? token : known.stamp(this));
   }
 }

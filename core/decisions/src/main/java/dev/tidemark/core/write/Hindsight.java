@@ -4,6 +4,9 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.model.WriteToken;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * What a node knew of one cell before a call can have arrived. A call that comes without a {@link
@@ -30,6 +33,8 @@ public final class Hindsight {
   /** News that is more epochs ahead of what is in use shows that the node was away. */
   private static final int MAX_USUAL_LEAD = 2;
 
+  private static final int REVISIONS_KEPT = 1_024;
+
   /** The node's own clock, which only has to run while the node does. */
   public interface Clock {
     /** Since the node started. */
@@ -43,6 +48,9 @@ public final class Hindsight {
   private final Clock clock;
   private final Deque<InUse> newestFirst = new ArrayDeque<>();
   private WriteToken latest = WriteToken.NONE;
+
+  /** When each revision was first heard of. To forget one only makes it seem later. */
+  private final NavigableMap<Long, Long> heardAtMs = new TreeMap<>();
 
   /** Connections from before this have lived through an absence. */
   private long backAtMs = Long.MIN_VALUE;
@@ -64,6 +72,7 @@ public final class Hindsight {
       drainMs = Math.min(drainMs, Math.max(MIN_DRAIN_MS, clock.nowMs() / UPTIME_PER_FIRST_DRAIN));
     }
     latest = news;
+    heardOf(news.revision());
     long lead =
         newestFirst.isEmpty()
             ? clock.nowMs() / epochMs
@@ -71,6 +80,22 @@ public final class Hindsight {
     boolean away = lead > MAX_USUAL_LEAD;
     absences += away ? 1 : 0;
     afterRunning(drainMs / STEPS, STEPS, () -> use(news, away));
+  }
+
+  /** Notes that the cell has reached a revision. */
+  synchronized void heardOf(long revision) {
+    if (heardAtMs.ceilingKey(revision) == null) {
+      heardAtMs.put(revision, clock.nowMs());
+    }
+    if (heardAtMs.size() > REVISIONS_KEPT) {
+      heardAtMs.pollFirstEntry();
+    }
+  }
+
+  /** Whether the cell is known to have reached a revision before a call was read. */
+  synchronized boolean cameAfter(Arrival call, long revision) {
+    Map.Entry<Long, Long> news = heardAtMs.ceilingEntry(revision);
+    return news != null && news.getValue() < call.readMs();
   }
 
   private void afterRunning(long stepMs, int steps, Runnable task) {

@@ -1,9 +1,11 @@
 package dev.tidemark.core.write;
 
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -15,14 +17,18 @@ import java.util.function.Consumer;
  *   <li>A refusal is final only once no attempt can overturn it. A twin may wait in a paused worker
  *       or on another node, and be valid by the time that it is read. So the node fences the call
  *       and asks once more, which finds a twin that came before the fence. See {@code PassageTest}.
- *   <li>A client's own token is the client's to renew, and to fence if it gives up. For a call
- *       without one, the node does both.
+ *   <li>If the node stops waiting for an attempt, as when the caller hangs up, it fences this one
+ *       request. A client hangs up on its hedges, and to fence the whole call then would stop its
+ *       slow first attempt each time.
+ *   <li>A client's own token is the client's to renew. For a call without one the node does that,
+ *       but never past a fence that may have been meant for this request.
  * </ol>
  */
 record Passage<R>(
     Arrival arrival,
+    Hindsight known,
     BiConsumer<WriteToken, Outcome<R>> attempt,
-    Consumer<Outcome<Call.Fenced>> fence,
+    BiConsumer<String, Outcome<Call.Fenced>> fence,
     Outcome<R> outcome) {
 
   void send(WriteToken token) {
@@ -33,26 +39,36 @@ record Passage<R>(
               if (gone) {
                 giveUp("the client has hung up");
               } else {
-                attempt.accept(token, new Outcome<>(outcome.done(), why -> refused(token, why)));
+                attempt.accept(
+                    token.inPassage(arrival.id()),
+                    new Outcome<>(outcome.done(), why -> refused(token, why)));
               }
             });
   }
 
   private void refused(WriteToken token, TidemarkException why) {
+    WriteToken fresh = why.freshToken();
     if (why.code().judgesTheCall()) {
-      fenceThen(() -> confirm(token, why), outcome.refused());
-    } else if (arrival.token() != null) {
+      fenceThen(arrival.key(), () -> confirm(token, why), outcome.refused());
+    } else if (fresh == null) {
+      if (why.code().leavesDoubt() && !token.equals(WriteToken.NONE)) {
+        fenceThen(Fences.ofPassage(arrival.key(), arrival.id()), () -> {}, _ -> {});
+      }
       outcome.refused().accept(why);
+    } else if (arrival.token() == null) {
+      standIn(why, fresh);
     } else {
-      standIn(why);
+      ErrorCode code = why.code() == ErrorCode.FENCED ? ErrorCode.STALE_TOKEN : why.code();
+      outcome.refused().accept(TidemarkException.withToken(code, why.getMessage(), fresh));
     }
   }
 
   private void confirm(WriteToken fenced, TidemarkException refusal) {
     Consumer<TidemarkException> refusedAgain =
         why -> {
+          noteFence(why);
           switch (why.code()) {
-            case STALE_TOKEN -> outcome.refused().accept(refusal);
+            case STALE_TOKEN, FENCED -> outcome.refused().accept(refusal);
             case EXPIRED_TOKEN -> giveUp(why.getMessage());
             default -> outcome.refused().accept(why);
           }
@@ -60,16 +76,14 @@ record Passage<R>(
     attempt.accept(fenced, new Outcome<>(outcome.done(), refusedAgain));
   }
 
-  private void standIn(TidemarkException why) {
-    WriteToken fresh = why.freshToken();
-    if (fresh == null) {
-      if (why.code().leavesDoubt()) {
-        fenceThen(() -> {}, _ -> {});
-      }
-      outcome.refused().accept(why);
-    } else if (why.code() == ErrorCode.EXPIRED_TOKEN) {
+  private void standIn(TidemarkException why, WriteToken fresh) {
+    noteFence(why);
+    if (why.code() == ErrorCode.EXPIRED_TOKEN) {
       // The client may have sent a twin to another node, and the catalog has forgotten it by now.
       giveUp(why.getMessage());
+    } else if (why.code() == ErrorCode.FENCED && !known.cameAfter(arrival, fresh.revision())) {
+      // A twin may have been refused for good while this one was held up.
+      giveUp(why.getMessage() + ", perhaps after this one was sent: send it again");
     } else if (arrival.caller().wasLeftUnread()) {
       // A proxy may keep the connection open for a client that went on to make that very change.
       giveUp(why.getMessage() + ", and the call waited for this node meanwhile: send it again");
@@ -78,9 +92,17 @@ record Passage<R>(
     }
   }
 
+  /** The next request with this key then need not wait for the cell to announce the fence. */
+  private void noteFence(TidemarkException why) {
+    if (why.code() == ErrorCode.FENCED) {
+      known.heardOf(Objects.requireNonNull(why.freshToken()).revision());
+    }
+  }
+
   /** A fence holds whether or not its collection exists. */
-  private void fenceThen(Runnable fenced, Consumer<TidemarkException> failed) {
+  private void fenceThen(String key, Runnable fenced, Consumer<TidemarkException> failed) {
     fence.accept(
+        key,
         new Outcome<>(
             _ -> fenced.run(),
             why -> {

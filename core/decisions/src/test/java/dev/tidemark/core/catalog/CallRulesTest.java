@@ -58,7 +58,7 @@ class CallRulesTest {
   }
 
   @Test
-  void settingsMakeOlderSettingsStaleButNotWritesOrDrops() {
+  void settingsMakeOlderSettingsAndDropsStaleButNotWrites() {
     carryOut(guard(CREATE));
     WriteToken before = catalog.token();
     Call.Guarded<?> late = guard(new Call.SetCopies("shop", 3));
@@ -66,7 +66,7 @@ class CallRulesTest {
     carryOut(guard(new Call.SetCopies("shop", 2)));
     assertRefused(() -> carryOut(late), ErrorCode.STALE_TOKEN);
     assertThat(write(before)).isEmpty();
-    assertThat(CallRules.isRepeat(catalog, drop)).isFalse();
+    assertRefused(() -> carryOut(drop), ErrorCode.STALE_TOKEN);
   }
 
   @Test
@@ -119,9 +119,30 @@ class CallRulesTest {
         .forEach(catalog::replay);
     catalog = new Catalog(catalog.image());
 
-    assertRefused(() -> carryOut(drop), ErrorCode.STALE_TOKEN);
+    assertRefused(() -> carryOut(drop), ErrorCode.FENCED);
     assertThat(CallRules.isRepeat(catalog, other)).isFalse();
-    assertThat(write(assertRefused(() -> write(before), ErrorCode.STALE_TOKEN))).isEmpty();
+    assertThat(write(assertRefused(() -> write(before), ErrorCode.FENCED))).isEmpty();
+  }
+
+  @Test
+  void theFenceOfOneRequestLeavesTheCallsOthers() {
+    carryOut(guard(CREATE));
+    WriteToken before = catalog.token();
+
+    Fences.records(catalog, new Call.Fence("shop", List.of(Fences.ofPassage("k", 1))))
+        .forEach(catalog::replay);
+
+    assertRefused(() -> write(before.inPassage(1)), ErrorCode.FENCED);
+    assertThat(write(before.inPassage(2))).isEmpty();
+  }
+
+  @Test
+  void aFenceIsNamedBeforeAnyOtherCause() {
+    WriteToken before = catalog.token();
+    carryOut(guard(CREATE));
+    Fences.records(catalog, new Call.Fence("shop", List.of("k"))).forEach(catalog::replay);
+
+    assertRefused(() -> write(before), ErrorCode.FENCED);
   }
 
   @Test

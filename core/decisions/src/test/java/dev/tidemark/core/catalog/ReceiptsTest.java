@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,14 +18,15 @@ class ReceiptsTest {
     var image = new ArrayList<>(Collections.nCopies(Receipts.KEPT_EPOCHS, epoch));
     image.add(new Receipts.Packed(new long[0]));
     var old = new Receipts(image);
-    assertThat(old.isFull()).isFalse();
-    for (long key : new Random(1).longs(Receipts.AMPLE / Receipts.KEPT_EPOCHS).toArray()) {
-      young.put(key, new Receipts.Receipt(0, 1));
-      old.put(key, new Receipts.Receipt(0, 1));
-    }
-    assertThat(List.of(young.isFull(), old.isFull())).containsExactly(false, true);
+    int half = Receipts.AMPLE / Receipts.KEPT_EPOCHS / 2;
+    young.charge("shop", 2 * half);
+    young.requireRoom("shop");
+    old.charge("shop", half);
+    old.requireRoom("shop");
+    old.charge("shop", 1);
+    assertThatThrownBy(() -> old.requireRoom("shop")).hasMessageContaining("too many");
     old.startEpoch();
-    assertThat(old.isFull()).isFalse();
+    old.requireRoom("shop");
   }
 
   @Test

@@ -2,8 +2,10 @@ package dev.tidemark.core.planner;
 
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.State;
@@ -107,5 +109,17 @@ class ListingsTest {
         .filter(node -> !node.safeToStop())
         .map(NodeStatus::id)
         .toList();
+  }
+
+  @Test
+  void aDrainWhoseListingFindsNoRoomIsNotSaidToHaveHadNoEffect() {
+    for (int asked = 0; asked < 10_000; asked++) {
+      rig.offer(new Call.ListNodes(), _ -> {}, _ -> {});
+    }
+    var drain = new Call.Guarded<>(new Call.Drain("n1", true), "k", rig.log.token());
+
+    assertThatThrownBy(() -> rig.call(drain))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThat(rig.log.node("n1").orElseThrow().draining()).isTrue();
   }
 }

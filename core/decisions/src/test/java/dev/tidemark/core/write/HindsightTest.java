@@ -83,7 +83,7 @@ class HindsightTest implements Hindsight.Clock, Arrival.Caller {
   }
 
   private WriteToken stamp(long connectedMs) {
-    return known.stamp(new Arrival("k", 0, null, connectedMs, nowMs, this));
+    return known.stamp(new Arrival(1, "k", 0, null, connectedMs, nowMs, this));
   }
 
   private void run(long ms) {

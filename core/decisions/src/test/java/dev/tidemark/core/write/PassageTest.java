@@ -2,6 +2,7 @@ package dev.tidemark.core.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -12,13 +13,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-class PassageTest implements Arrival.Caller {
+class PassageTest implements Arrival.Caller, Hindsight.Clock {
   private static final WriteToken OLD = new WriteToken(1, 1);
   private static final WriteToken FRESH = new WriteToken(1, 2);
 
   /** Stands for an attempt that is answered with success. */
-  private static final ErrorCode SAVED = ErrorCode.DUPLICATE;
+  private static final ErrorCode SAVED = ErrorCode.LOG_FULL;
 
+  private final Hindsight known = new Hindsight(this);
+  private long nowMs;
   private ErrorCode fenceRefusal;
   private boolean hungUp;
   private boolean leftUnread;
@@ -27,6 +30,12 @@ class PassageTest implements Arrival.Caller {
   void aRefusalIsGivenOnlyOnceTheCallIsFenced() {
     assertThat(run(OLD, ErrorCode.BAD_REQUEST, ErrorCode.STALE_TOKEN))
         .containsExactly("send 1.1", "fence", "send 1.1", "BAD_REQUEST");
+  }
+
+  @Test
+  void aDuplicateIsFencedLikeAnyOtherFinalReply() {
+    assertThat(run(OLD, ErrorCode.DUPLICATE, ErrorCode.STALE_TOKEN))
+        .containsExactly("send 1.1", "fence", "send 1.1", "DUPLICATE");
   }
 
   @Test
@@ -51,10 +60,12 @@ class PassageTest implements Arrival.Caller {
   }
 
   @Test
-  void aNodeFencesWhatItGivesUpForAClientWithoutAToken() {
-    assertThat(run(null, ErrorCode.TIMEOUT)).containsExactly("send 1.1", "fence", "TIMEOUT");
+  void aNodeFencesWhatItStopsWaitingForWithATokenOrWithout() {
+    assertThat(run(null, ErrorCode.TIMEOUT))
+        .containsExactly("send 1.1", "fence this request", "TIMEOUT");
     assertThat(run(null, ErrorCode.OVERLOADED)).containsExactly("send 1.1", "OVERLOADED");
-    assertThat(run(OLD, ErrorCode.TIMEOUT)).containsExactly("send 1.1", "TIMEOUT");
+    assertThat(run(OLD, ErrorCode.TIMEOUT))
+        .containsExactly("send 1.1", "fence this request", "TIMEOUT");
   }
 
   @Test
@@ -66,24 +77,46 @@ class PassageTest implements Arrival.Caller {
     assertThat(run(null, ErrorCode.STALE_TOKEN)).containsExactly("send 1.1", "UNAVAILABLE");
   }
 
+  @Test
+  void aTokenIsRenewedPastAFenceOnlyForARequestThatCameAfterIt() {
+    assertThat(run(null, ErrorCode.FENCED, SAVED)).containsExactly("send 1.1", "UNAVAILABLE");
+
+    nowMs++;
+    assertThat(run(null, ErrorCode.FENCED, SAVED)).containsExactly("send 1.1", "send 1.2", "saved");
+  }
+
+  @Test
+  void aKeyThatWasRefusedHereCanBeSentAgainAtOnce() {
+    assertThat(run(null, ErrorCode.BAD_REQUEST, ErrorCode.FENCED)).endsWith("BAD_REQUEST");
+
+    nowMs++;
+    assertThat(run(null, ErrorCode.FENCED, SAVED)).endsWith("saved");
+  }
+
+  @Test
+  void aClientIsToldOnlyThatItsFencedTokenIsStale() {
+    assertThat(run(OLD, ErrorCode.FENCED)).containsExactly("send 1.1", "STALE_TOKEN");
+  }
+
   /** What happens to a call with the client's token, whose attempts get these answers. */
   private List<String> run(WriteToken own, ErrorCode... answers) {
     var script = new ArrayDeque<>(List.of(answers));
     var events = new ArrayList<String>();
     new Passage<String>(
-            new Arrival("k", 0, own, 0, 0, this),
+            new Arrival(1, "k", 0, own, 0, nowMs, this),
+            known,
             (token, ended) -> {
               events.add("send " + token);
               ErrorCode code = script.remove();
               if (code == SAVED) {
                 ended.done().accept("saved");
               } else {
-                WriteToken fresh = code == ErrorCode.STALE_TOKEN ? FRESH : null;
+                WriteToken fresh = code.httpStatus() == 412 ? FRESH : null;
                 ended.refused().accept(TidemarkException.withToken(code, "no", fresh));
               }
             },
-            ended -> {
-              events.add("fence");
+            (key, ended) -> {
+              events.add(key.equals(Fences.ofPassage("k", 1)) ? "fence this request" : "fence");
               if (fenceRefusal == null) {
                 ended.done().accept(new Call.Fenced());
               } else {
@@ -107,4 +140,12 @@ class PassageTest implements Arrival.Caller {
 
   @Override
   public void closeAfterReply() {}
+
+  @Override
+  public long nowMs() {
+    return nowMs;
+  }
+
+  @Override
+  public void after(long delayMs, Runnable task) {}
 }

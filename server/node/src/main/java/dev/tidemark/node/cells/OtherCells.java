@@ -93,10 +93,14 @@ final class OtherCells {
       String collection,
       Arrival arrival,
       Function<WriteToken, CompletableFuture<R>> attempt) {
-    var fence = new Call.Fence(collection, List.of(arrival.key()));
+    Function<String, CompletableFuture<Call.Fenced>> fence =
+        key -> {
+          var call = new Call.Fence(collection, List.of(key));
+          return ask(home, call, HttpService.timeoutMs(call));
+        };
     return greeter
         .tokens(home.cell())
-        .send(arrival, attempt, () -> ask(home, fence, HttpService.timeoutMs(fence)))
+        .send(arrival, attempt, fence)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

@@ -98,6 +98,10 @@ record Endpoint(
     return access == Access.OPEN ? 0 : Limits.MAX_REQUEST_BYTES;
   }
 
+  boolean changes() {
+    return access != Access.SEARCH && !method.equals(HttpMethod.GET);
+  }
+
   private boolean isVariable(int index) {
     return path.get(index).startsWith("{");
   }

@@ -362,7 +362,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         share.awaitClient(reply.body().length, context::close);
       }
     } catch (TidemarkException noRoom) {
-      answer(context, current, null, noRoom);
+      boolean tookEffect =
+          success != null && current.admitted != null && current.admitted.endpoint().changes();
+      answer(context, current, null, tookEffect ? noRoom.afterEffect() : noRoom);
       return;
     }
     long now = System.nanoTime();

@@ -11,6 +11,7 @@ import dev.tidemark.wire.Lines;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,7 @@ record Request(
           "a call with a " + Headers.WRITE_TOKEN + " needs an " + Headers.IDEMPOTENCY_KEY);
     }
     return new Arrival(
+        ThreadLocalRandom.current().nextLong() | 1,
         key != null ? key : UUID.randomUUID().toString(),
         digest,
         token,

@@ -12,7 +12,6 @@ import dev.tidemark.wire.Wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * What this node has heard of one cell, with which it passes its clients' calls on to that cell.
@@ -54,14 +53,14 @@ public final class CellTokens {
   public <R> CompletableFuture<R> send(
       Arrival arrival,
       Function<WriteToken, CompletableFuture<R>> attempt,
-      Supplier<CompletableFuture<Call.Fenced>> fence) {
+      Function<String, CompletableFuture<Call.Fenced>> fence) {
     return Outcomes.future(
         outcome ->
             arrival.send(
                 known,
                 (token, ended) ->
                     Outcomes.report(() -> whileAwaited(arrival, attempt.apply(token)), ended),
-                fenced -> Outcomes.report(fence, fenced),
+                (key, fenced) -> Outcomes.report(() -> fence.apply(key), fenced),
                 outcome));
   }
 

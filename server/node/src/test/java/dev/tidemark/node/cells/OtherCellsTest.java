@@ -86,13 +86,13 @@ class OtherCellsTest implements Arrival.Caller {
     closed = false;
     epoch = 4;
     awaitReady();
-    assertThat(epochOf(new Arrival("k", 0, null, early, early, this))).isEqualTo(3);
-    assertThat(epochOf(new Arrival("k", 0, null, early, wire.nowMs(), this))).isEqualTo(4);
+    assertThat(epochOf(new Arrival(1, "k", 0, null, early, early, this))).isEqualTo(3);
+    assertThat(epochOf(new Arrival(1, "k", 0, null, early, wire.nowMs(), this))).isEqualTo(4);
     assertThat(closed).isFalse();
     epoch = 12;
     awaitReady();
     closed = false;
-    assertThat(epochOf(new Arrival("k", 0, null, early, wire.nowMs(), this))).isEqualTo(3);
+    assertThat(epochOf(new Arrival(1, "k", 0, null, early, wire.nowMs(), this))).isEqualTo(3);
     assertThat(closed).isTrue();
   }
 
@@ -117,7 +117,7 @@ class OtherCellsTest implements Arrival.Caller {
   }
 
   private Arrival arrival() {
-    return new Arrival("k", 0, null, wire.nowMs(), wire.nowMs(), this);
+    return new Arrival(1, "k", 0, null, wire.nowMs(), wire.nowMs(), this);
   }
 
   @Override
@@ -146,7 +146,7 @@ class OtherCellsTest implements Arrival.Caller {
 
   /** The sender is paused for many epochs during the first copy, and hears of them on waking. */
   private CompletableFuture<CellProtocol.Saved> save(CellProtocol.Write write) {
-    tokens.add(write.token());
+    tokens.add(write.token().inPassage(0));
     if (tokens.size() > 1 && write.token().revision() < CREATED) {
       throw TidemarkException.withToken(
           ErrorCode.STALE_TOKEN, "created again", new WriteToken(write.token().epoch(), CREATED));

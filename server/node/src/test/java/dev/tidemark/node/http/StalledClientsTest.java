@@ -2,11 +2,16 @@ package dev.tidemark.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.CheckpointList;
+import dev.tidemark.node.search.ClientSearch;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -67,6 +72,33 @@ class StalledClientsTest {
       return true;
     } catch (TidemarkException _) {
       return false;
+    }
+  }
+
+  @Test
+  void aCallThatHasTakenEffectIsNotDeniedForLackOfRoomForItsReply() throws IOException {
+    try (var full = new TestServer(new LargeReplies());
+        Socket stalled = full.open(TestServer.request(SEARCH, "{}"))) {
+      assertThat(stalled.getInputStream().readNBytes(12)).asString().endsWith("200");
+
+      assertThat(full.send("GET /v1/collections/shop/checkpoints", "").status()).isEqualTo(429);
+      TestServer.Response set = full.send("PUT /v1/collections/shop/checkpoints/good", "{}");
+      assertThat(set.status()).isEqualTo(503);
+      assertThat(set.message()).contains("has taken effect");
+    }
+  }
+
+  private static final class LargeReplies extends SampleService {
+    @Override
+    public CompletableFuture<byte[]> search(ClientSearch search) {
+      return CompletableFuture.completedFuture(new byte[64 << 20]);
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(Call<R> call) {
+      var entry = new CheckpointList.Entry("monday", 41, 2, 1, 100, null);
+      var many = new CheckpointList(Collections.nCopies(5_000, entry));
+      return CompletableFuture.completedFuture(call.replyType().cast(many));
     }
   }
 }

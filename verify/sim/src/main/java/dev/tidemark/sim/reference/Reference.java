@@ -215,7 +215,8 @@ final class Reference {
     }
     // Two bodies can ask for the same draft, and one body for two, since it may leave things out.
     boolean alike = old.made().copy() == create.copy() && old.made().follow() == create.follow();
-    return alike ? List.of(unchanged(DONE), unchanged(CONFLICT)) : only(CONFLICT);
+    boolean asNew = !old.overtaken() && old.log().stream().noneMatch(Entry::isWrite);
+    return alike && asNew ? List.of(unchanged(DONE), unchanged(CONFLICT)) : only(CONFLICT);
   }
 
   private List<Outcome> publish(Action.Publish publish) {

@@ -51,7 +51,9 @@ class CheckerTest {
       call("x", EMPTY, DONE);
     }
     call(LIVE, line(Line.Kind.DELETE, 0), Reply.done(2));
-    call("x", EMPTY, DONE);
+    if (deletedBeforeTheDraft) {
+      call("x", EMPTY, DONE);
+    }
     call("x", PUBLISH, Reply.done(3));
     call(LIVE, line(Line.Kind.PUT, 5), Reply.done(4));
 

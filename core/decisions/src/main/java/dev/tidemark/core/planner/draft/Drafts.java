@@ -188,6 +188,12 @@ public final class Drafts {
             ErrorCode.CONFLICT,
             "draft " + call.draft() + " exists, and was made otherwise; discard it first");
       }
+      if (!draft.isAsNew(collection.state())) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            "draft %s exists, and it or %s has changed since it began; discard it first, or go on with it"
+                .formatted(call.draft(), call.collection()));
+      }
     } else if (draftsOf(collection).count() >= MAX_DRAFTS) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 
 /**
  * The writes that wait for a publish or rollback: first for it to be saved, if it asks for that,
- * and then for it to be served.
+ * and then for it to be served. They also wait for a drop to be sent again.
  *
  * <p>No write is saved behind a switch that is not served yet. If the switch then blocked, rolling
  * it back would lose the write. See {@code SwitchesTest}.
@@ -59,7 +59,9 @@ public final class HeldWrites {
   }
 
   private boolean holds(CollectionRuntime collection) {
-    return isSwitchingBriefly(collection) || publishHolds.test(collection.name());
+    return isSwitchingBriefly(collection)
+        || publishHolds.test(collection.name())
+        || collection.dropGuard().holdsWrites();
   }
 
   private static boolean isSwitching(CollectionRuntime collection) {

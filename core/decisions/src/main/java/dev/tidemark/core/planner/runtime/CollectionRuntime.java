@@ -36,7 +36,8 @@ public record CollectionRuntime(
     Losses losses,
     Barrier barrier,
     Compaction compaction,
-    CollectionJobs jobs) {
+    CollectionJobs jobs,
+    DropGuard dropGuard) {
 
   static CollectionRuntime of(
       PlannerState planner, String name, Ledgers ledgers, RouteIds routes, Workers workers) {
@@ -60,7 +61,8 @@ public record CollectionRuntime(
         losses,
         barrier,
         compaction,
-        new CollectionJobs(replicas, compaction, reservations, losses, workers));
+        new CollectionJobs(replicas, compaction, reservations, losses, workers),
+        new DropGuard(planner, replicas.state()));
   }
 
   /**

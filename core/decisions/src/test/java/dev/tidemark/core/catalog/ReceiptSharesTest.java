@@ -1,0 +1,87 @@
+package dev.tidemark.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** However one tenant fills the catalog with receipts, the others go on writing and fencing. */
+class ReceiptSharesTest {
+  private static final int PER_EPOCH = Receipts.AMPLE / Receipts.KEPT_EPOCHS;
+
+  private final Catalog catalog = crowded();
+
+  @Test
+  void byFences() {
+    assertOnlyItIsRefused(round -> fence("mine", round));
+  }
+
+  @Test
+  void byFencesOfEverNewNames() {
+    assertOnlyItIsRefused(round -> fence("mine-" + round, round));
+  }
+
+  @Test
+  void byWrites() {
+    assertOnlyItIsRefused(
+        round -> {
+          admit("mine");
+          var rows = new StoredObject("1/0-" + round, 0, 100, 0);
+          var seal = new Change.Seal(List.of(new Content(ShardSet.of(0), 1, 0, rows, List.of())));
+          List<Long> keys = keys(round).stream().map(key -> Receipts.key(1, key)).toList();
+          catalog.replay(new CatalogRecord.Saved("mine", seal, keys, 0, null));
+        });
+  }
+
+  private void assertOnlyItIsRefused(IntConsumer thousandReceipts) {
+    assertThatThrownBy(() -> IntStream.range(0, PER_EPOCH / 1_000 + 2).forEach(thousandReceipts))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+
+    fence("shop", 0);
+    assertThat(admit("shop")).isEmpty();
+
+    catalog.replay(new CatalogRecord.EpochStarted());
+    thousandReceipts.accept(-1);
+  }
+
+  private void fence(String collection, int round) {
+    Fences.records(catalog, new Call.Fence(collection, keys(round))).forEach(catalog::replay);
+  }
+
+  private static List<String> keys(int round) {
+    return IntStream.range(0, 1_000).mapToObj(key -> round + "-" + key).toList();
+  }
+
+  private Optional<Call.Saved> admit(String collection) {
+    CollectionSpec spec = catalog.collection(collection).orElseThrow().spec();
+    return CallRules.earlier(catalog, spec, new Call.Write("k", 7, catalog.token()));
+  }
+
+  private static Catalog crowded() {
+    var epoch = new Receipts.Packed(new long[3 * PER_EPOCH]);
+    var receipts = new ArrayList<>(Collections.nCopies(Receipts.KEPT_EPOCHS, epoch));
+    receipts.add(new Receipts.Packed(new long[0]));
+    var catalog =
+        new Catalog(
+            new CatalogImage(0, 0, 0, 0, 0, 0, List.of(), List.of(), receipts, null, null, 0));
+    for (String name : List.of("mine", "shop")) {
+      catalog.replay(
+          new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));
+    }
+    return catalog;
+  }
+}
