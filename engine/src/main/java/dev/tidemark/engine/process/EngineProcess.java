@@ -12,14 +12,18 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -33,11 +37,32 @@ import tools.jackson.core.JacksonException;
  */
 public final class EngineProcess implements AutoCloseable {
   private static final int INVALID_PARAMS = -32602;
+
+  /** How long its last replies may take to be read, if an unknown child holds its output open. */
+  private static final long LAST_REPLIES_MS = 1_000;
+
   static final RawJson NULL = new RawJson("null".getBytes(UTF_8));
 
   private record Request(String jsonrpc, long id, String method, EngineCall params) {}
 
-  private record Reply(@Nullable Long id, @Nullable RawJson result, @Nullable Failure error) {}
+  private record Reply(long id, RawJson result, @Nullable Failure error) {}
+
+  /** The members of a JSON object. */
+  private static final class Members extends HashMap<String, @Nullable RawJson> {
+    private static final long serialVersionUID = 1;
+
+    <T> @Nullable T get(String name, Class<T> type) {
+      RawJson value = get(name);
+      return value == null ? null : value.as(type);
+    }
+
+    /** Some JSON writers leave out a result of null. */
+    boolean isReply() {
+      return "2.0".equals(get("jsonrpc", String.class))
+          && !containsKey("method")
+          && (containsKey("result") || containsKey("error") || size() == 2);
+    }
+  }
 
   private record Failure(int code, @Nullable String message) {}
 
@@ -52,6 +77,9 @@ public final class EngineProcess implements AutoCloseable {
   private final AtomicReference<@Nullable String> killedFor = new AtomicReference<>();
   private final CompletableFuture<String> ended = new CompletableFuture<>();
 
+  /** Those that it has been seen to start. Once it is gone, nothing else leads to them. */
+  private final Set<ProcessHandle> children = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable String endedFor;
   private volatile long lastLoadNanos = System.nanoTime();
 
@@ -64,15 +92,9 @@ public final class EngineProcess implements AutoCloseable {
         .daemon()
         .name("engine-log")
         .start(() -> eachLine(process.errorReader(UTF_8), log));
-    Thread.ofPlatform()
-        .daemon()
-        .name("engine-replies")
-        .start(
-            () -> {
-              eachLine(process.inputReader(UTF_8), this::received);
-              writer.interrupt();
-              end();
-            });
+    var read = new CompletableFuture<Boolean>();
+    Thread.ofPlatform().daemon().name("engine-replies").start(() -> readReplies(read));
+    Thread.ofPlatform().daemon().name("engine-end").start(() -> awaitEnd(writer, read));
   }
 
   /** The command that runs a line of the shell, and leaves no shell behind. */
@@ -80,6 +102,10 @@ public final class EngineProcess implements AutoCloseable {
     return List.of("/bin/sh", "-c", "exec " + line);
   }
 
+  /**
+   * It never ends another call. What followed from that ran in the middle of the caller's own work,
+   * and corrupted it ({@code SupervisedEngineTest}).
+   */
   public CompletableFuture<RawJson> call(EngineCall call) {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<RawJson>();
@@ -87,7 +113,9 @@ public final class EngineProcess implements AutoCloseable {
     outbox.add(Json.write(new Request("2.0", id, call.method(), call)));
     String why = endedFor;
     if (why != null) {
-      failAll(why);
+      unanswered.remove(id);
+      outbox.clear();
+      reply.completeExceptionally(new EngineException(Kind.ENDED, why));
     }
     return reply;
   }
@@ -109,7 +137,11 @@ public final class EngineProcess implements AutoCloseable {
 
   /** The process and all that it has started. */
   public List<ProcessHandle> processes() {
-    return Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+    children.removeIf(child -> !child.isAlive());
+    if (process.isAlive()) {
+      process.descendants().forEach(children::add);
+    }
+    return Stream.concat(Stream.of(process.toHandle()), children.stream()).toList();
   }
 
   /** Their resident memory, or 0 where there is no {@code /proc}. */
@@ -137,7 +169,7 @@ public final class EngineProcess implements AutoCloseable {
 
   public void kill(String why) {
     killedFor.compareAndSet(null, why);
-    processes().reversed().forEach(ProcessHandle::destroyForcibly);
+    killAll();
   }
 
   @Override
@@ -161,7 +193,17 @@ public final class EngineProcess implements AutoCloseable {
         }
       }
     } catch (IOException | InterruptedException gone) {
-      // The reader sees the process end, and fails every call.
+      // Its end fails every call.
+    }
+  }
+
+  /** A process whose replies can no longer be read is of no use. */
+  private void readReplies(CompletableFuture<Boolean> read) {
+    try {
+      eachLine(process.inputReader(UTF_8), this::received);
+    } finally {
+      read.complete(true);
+      killAll();
     }
   }
 
@@ -181,25 +223,52 @@ public final class EngineProcess implements AutoCloseable {
       call.reply()
           .completeExceptionally(new EngineException(kind, String.valueOf(failure.message())));
     } else {
-      call.reply().complete(Objects.requireNonNullElse(parsed.get().result(), NULL));
+      call.reply().complete(parsed.get().result());
     }
   }
 
+  /** A JSON logger's line may well have the call's id, so an id alone makes no reply. */
   private static Optional<Reply> parse(String line) {
     try {
-      return Optional.ofNullable(Json.readReply(line.getBytes(UTF_8), Reply.class));
+      return Optional.ofNullable(Json.readReply(line.getBytes(UTF_8), Members.class))
+          .filter(Members::isReply)
+          .flatMap(
+              members ->
+                  Optional.ofNullable(members.get("id", Long.class))
+                      .map(
+                          id ->
+                              new Reply(
+                                  id,
+                                  Objects.requireNonNullElse(members.get("result"), NULL),
+                                  members.get("error", Failure.class))));
     } catch (JacksonException | TidemarkException strayOutput) {
       return Optional.empty();
     }
   }
 
-  private void end() {
-    processes().reversed().forEach(ProcessHandle::destroyForcibly);
-    int status = process.onExit().join().exitValue();
+  /** A child that it leaves behind keeps its output open, so the end of that says too little. */
+  private void awaitEnd(Thread writer, CompletableFuture<Boolean> read) {
+    int status = exitStatus();
+    killAll();
+    writer.interrupt();
+    read.completeOnTimeout(false, LAST_REPLIES_MS, TimeUnit.MILLISECONDS).join();
     String why = Objects.requireNonNullElse(killedFor.get(), "exited with status " + status);
     endedFor = why;
     failAll(why);
     ended.complete(why);
+  }
+
+  /** Not by {@link Process#onExit}, which can wait for a read of its output to end. */
+  private int exitStatus() {
+    try {
+      return process.waitFor();
+    } catch (InterruptedException e) {
+      throw new AssertionError("nothing interrupts this thread", e);
+    }
+  }
+
+  private void killAll() {
+    processes().reversed().forEach(ProcessHandle::destroyForcibly);
   }
 
   private void failAll(String why) {

@@ -187,7 +187,17 @@ public final class SupervisedEngine implements AutoCloseable {
     return run.opens.computeIfAbsent(view, _ -> all(loads).thenCompose(_ -> process.call(open)));
   }
 
+  /** An exception would cancel the task, and with it every later restart. */
   private void watch() {
+    try {
+      inspect();
+    } catch (RuntimeException | Error bug) {
+      current().process.kill("could not be supervised");
+      log.accept("Its supervision failed, and starts it afresh: " + bug);
+    }
+  }
+
+  private void inspect() {
     Run watched = current();
     String hung = overdue(watched.process, settings.patience());
     if (watched.process.ended().isDone()) {

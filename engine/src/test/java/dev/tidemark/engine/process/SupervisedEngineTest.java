@@ -1,0 +1,143 @@
+package dev.tidemark.engine.process;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.api.RawJson;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An engine is a few lines of the shell. It answers 6, but never a call with "slow" in it. */
+@Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SupervisedEngineTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final RawJson EMPTY = new RawJson("{}".getBytes(UTF_8));
+  private static final EngineCall.Merge MERGE = new EngineCall.Merge(EMPTY, EMPTY, List.of());
+
+  private final BlockingQueue<String> log = new LinkedBlockingQueue<>();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'level':'info','id':$id}",
+        "{'id':$id,'result':'ok'}",
+        "{'id':$id,'error':{'code':1,'message':'a cache miss'}}",
+        "{'jsonrpc':'2.0','id':$id,'level':'info'}",
+        "{'jsonrpc':'2.0','id':$id,'method':'merge','params':{}}"
+      })
+  void aLogLineThatNamesACallIsNotItsReply(String line) throws Exception {
+    try (var engine = start("", "echo \"" + line.replace("'", "\\\"") + "\"", log::add)) {
+      assertThat(engine.merge(MERGE).get()).hasToString("6");
+      await().until(() -> log.contains(line.replace('\'', '"').replace("$id", "1")));
+    }
+  }
+
+  @Test
+  void anEngineWhoseChildHoldsItsOutputIsStartedAgainWithoutIt() throws Exception {
+    try (var engine = start("sleep 100 & echo child $! >&2", "", log::add)) {
+      ProcessHandle child = named("child");
+      try {
+        ProcessHandle first = child.parent().orElseThrow();
+        Thread.sleep(1_000);
+        first.destroyForcibly();
+        awaitAnswer(engine, first);
+        await().atMost(PATIENCE).until(() -> child.info().command().isEmpty());
+      } finally {
+        child.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void aCallWhileACrashIsHandledDisturbsNoOther() throws Exception {
+    try (var engine = start("echo engine $$ >&2", "", log::add)) {
+      ProcessHandle first = named("engine");
+      engine.load(new EngineCall.Load("a", "a", 1, EMPTY)).get();
+      var failing = new CountDownLatch(1);
+      var resume = new CompletableFuture<Boolean>();
+      var _ =
+          open(engine, "slow1")
+              .whenComplete(
+                  (_, _) -> {
+                    failing.countDown();
+                    resume.join();
+                  });
+      CompletableFuture<?> second = open(engine, "slow2");
+      first.destroyForcibly();
+      failing.await();
+      try {
+        assertThat(open(engine, "third")).failsWithin(PATIENCE);
+      } finally {
+        resume.complete(true);
+      }
+      assertThat(second).failsWithin(PATIENCE);
+      engine.free("a").get();
+      awaitAnswer(engine, first);
+    }
+  }
+
+  @Test
+  void supervisionOutlivesAnException() throws Exception {
+    var thrown = new AtomicBoolean();
+    Consumer<String> failsOnce =
+        line -> {
+          if (line.contains("started again") && !thrown.getAndSet(true)) {
+            throw new IllegalStateException("a bug");
+          }
+          log.add(line);
+        };
+    try (var engine = start("echo engine $$ >&2", "", failsOnce)) {
+      ProcessHandle first = named("engine");
+      first.destroyForcibly();
+      awaitAnswer(engine, first);
+      assertThat(log).anyMatch(line -> line.contains("a bug"));
+    }
+  }
+
+  private static SupervisedEngine start(String first, String beforeReply, Consumer<String> log)
+      throws IOException {
+    String script =
+        """
+        %s
+        while read -r call; do
+          id=${call#*'"id":'}; id=${id%%%%,*}
+          %s
+          case $call in *slow*) ;; *) echo '{"jsonrpc":"2.0","id":'$id',"result":6}';; esac
+        done
+        """
+            .formatted(first, beforeReply);
+    return new SupervisedEngine(
+        new SupervisedEngine.Settings("six", List.of("/bin/sh", "-c", script), 1 << 30, PATIENCE),
+        log);
+  }
+
+  private ProcessHandle named(String what) throws InterruptedException {
+    return ProcessHandle.of(Long.parseLong(log.take().substring(what.length() + 1))).orElseThrow();
+  }
+
+  private static CompletableFuture<?> open(SupervisedEngine engine, String view) {
+    var segment = new EngineCall.Segment("a", 0, 1, List.of());
+    return engine.open(new EngineCall.Open(view, EMPTY, List.of(segment)));
+  }
+
+  private static void awaitAnswer(SupervisedEngine engine, ProcessHandle killed) {
+    await().atMost(PATIENCE).until(() -> !killed.isAlive());
+    await()
+        .atMost(Duration.ofSeconds(15))
+        .ignoreExceptions()
+        .until(
+            () -> engine.merge(MERGE).get().toString().equals("6") && engine.trouble().isEmpty());
+  }
+}
