@@ -8,6 +8,7 @@ import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
 import dev.tidemark.wire.Health;
 import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ final class HealthReports {
                     member ->
                         wire.connection(member.address())
                             .send(Health.Report.TOPIC, wire.health().report()));
-    var _ = wire.eventLoop().scheduleWithFixedDelay(tell, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
+    var _ = Periodic.schedule(wire.eventLoop(), tell, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
   ClusterStatus addTo(ClusterStatus status, List<ClusterStatus.Member> members, LastMinute recent) {

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.planner.state.PlannerSettings;
+import dev.tidemark.wire.Periodic;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +29,7 @@ final class Understudy implements AutoCloseable {
     this.replica = replica;
     this.settings = settings;
     this.leads = leads;
-    var _ = thread.scheduleWithFixedDelay(this::rehearseIfDue, 5, 5, TimeUnit.SECONDS);
+    var _ = Periodic.schedule(thread, this::rehearseIfDue, 5, 5, TimeUnit.SECONDS);
   }
 
   private void rehearseIfDue() {

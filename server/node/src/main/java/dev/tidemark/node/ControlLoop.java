@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.wire.Periodic;
 import io.netty.channel.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -49,8 +50,7 @@ final class ControlLoop implements Executor, AutoCloseable {
   void start() {
     loop.execute(this::burst);
     var _ =
-        loop.scheduleWithFixedDelay(
-            this::wake, Timing.TICK_MS, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(loop, this::wake, Timing.TICK_MS, Timing.TICK_MS, TimeUnit.MILLISECONDS);
   }
 
   /** Has a burst run within {@link QueryRouter#TICK_MS}. An idle node is spared those ticks. */

@@ -4,6 +4,7 @@ import dev.tidemark.core.keeper.Directory;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,8 +35,8 @@ final class Isolation {
     this.link = link;
     this.directory = directory;
     var _ =
-        wire.linkLoop()
-            .scheduleWithFixedDelay(this::review, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(
+            wire.linkLoop(), this::review, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
   }
 
   Handlers addTo(Handlers handlers) {

@@ -43,7 +43,7 @@ final class StoreClaim implements AutoCloseable {
         var _ = isShared();
         whyUnclaimed = null;
         pauseMs = LOOK_MS;
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         failed("cannot use the store: " + e.getMessage());
         pauseMs = 10 * RETRY_MS;
       }

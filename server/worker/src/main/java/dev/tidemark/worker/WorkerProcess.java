@@ -9,6 +9,7 @@ import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.DirectoryLock;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.RecentObjects;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -108,12 +109,12 @@ public final class WorkerProcess implements AutoCloseable {
 
     started.complete(this);
     var _ =
-        control.scheduleWithFixedDelay(
-            () -> jobs.beat(address), 0, Timing.HEARTBEAT_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(
+            control, () -> jobs.beat(address), 0, Timing.HEARTBEAT_MS, TimeUnit.MILLISECONDS);
     var _ =
-        control.scheduleWithFixedDelay(
-            () -> writes.epochIs(link.announced().now().epoch()), 1, 1, TimeUnit.MINUTES);
-    var _ = control.scheduleWithFixedDelay(courier::forgetOldNodes, 1, 1, TimeUnit.MINUTES);
+        Periodic.schedule(
+            control, () -> writes.epochIs(link.announced().now().epoch()), 1, 1, TimeUnit.MINUTES);
+    var _ = Periodic.schedule(control, courier::forgetOldNodes, 1, 1, TimeUnit.MINUTES);
     LOG.info("Worker {} listens on {}", config.id(), bound);
   }
 

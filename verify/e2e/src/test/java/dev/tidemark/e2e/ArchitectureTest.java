@@ -120,6 +120,22 @@ class ArchitectureTest {
         .check(ALL);
   }
 
+  /** The engine's module lies beside the wire's, so its one such task has a guard of its own. */
+  @Test
+  void everyPeriodicTaskOfAServerOutlivesAnException() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("wire store coordinator worker node"))
+        .and()
+        .doNotHaveSimpleName("Periodic")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.<JavaMethodCall>describe(
+                "it repeats a task without Periodic",
+                call -> call.getName().matches("scheduleWithFixedDelay|scheduleAtFixedRate")))
+        .check(ALL);
+  }
+
   private static String[] packages(String modules) {
     return Stream.of(modules.split(" "))
         .map(m -> "dev.tidemark." + m + "..")

@@ -12,6 +12,7 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Method;
 import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Wire;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,9 +74,8 @@ public final class CellHeartbeat implements AutoCloseable {
     this.peers = peers;
     this.planner = planner;
     var _ =
-        wire.linkLoop()
-            .scheduleWithFixedDelay(fence::spell, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
-    var _ = thread.scheduleWithFixedDelay(this::tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(wire.linkLoop(), fence::spell, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+    var _ = Periodic.schedule(thread, this::tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
   }
 
   public static Handlers addTo(Handlers handlers, CellFence fence) {

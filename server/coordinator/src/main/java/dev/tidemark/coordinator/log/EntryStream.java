@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.log;
 
+import dev.tidemark.wire.Periodic;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -54,7 +55,7 @@ final class EntryStream {
   /** Returns when the stream has ended. */
   void run() throws IOException {
     Future<?> beating =
-        loop.scheduleWithFixedDelay(this::heartbeat, 0, HEARTBEAT_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(loop, this::heartbeat, 0, HEARTBEAT_MS, TimeUnit.MILLISECONDS);
     try {
       wake();
       Transport.await(ended);

@@ -9,6 +9,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ChangeTrace;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.SlowChanges;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.TraceNotes;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,8 +51,7 @@ public final class Tracer implements AutoCloseable {
 
   public Tracer(String self) {
     traces = new Traces(self);
-    var _ =
-        thread.scheduleWithFixedDelay(this::advance, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
+    var _ = Periodic.schedule(thread, this::advance, PERIOD_MS, PERIOD_MS, TimeUnit.MILLISECONDS);
   }
 
   public void appended(Batch batch, CompletableFuture<Boolean> accepted) {

@@ -5,6 +5,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.search.Waiter;
 import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Periodic;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -108,10 +109,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     deadlineCheck =
-        context
-            .executor()
-            .scheduleAtFixedRate(
-                () -> closeIfLate(context), CHECK_SECONDS, CHECK_SECONDS, TimeUnit.SECONDS);
+        Periodic.schedule(
+            context.executor(),
+            () -> closeIfLate(context),
+            CHECK_SECONDS,
+            CHECK_SECONDS,
+            TimeUnit.SECONDS);
   }
 
   /** How long it has been between requests, or -1 during one. */

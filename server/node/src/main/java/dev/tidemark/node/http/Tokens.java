@@ -2,6 +2,7 @@ package dev.tidemark.node.http;
 
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Periodic;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ final class Tokens implements AutoCloseable {
   Tokens(Path file) throws IOException {
     this.file = file;
     load();
-    reloader.scheduleWithFixedDelay(this::reload, 1, 1, TimeUnit.SECONDS);
+    var _ = Periodic.schedule(reloader, this::reload, 1, 1, TimeUnit.SECONDS);
   }
 
   private void load() throws IOException {

@@ -14,6 +14,7 @@ import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Topic;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
@@ -88,9 +89,8 @@ public final class Forwarder {
           }
         };
     Future<?> watch =
-        wire.eventLoop()
-            .scheduleWithFixedDelay(
-                check, HANG_UP_CHECK_MS, HANG_UP_CHECK_MS, TimeUnit.MILLISECONDS);
+        Periodic.schedule(
+            wire.eventLoop(), check, HANG_UP_CHECK_MS, HANG_UP_CHECK_MS, TimeUnit.MILLISECONDS);
     return answer.whenComplete((_, _) -> watch.cancel(false));
   }
 

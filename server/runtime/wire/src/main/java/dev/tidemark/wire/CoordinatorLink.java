@@ -70,7 +70,7 @@ public final class CoordinatorLink implements AutoCloseable {
     this.wire = wire;
     this.belonging = new Belonging(wire, coordinators);
     coordinators.forEach(this::dial);
-    redialling = loop.scheduleWithFixedDelay(this::tick, 0, REDIAL_MS, TimeUnit.MILLISECONDS);
+    redialling = Periodic.schedule(loop, this::tick, 0, REDIAL_MS, TimeUnit.MILLISECONDS);
   }
 
   /** The highest term heard of, or 0. */

@@ -23,10 +23,12 @@ final class Pulse {
             List.copyOf(all).forEach(Connection::pulse);
           };
       var _ =
-          connection
-              .eventLoop()
-              .scheduleWithFixedDelay(
-                  beat, Liveness.PULSE_MS, Liveness.PULSE_MS, TimeUnit.MILLISECONDS);
+          Periodic.schedule(
+              connection.eventLoop(),
+              beat,
+              Liveness.PULSE_MS,
+              Liveness.PULSE_MS,
+              TimeUnit.MILLISECONDS);
     }
     OF_LOOP.get().add(connection);
   }

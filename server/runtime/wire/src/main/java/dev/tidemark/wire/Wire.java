@@ -95,21 +95,25 @@ public final class Wire implements AutoCloseable {
     }
     linkPool = newPool(linkLoop(), Pool.IDLE_SWEEPS);
     bulkPool = newPool(bulkLoops.next(), Pool.BULK_IDLE_SWEEPS);
-    var _ = linkLoops.scheduleWithFixedDelay(health::review, 1, 1, TimeUnit.SECONDS);
+    var _ = Periodic.schedule(linkLoops, health::review, 1, 1, TimeUnit.SECONDS);
     Path file = options.faultsFile();
     if (file != null) {
       faults.reload(file);
       var _ =
-          eventLoops.scheduleWithFixedDelay(
-              () -> faults.reload(file), Faults.RELOAD_MS, Faults.RELOAD_MS, TimeUnit.MILLISECONDS);
+          Periodic.schedule(
+              eventLoops,
+              () -> faults.reload(file),
+              Faults.RELOAD_MS,
+              Faults.RELOAD_MS,
+              TimeUnit.MILLISECONDS);
     }
   }
 
   private Pool newPool(EventLoop loop, int maxIdleSweeps) {
     var pool = new Pool(maxIdleSweeps, address -> dialer(address, loop, NO_HANDLERS));
     var _ =
-        loop.scheduleWithFixedDelay(
-            pool::sweep, Pool.SWEEP_SECONDS, Pool.SWEEP_SECONDS, TimeUnit.SECONDS);
+        Periodic.schedule(
+            loop, pool::sweep, Pool.SWEEP_SECONDS, Pool.SWEEP_SECONDS, TimeUnit.SECONDS);
     return pool;
   }
 
