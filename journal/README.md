@@ -67,7 +67,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [The seal's path: hedged uploads, delivery to nodes, parallel builds](seal-path.md) †: where a seal's time goes. See [The path of a bulk seal](the-path-of-a-bulk-seal.md).
 - [The path of a bulk seal](the-path-of-a-bulk-seal.md): the roofline, and what each overlap gained.
 - [Tracing every seal](tracing-a-seal.md): a critical path without comparing clocks.
-- [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md).
+- [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md), and the next two.
+- [Forgetting a revision in two steps](forgetting-a-revision.md): a live row keeps its revision, and no compaction changes an answer.
+- [Weighing a build by its heap](weighing-a-build.md): neither the stored nor the sent length says what rows take to build.
 - [Drafts are collections, and a publish is a seal](drafts-and-editions.md) †: publishing, resharding and rollback at one instant. See [A publish carries the collection's history over](carrying-a-publish-over.md).
 - [A publish carries the collection's history over](carrying-a-publish-over.md): a draft's trail, and rollbacks that load first.
 - [What a publish still got wrong](what-a-publish-still-got-wrong.md): deleted rows' revisions, partly filled copies, deletes by filter, and a breach that was not traced.

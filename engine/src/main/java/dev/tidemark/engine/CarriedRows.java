@@ -4,7 +4,6 @@ import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
-import dev.tidemark.api.RowValues;
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
@@ -87,7 +86,7 @@ public final class CarriedRows {
         List.of(),
         walk -> {
           RowFields fields = new RowHistory(walk.entries(), own).fields();
-          return fields != null && filter.holdFor(RowValues.byName(fields))
+          return fields != null && filter.holdFor(OpenRow.ofStored(fields))
               ? row(walk, null, RowMark.PLAIN)
               : null;
         },

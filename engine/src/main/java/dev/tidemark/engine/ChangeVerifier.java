@@ -107,7 +107,7 @@ final class ChangeVerifier {
                 || Arrays.equals(Step.packedEarlier(wanted, true), row.steps())
                 || Arrays.equals(Step.unbounded(wanted), row.steps()))
             && wanted.isDelete() == row.isDelete()
-            && (!revised || Math.abs(rules.age() - epoch) < RowHistory.KEPT_EPOCHS / 4),
+            && (!revised || Math.abs(rules.age() - epoch) < LastRevision.KEPT_EPOCHS / 4),
         "the edits of id %s are not those of a recent write",
         Checks.quote(row.idText()));
   }

@@ -39,7 +39,7 @@ final class IdWalk {
             .thenComparingLong(entry -> entry.rows.piece().id());
 
     boolean isSettled() {
-      return mark.kind() == RowMark.Kind.SETTLED;
+      return mark.isSettled();
     }
 
     boolean isDelete() {

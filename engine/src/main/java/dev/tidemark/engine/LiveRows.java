@@ -2,6 +2,8 @@ package dev.tidemark.engine;
 
 import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.engine.Marks.Draft;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -122,6 +124,12 @@ public final class LiveRows {
       }
     }
     return shards.stream().mapToObj(shard -> byShard[shard]).toList();
+  }
+
+  /** Whether the live rows of a version with this piece can surely build on these. */
+  public boolean precedes(Piece piece) {
+    return piece.segment().origin() == Segment.Origin.SEAL
+        && piece.segment().change() >= newestSeal;
   }
 
   /** The segments to search beside the pieces. {@link #dead} knows them too. */

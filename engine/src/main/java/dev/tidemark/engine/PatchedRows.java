@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ final class PatchedRows {
   /** This many segments of about one size are joined. */
   private static final int TIER = 8;
 
-  /** Rows are built whenever this much waits, which bounds the heap that a large patch takes. */
-  private static final long BUILD_BYTES = 2 << 20;
+  /** The heap that one build may take, which bounds that of a large patch. */
+  private static final long BUILD_HEAP = Math.min(BuildHeap.SHARE, 48 << 20);
 
   /** Below any stored segment's, so that a stored row that says the same is the one that counts. */
   private static final AtomicLong IDS = new AtomicLong(Long.MIN_VALUE);
@@ -44,7 +45,7 @@ final class PatchedRows {
   private final Set<Long> foundAnchors = new HashSet<>();
 
   private final Set<Long> unsound = new HashSet<>();
-  private long waitingBytes;
+  private final BuildHeap heap = new BuildHeap(BUILD_HEAP);
   private @Nullable RowParser parser;
 
   /** {@code drafts} are those of the slice's pieces. It adds those of its own segments. */
@@ -89,7 +90,7 @@ final class PatchedRows {
       return null;
     }
     entries = from == 0 ? entries : entries.subList(from, entries.size());
-    if (entries.size() > 1 && entries.stream().anyMatch(PatchedRows::datesADelete)) {
+    if (entries.size() > 1 && entries.stream().anyMatch(PatchedRows::agesARevision)) {
       entries = entries.stream().filter(entry -> !owns(entry.rows())).toList();
     }
     long anchor = entries.getFirst().rows().piece().id();
@@ -112,9 +113,9 @@ final class PatchedRows {
     return outcome;
   }
 
-  /** A row that was patched before a compaction dated a delete would keep its revision for ever. */
-  private static boolean datesADelete(Entry entry) {
-    return entry.leads() && entry.isSettled() && entry.mark().epoch() > 0 && !owns(entry.rows());
+  /** A compaction can change what revision a row inherits, so such a row is worked out afresh. */
+  private static boolean agesARevision(Entry entry) {
+    return entry.isSettled() && entry.mark().epoch() > 0 && (entry.leads() || owns(entry.rows()));
   }
 
   /** The segments of the new slice. */
@@ -124,7 +125,8 @@ final class PatchedRows {
       if (unsound.contains(old.id())) {
         var anchors = new HashSet<>(foundAnchors);
         old.anchors().stream().filter(drafts::containsKey).forEach(anchors::add);
-        segments.set(i, new PatchedSegment(old.opened(), old.spec(), Set.copyOf(anchors)));
+        segments.set(
+            i, new PatchedSegment(old.opened(), old.spec(), Set.copyOf(anchors), old.buildHeap()));
       }
     }
     for (PatchedSegment segment : List.copyOf(segments)) {
@@ -132,20 +134,29 @@ final class PatchedRows {
         takeRowsOf(segment);
       }
     }
+    buildWithAlike();
+    return List.copyOf(segments);
+  }
+
+  /**
+   * Builds the rows that wait, joined with small segments of their size. Small is by the measure
+   * that segments are cut by, and none is joined twice: segments that were full by one measure and
+   * small by another were joined and cut again for ever ({@code PatchWorkTest}).
+   */
+  private void buildWithAlike() {
+    var small = new ArrayList<>(segments);
+    small.removeIf(segment -> segment.buildHeap() >= BUILD_HEAP / TIER);
     while (!waiting.isEmpty()) {
       int tier = tierOf(waiting.size());
-      List<PatchedSegment> alike =
-          segments.stream()
-              .filter(segment -> tierOf(liveRows(segment)) <= tier)
-              .filter(segment -> segment.rows().piece().content().charge() < BUILD_BYTES / TIER)
-              .toList();
+      Predicate<PatchedSegment> isAlike = segment -> tierOf(liveRows(segment)) <= tier;
+      List<PatchedSegment> alike = small.stream().filter(isAlike).toList();
       if (alike.size() + 1 < TIER) {
         build();
       } else {
+        small.removeIf(isAlike);
         alike.forEach(this::takeRowsOf);
       }
     }
-    return List.copyOf(segments);
   }
 
   private static int tierOf(int rows) {
@@ -166,7 +177,6 @@ final class PatchedRows {
     for (int shard : rows.piece().shards().stream().toArray()) {
       for (int row = rows.table().start(shard); row < rows.table().start(shard + 1); row++) {
         if (!draft.isHidden(row)) {
-
           add(rows.read(shard, row, rows.table().id(row), parser()));
         }
       }
@@ -174,18 +184,18 @@ final class PatchedRows {
   }
 
   private void add(SealedRow row) {
-    waiting.add(row);
-    waitingBytes += SegmentBuilder.rawBytes(row);
-    if (waitingBytes >= BUILD_BYTES) {
+    while (!heap.tryAdd(row)) {
       build();
     }
+    waiting.add(row);
   }
 
   private void build() {
     Patcher opener = Objects.requireNonNull(patcher);
     waiting.sort(SealedRow.ORDER);
     var rules = new BuildRules(opener.spec(), 0, Long.MAX_VALUE, Long.MAX_VALUE);
-    BuiltSegment built = new SegmentBuilder(opener.engine(), rules).build(waiting, true);
+    BuiltSegment built =
+        heap.inTurn(() -> new SegmentBuilder(opener.engine(), rules).build(waiting, true));
     var objects = new ArrayList<>(List.of(built.rows()));
     built.indexes().forEach(index -> objects.add(index.bytes()));
     long id = IDS.incrementAndGet();
@@ -193,11 +203,12 @@ final class PatchedRows {
     Piece piece =
         Piece.whole(new Segment(id, 0, Segment.Origin.COMPACT, built.at(name.toString(), 0)));
     var segment =
-        new PatchedSegment(opener.open(piece, objects), opener.spec(), Set.copyOf(waitingAnchors));
+        new PatchedSegment(
+            opener.open(piece, objects), opener.spec(), Set.copyOf(waitingAnchors), heap.bytes());
     segments.add(segment);
     drafts.put(id, new Draft(segment.rows(), null));
     waiting.clear();
-    waitingBytes = 0;
+    heap.clear();
   }
 
   private RowParser parser() {

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spec what it was built by
  * @param anchors for each live row, a piece that has an earlier write of its id
+ * @param buildHeap the heap that it took to build
  */
-public record PatchedSegment(Patcher.Opened opened, CollectionSpec spec, Set<Long> anchors) {
+public record PatchedSegment(
+    Patcher.Opened opened, CollectionSpec spec, Set<Long> anchors, long buildHeap) {
   /** Whether a piece is of this kind, and so in no version. */
   public static boolean is(Piece piece) {
     return piece.id() < 0;

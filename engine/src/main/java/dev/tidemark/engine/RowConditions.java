@@ -6,9 +6,10 @@ import dev.tidemark.api.Row;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -58,11 +59,11 @@ final class RowConditions {
     return operand instanceof Number number && Math.abs(number.doubleValue()) < 0x1p53;
   }
 
-  boolean holdFor(Map<String, Object> row) {
+  boolean holdFor(OpenRow row) {
     return filters.stream().allMatch(filter -> holds(filter, row));
   }
 
-  private boolean holds(Filter filter, Map<String, Object> row) {
+  private boolean holds(Filter filter, OpenRow row) {
     if (filter.any() != null) {
       return filter.any().stream().anyMatch(part -> holds(part, row));
     }
@@ -73,21 +74,35 @@ final class RowConditions {
       return !holds(filter.not(), row);
     }
     String field = Objects.requireNonNull(filter.field());
-    Object value = row.get(field);
-    List<?> values =
-        value instanceof List<?> list ? list : value == null ? List.of() : List.of(value);
+    List<byte[]> values = row.sortedValues(field);
     if (Boolean.FALSE.equals(filter.exists())) {
       return values.isEmpty() && filter.equals(Filter.exists(field, false));
     }
-    return values.stream().map(SortableBytes::of).anyMatch(each -> passes(each, filter));
+    return filter.in() == null
+        ? anyPasses(values, null, filter)
+        : filter.in().stream().anyMatch(one -> anyPasses(values, one, filter));
   }
 
-  private boolean passes(byte[] value, Filter filter) {
-    return (filter.in() == null
-            || filter.in().stream().anyMatch(one -> is(value, one, order -> order == 0)))
+  /**
+   * Only the lowest value that reaches every lower bound need be tested. A batch may have 200,000
+   * conditions on an array of as many values ({@code PatchWorkTest}).
+   */
+  private boolean anyPasses(List<byte[]> sorted, @Nullable Object one, Filter filter) {
+    Comparator<byte[]> reaches =
+        (value, _) ->
+            is(value, one, order -> order >= 0)
+                    && is(value, filter.eq(), order -> order >= 0)
+                    && is(value, filter.gt(), order -> order > 0)
+                    && is(value, filter.gte(), order -> order >= 0)
+                ? 1
+                : -1;
+    int lowest = -1 - Collections.binarySearch(sorted, SealedRow.NOTHING, reaches);
+    return lowest < sorted.size() && passes(sorted.get(lowest), one, filter);
+  }
+
+  private boolean passes(byte[] value, @Nullable Object one, Filter filter) {
+    return is(value, one, order -> order == 0)
         && is(value, filter.eq(), order -> order == 0)
-        && is(value, filter.gt(), order -> order > 0)
-        && is(value, filter.gte(), order -> order >= 0)
         && is(value, filter.lt(), order -> order < 0)
         && is(value, filter.lte(), order -> order <= 0);
   }

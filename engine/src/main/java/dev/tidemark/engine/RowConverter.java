@@ -6,15 +6,20 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowJson;
 import dev.tidemark.api.RowParser;
+import dev.tidemark.api.RowValues;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Takes rows of one definition and passes them on in another, with their seal numbers and
@@ -32,7 +37,12 @@ final class RowConverter implements RowMerge.Sink {
   /** The places, among the old fields, of those that stay. */
   private final BitSet kept = new BitSet();
 
-  private final Set<String> names = new HashSet<>();
+  /** Those of them whose type changes. */
+  private final BitSet retyped = new BitSet();
+
+  /** The new places, by name. */
+  private final Map<String, Integer> places = new HashMap<>();
+
   private final List<Taken> taken = new ArrayList<>();
 
   RowConverter(CollectionSpec from, CollectionSpec to) {
@@ -40,9 +50,11 @@ final class RowConverter implements RowMerge.Sink {
     this.sameFields = from.fields().equals(to.fields());
     this.oldParser = new RowParser(from);
     this.parser = new RowParser(to);
-    to.fields().forEach(field -> names.add(field.name()));
+    to.fields().forEach(field -> places.put(field.name(), places.size()));
     for (int place = 0; place < from.fields().size(); place++) {
-      kept.set(place, names.contains(from.fields().get(place).name()));
+      Field field = from.fields().get(place);
+      kept.set(place, places.containsKey(field.name()));
+      retyped.set(place, kept.get(place) && !to.fields().contains(field));
     }
   }
 
@@ -71,12 +83,38 @@ final class RowConverter implements RowMerge.Sink {
             row.id(),
             Step.unpack(row.steps(), row.seal()).stream().map(this::converted).toList());
       }
-      RowFields fields =
-          row.fields() == null ? null : parser.stored(RowJson.of(row.fields(), kept));
+      RowFields fields = row.fields() == null ? null : converted(row.fields());
       return new SealedRow(row.shard(), row.id(), row.seal(), fields, row.mark(), row.steps());
     } catch (TidemarkException e) {
       throw new MisfitException("row " + Checks.quote(row.idText()), e);
     }
+  }
+
+  private DerivedRow converted(RowFields old) {
+    RowValues changed = parser.stored(RowJson.of(old, retyped));
+    byte[] oldShape = old.shape();
+    var shape = new byte[oldShape.length];
+    var values = new Object[oldShape.length];
+    int size = 0;
+    for (byte each : oldShape) {
+      int from = RowFields.placeOf(each);
+      Field field = old.fields().get(from);
+      Integer place = places.get(field.name());
+      if (place == null) {
+        continue;
+      }
+      Object value = changed.at(place);
+      boolean same = value == null || (isString(field) && isString(to.fields().get(place)));
+      boolean array = same ? (each & RowFields.ARRAY) != 0 : value instanceof List<?>;
+      shape[size] = (byte) (array ? place | RowFields.ARRAY : place);
+      values[size++] = same ? new DerivedRow.Unchanged(from) : Objects.requireNonNull(value);
+    }
+    return new DerivedRow(
+        to.fields(), Arrays.copyOf(shape, size), Arrays.copyOf(values, size), old);
+  }
+
+  private static boolean isString(Field field) {
+    return field.type() == FieldType.TEXT || field.type() == FieldType.KEYWORD;
   }
 
   /** A condition that would not mean the same is refused. */
@@ -91,7 +129,7 @@ final class RowConverter implements RowMerge.Sink {
             old.delete() ? old.values() : parser.stored(RowJson.of(old.values(), kept)),
             new Edit(
                 edit.patch(),
-                edit.removed().stream().filter(names::contains).toList(),
+                edit.removed().stream().filter(places::containsKey).toList(),
                 edit.revision(),
                 edit.condition()));
     return step.as(step.seal(), line.line());

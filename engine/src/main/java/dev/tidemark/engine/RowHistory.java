@@ -1,7 +1,6 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Edit;
-import dev.tidemark.api.Limits;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
@@ -10,7 +9,6 @@ import dev.tidemark.engine.IdWalk.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -23,29 +21,24 @@ import org.jspecify.annotations.Nullable;
  *       leaves the last one as it is, and so does a delete.
  *   <li>A patch is ignored if there is no row, or if it is {@link Step#bounded} and would grow the
  *       row past its limit. So is a write whose condition the row fails.
- *   <li>The revision of a deleted row does not count against writes from over {@link #KEPT_EPOCHS}
- *       later. Both times are in the data, so no clock decides what a version holds.
+ *   <li>A deleted row's revision is kept for a while, as {@link LastRevision} says.
  * </ul>
  */
 final class RowHistory {
-  /** A day, at the default of a minute for each upload epoch. */
-  static final long KEPT_EPOCHS = 24 * 60;
-
   /** A write, which is either a stored row or delete, or a line. */
   private record Write(long seal, RowMark mark, @Nullable Entry stored, @Nullable Step step) {
     static final Comparator<Write> ORDER =
-        Comparator.comparingLong(Write::seal)
-            .thenComparing(write -> write.mark.kind() == RowMark.Kind.SETTLED);
+        Comparator.comparingLong(Write::seal).thenComparing(write -> write.mark.isSettled());
   }
 
+  final LastRevision revision = new LastRevision();
   private final RowParser parser;
 
-  /** The row is a stored one, or else one that no segment has, or else there is none. */
+  /** The row, if it is a stored one that no line has changed. */
   private @Nullable Entry stored;
 
-  private @Nullable RowFields made;
-  private long revision = Edit.NO_REVISION;
-  private long deletedIn;
+  /** The row, once a line has read or made it. Without either there is none. */
+  private @Nullable OpenRow open;
 
   /** {@code entries} are all the rows of one id, in order. */
   RowHistory(List<Entry> entries, RowParser parser) {
@@ -80,9 +73,9 @@ final class RowHistory {
         steps.add(stepOf(write, id, parser));
         if (write.mark.kind() == RowMark.Kind.PLAIN
             && !history.exists()
-            && history.revisionCountsIn(epoch)) {
-          var mark = new RowMark(RowMark.Kind.REVISED, history.revision, epoch);
-          var edit = new Edit(false, List.of(), history.revision, List.of());
+            && history.revision.countsIn(epoch)) {
+          var mark = new RowMark(RowMark.Kind.REVISED, history.revision.value(), epoch);
+          var edit = new Edit(false, List.of(), history.revision.value(), List.of());
           steps.add(new Step(write.seal, mark, Row.deleteOf(id).with(edit)));
         }
       }
@@ -109,30 +102,28 @@ final class RowHistory {
 
   /** The row's values, or null if it does not exist. */
   @Nullable RowFields fields() {
-    return stored == null ? made : fieldsOf(stored, parser);
+    if (stored != null) {
+      return fieldsOf(stored, parser);
+    }
+    return open == null ? null : open.outcome();
   }
 
   /** The mark that says all this. If the row is newly found deleted, that is in {@code epoch}. */
   RowMark settled(long epoch) {
-    boolean newlyDeleted = !exists() && revision != Edit.NO_REVISION && deletedIn == 0;
-    return new RowMark(RowMark.Kind.SETTLED, revision, newlyDeleted ? epoch : deletedIn);
+    return revision.settled(exists(), epoch);
   }
 
-  /** Whether a write from {@code epoch} or later could tell this id from one never written. */
+  /** Whether the row exists, or its revision counts against a write from {@code epoch}. */
   boolean mattersFrom(long epoch) {
-    return exists() || revisionCountsIn(epoch);
+    return exists() || revision.countsIn(epoch);
   }
 
   boolean wasDeletedBelow(long otherRevision) {
-    return !exists() && revision < otherRevision;
+    return !exists() && revision.value() < otherRevision;
   }
 
   boolean exists() {
-    return stored != null || made != null;
-  }
-
-  private boolean revisionCountsIn(long epoch) {
-    return revision != Edit.NO_REVISION && (deletedIn == 0 || epoch - deletedIn <= KEPT_EPOCHS);
+    return stored != null || open != null;
   }
 
   /** In order, from the last settled one on. */
@@ -156,7 +147,7 @@ final class RowHistory {
     }
     writes.sort(Write.ORDER);
     from = writes.size() - 1;
-    while (from > 0 && writes.get(from).mark.kind() != RowMark.Kind.SETTLED) {
+    while (from > 0 && !writes.get(from).mark.isSettled()) {
       from--;
     }
     return writes.subList(from, writes.size());
@@ -164,9 +155,7 @@ final class RowHistory {
 
   /** Returns false if the write is ignored. */
   private boolean carryOut(Write write) {
-    RowMark mark = write.mark;
-    boolean revised = mark.kind() == RowMark.Kind.REVISED;
-    if (revised && revisionCountsIn(mark.epoch()) && mark.revision() <= revision) {
+    if (revision.stops(write.mark)) {
       return false;
     }
     if (write.step != null) {
@@ -175,12 +164,9 @@ final class RowHistory {
       }
     } else {
       stored = write.stored == null || write.stored.isDelete() ? null : write.stored;
-      made = null;
+      open = null;
     }
-    if (mark.kind() != RowMark.Kind.PLAIN) {
-      revision = mark.revision();
-      deletedIn = revised ? 0 : mark.epoch();
-    }
+    revision.follow(write.mark, exists());
     return true;
   }
 
@@ -188,36 +174,21 @@ final class RowHistory {
   private boolean carryOut(Step step) {
     Row line = parser.storedLine(step.line());
     Edit edit = line.edit();
-    RowFields outcome = line.delete() ? null : line.values();
     if (edit.readsRow()) {
-      RowFields before = fields();
-      if (before == null) {
-        return false;
+      if (open == null && stored != null) {
+        open = OpenRow.ofStored(fieldsOf(stored, parser));
       }
-      Map<String, Object> values = RowValues.byName(before);
-      if (!new RowConditions(step, line, parser.spec()).holdFor(values)) {
+      if (open == null
+          || !new RowConditions(step, line, parser.spec()).holdFor(open)
+          || (edit.patch() && !open.patch(line, step.bounded()))) {
         return false;
-      }
-      if (edit.patch()) {
-        values.putAll(line.values());
-        edit.removed().forEach(values::remove);
-        Row patched = parser.row(line.id(), values);
-        if (step.bounded() && growsPastLimit(before, patched)) {
-          return false;
-        }
-        outcome = patched.values();
       }
     }
+    if (!edit.patch()) {
+      open = line.delete() ? null : OpenRow.ofLine(line.values());
+    }
     stored = null;
-    made = outcome;
     return true;
-  }
-
-  /** A row that 0.3.0 let pass the limit can still be patched, if that makes it no longer. */
-  private boolean growsPastLimit(RowFields before, Row patched) {
-    int length = patched.line().length;
-    return length > Limits.MAX_ROW_BYTES
-        && length > parser.row(patched.id(), RowValues.byName(before)).line().length;
   }
 
   private static RowFields fieldsOf(Entry entry, RowParser parser) {

@@ -20,15 +20,19 @@ public record RowMark(Kind kind, long revision, long epoch) {
     /** A row or delete that counts only if its revision is higher. It was written in its epoch. */
     REVISED,
     /**
-     * The outcome of all writes of the id up to its seal. Its epoch, if any, is when the row of
-     * that revision was found deleted.
+     * The outcome of all writes of the id up to its seal. Its epoch, if any, is when the row was
+     * found deleted.
      */
     SETTLED,
     /**
      * Not a row, but a list of {@link Step}s that need earlier rows to be carried out. Its seal is
      * that of the last, and its epoch the latest that any was written in.
      */
-    STEPS;
+    STEPS,
+    /** A settled delete whose revision has had its day. A plain write still inherits that. */
+    EXPIRED,
+    /** A settled row or delete that has inherited a revision, which counts through its epoch. */
+    INHERITED;
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -41,8 +45,18 @@ public record RowMark(Kind kind, long revision, long epoch) {
     }
   }
 
+  /** Whether it stands for all writes of the id up to its seal. */
+  boolean isSettled() {
+    return kind == Kind.SETTLED || isExpiring();
+  }
+
+  /** Whether its revision is on the way to being forgotten. See {@link LastRevision}. */
+  public boolean isExpiring() {
+    return kind == Kind.EXPIRED || kind == Kind.INHERITED;
+  }
+
   boolean isSettledRevision() {
-    return kind == Kind.SETTLED && revision != Edit.NO_REVISION;
+    return isSettled() && revision != Edit.NO_REVISION;
   }
 
   /** Whether its outcome depends on earlier rows. */

@@ -79,7 +79,7 @@ final class RowMerge {
                 .mapToLong(rows -> rows.table().newestEditEpoch())
                 .max()
                 .orElse(0)
-            - RowHistory.KEPT_EPOCHS;
+            - LastRevision.KEPT_EPOCHS;
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
       var walk = new IdWalk(shard, PieceRows.having(shard, taken), PieceRows.having(shard, others));
       while (walk.next()) {
@@ -144,16 +144,21 @@ final class RowMerge {
     }
     var history = new RowHistory(entries, parser);
     boolean alone = areInputs(entries);
-    if (alone && !history.mattersFrom(longAgo)) {
+    long now = Math.max(1, rules.age());
+    if (alone) {
+      history.revision.expire(longAgo, now);
+    }
+    RowMark mark = history.settled(now);
+    boolean bare = alone && mark.revision() == Edit.NO_REVISION;
+    if (bare && !history.exists()) {
       return null;
     }
-    RowMark mark = history.settled(Math.max(1, rules.age()));
     return new SealedRow(
         walk.shard(),
         walk.id(),
         last.seal(),
         history.fields(),
-        alone && mark.revision() == Edit.NO_REVISION ? RowMark.PLAIN : mark,
+        bare ? RowMark.PLAIN : mark,
         SealedRow.NOTHING);
   }
 

@@ -10,6 +10,9 @@ import org.apache.lucene.util.ArrayUtil;
 /**
  * Cuts a stream of rows, in order, into segments: one for all if they are small enough to span
  * shards, and otherwise as few for each shard as fit. It holds one segment's rows at a time.
+ *
+ * <p>Stored rows are copied, in a heap that goes with their bytes. A {@link DerivedRow} is built
+ * from its values, so a segment also ends where those would take too much.
  */
 final class SegmentCutter implements RowMerge.Sink {
   private final Function<List<SealedRow>, BuiltSegment> builder;
@@ -26,6 +29,9 @@ final class SegmentCutter implements RowMerge.Sink {
   /** The estimated bytes that make a full segment. */
   private long allowance;
 
+  /** Counts the derived ones of {@link #rows}. */
+  private final BuildHeap heap = new BuildHeap(BuildHeap.SHARE);
+
   private boolean maySpan = true;
 
   SegmentCutter(
@@ -33,7 +39,7 @@ final class SegmentCutter implements RowMerge.Sink {
       BuildRules rules,
       long spanningLimit,
       SegmentBuilder.Outputs outputs) {
-    this.builder = builder;
+    this.builder = some -> heap.inTurn(() -> builder.apply(some));
     this.outputs = outputs;
     this.limit = rules.maxSegmentBytes();
     this.spanningLimit = spanningLimit;
@@ -47,14 +53,28 @@ final class SegmentCutter implements RowMerge.Sink {
 
   @Override
   public void accept(SealedRow row, long bytes) throws IOException {
+    while (!fitsHeap(row)) {
+      maySpan = false;
+      finish();
+      heap.clear();
+    }
     sizes = ArrayUtil.grow(sizes, rows.size() + 1);
     sizes[rows.size()] = bytes;
     rows.add(row);
     held += bytes;
     maySpan &= held <= spanningLimit;
+    int before = rows.size();
     while (!maySpan && rows.size() > 1 && (spansShards() || held > allowance)) {
       cutOne();
     }
+    if (rows.size() < before) {
+      heap.clear();
+      rows.forEach(this::fitsHeap);
+    }
+  }
+
+  private boolean fitsHeap(SealedRow row) {
+    return !(row.fields() instanceof DerivedRow) || heap.tryAdd(row);
   }
 
   void finish() throws IOException {

@@ -172,6 +172,11 @@ final class Rig implements PeerServer.Events, AutoCloseable {
                     "{\"id\":\"r%03d\",\"title\":\"oak%s\",\"price\":%d}"
                         .formatted(i, filler.get(), i))
             .collect(Collectors.joining("\n"));
+    return seal(lines);
+  }
+
+  /** Uploads lines that fit one segment, and makes a version that has them too. */
+  Version seal(String lines) throws IOException {
     long number = current.number() + 1;
     var builder =
         new SegmentBuilder(Engine.configured(), new BuildRules(SPEC, 1, 16 << 20, 16 << 20));

@@ -24,8 +24,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The engine in the node's own process. It opens snapshots in lanes by how many rows are new, so a
- * seal never waits behind a replica that is opened from nothing.
+ * The engine in the node's own process. It opens snapshots in lanes by their work, so a seal never
+ * waits behind a replica that is opened from nothing, or behind another collection's patches.
  */
 final class BuiltInEngine implements ServingEngine {
   /** So few rows open in about the time that waking another thread takes, so the caller does it. */
@@ -37,6 +37,7 @@ final class BuiltInEngine implements ServingEngine {
   final Engine engine;
   final ObjectMemory memory;
   private final ExecutorService small = lane("open-small-");
+  private final ExecutorService edited = lane("open-edited-");
   private final ExecutorService large = lane("open-large-");
 
   BuiltInEngine(Engine engine) throws IOException {
@@ -61,12 +62,26 @@ final class BuiltInEngine implements ServingEngine {
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
     Slice previous = base instanceof View.InProcess(Slice slice) ? slice : null;
-    long rows = snapshot.newRows();
-    // A single patch may have thousands of patched rows built again, as their segments are joined.
-    boolean brief =
-        rows <= INLINE_ROWS && (previous == null || previous.liveRows().patched().isEmpty());
-    Executor lane = brief ? Runnable::run : rows <= SMALL_ROWS ? small : large;
+    Executor lane = laneOf(snapshot.newRows(), snapshot.pieces(), previous);
     return CompletableFuture.supplyAsync(() -> openNow(snapshot, previous, loaded, patched), lane);
+  }
+
+  /**
+   * A count of rows says nothing of the work of edits. One id may have 200,000 of them, on a row of
+   * 1 MiB, and on the caller's event loop they stopped the whole node ({@code EventLoopTest}).
+   */
+  private Executor laneOf(long newRows, List<Piece> pieces, @Nullable Slice previous) {
+    if (newRows > SMALL_ROWS) {
+      return large;
+    }
+    if (pieces.stream().anyMatch(piece -> piece.content().editCount() > 0)) {
+      return edited;
+    }
+    boolean onlyNewRows =
+        previous == null
+            || (previous.liveRows().patched().isEmpty()
+                && pieces.stream().anyMatch(previous.liveRows()::precedes));
+    return newRows <= INLINE_ROWS && onlyNewRows ? Runnable::run : small;
   }
 
   private Opened<View> openNow(
@@ -103,7 +118,7 @@ final class BuiltInEngine implements ServingEngine {
   /** Waits for the opens that are running, which read loaded objects, and drops the rest. */
   @Override
   public void close() {
-    for (ExecutorService lane : List.of(small, large)) {
+    for (ExecutorService lane : List.of(small, edited, large)) {
       lane.shutdownNow();
       lane.close();
     }

@@ -1,0 +1,57 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.RowFields;
+import dev.tidemark.model.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row that a patch or a conversion has made from a stored one. It holds only the values that
+ * changed. The others stay in their object, where a keyword that many rows share takes a byte or
+ * two: parsed, such rows took 35 times their segment ({@code SmallHeapTest}).
+ */
+final class DerivedRow implements RowFields {
+  /** Stands for the value at a place of the source. */
+  record Unchanged(int place) {}
+
+  private final List<Field> fields;
+  private final byte[] shape;
+  private final @Nullable RowFields source;
+
+  /** In the order of the shape. */
+  private final Object[] values;
+
+  DerivedRow(List<Field> fields, byte[] shape, Object[] values, @Nullable RowFields source) {
+    this.fields = fields;
+    this.shape = shape;
+    this.values = values;
+    this.source = source;
+  }
+
+  @Override
+  public List<Field> fields() {
+    return fields;
+  }
+
+  @Override
+  public byte[] shape() {
+    return shape;
+  }
+
+  @Override
+  public @Nullable Object at(int place) {
+    for (int at = 0; at < shape.length; at++) {
+      if (RowFields.placeOf(shape[at]) == place) {
+        return values[at] instanceof Unchanged(int from) && source != null
+            ? source.at(from)
+            : values[at];
+      }
+    }
+    return null;
+  }
+
+  /** Whether the value at an index of the {@link #shape} is on the heap. */
+  boolean holds(int index) {
+    return !(values[index] instanceof Unchanged);
+  }
+}

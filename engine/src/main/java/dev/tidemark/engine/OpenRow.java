@@ -1,0 +1,174 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Limits;
+import dev.tidemark.api.Row;
+import dev.tidemark.api.RowFields;
+import dev.tidemark.api.RowJson;
+import dev.tidemark.api.RowValues;
+import dev.tidemark.model.Field;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row while its lines are carried out. Each value is read, sorted and measured at most once, so
+ * a line costs what it names, however large the row is.
+ */
+final class OpenRow {
+  /** One field's value, which is read when it is first needed. */
+  private static final class Cell {
+    final RowFields row;
+    final byte shape;
+    private @Nullable Object value;
+    private @Nullable List<byte[]> sorted;
+    private long length;
+
+    Cell(RowFields row, byte shape) {
+      this.row = row;
+      this.shape = shape;
+    }
+
+    int place() {
+      return RowFields.placeOf(shape);
+    }
+
+    String name() {
+      return row.fields().get(place()).name();
+    }
+
+    Object value() {
+      if (value == null) {
+        value = Objects.requireNonNull(row.at(place()));
+      }
+      return value;
+    }
+
+    /** A vector only says that it is there, as in its column. */
+    List<byte[]> sorted() {
+      if (sorted == null) {
+        List<?> items = value() instanceof List<?> list ? list : List.of(value());
+        sorted =
+            items.stream()
+                .map(item -> SortableBytes.of(item instanceof float[] ? true : item))
+                .sorted(Arrays::compareUnsigned)
+                .toList();
+      }
+      return sorted;
+    }
+
+    /** With its name, a colon and a comma. */
+    long length() {
+      if (length == 0) {
+        length = leastLength(name()) + leastLength(value()) + 2;
+      }
+      return length;
+    }
+  }
+
+  private final @Nullable RowFields stored;
+  private final Map<String, Cell> cells;
+  private List<Field> fields;
+
+  private OpenRow(RowFields row, @Nullable RowFields stored) {
+    this.stored = stored;
+    this.fields = row.fields();
+    this.cells = cellsOf(row);
+  }
+
+  static OpenRow ofStored(RowFields row) {
+    return new OpenRow(row, row);
+  }
+
+  static OpenRow ofLine(RowValues row) {
+    return new OpenRow(row, null);
+  }
+
+  /** A field's values as {@link SortableBytes}, in order. */
+  List<byte[]> sortedValues(String field) {
+    Cell cell = cells.get(field);
+    return cell == null ? List.of() : cell.sorted();
+  }
+
+  /** Returns false, and changes nothing, if it is {@code bounded} and the row would be too long. */
+  boolean patch(Row line, boolean bounded) {
+    Map<String, Cell> given = cellsOf(line.values());
+    if (bounded && growsPastLimit(line, given)) {
+      return false;
+    }
+    fields = line.values().fields();
+    cells.putAll(given);
+    line.edit().removed().forEach(cells::remove);
+    return true;
+  }
+
+  /** The row as it is now. */
+  @SuppressWarnings("ReferenceEquality") // A cell names the row that it came with.
+  DerivedRow outcome() {
+    var shape = new byte[cells.size()];
+    var values = new Object[cells.size()];
+    int at = 0;
+    for (Cell cell : cells.values()) {
+      shape[at] = cell.shape;
+      values[at++] = cell.row == stored ? new DerivedRow.Unchanged(cell.place()) : cell.value();
+    }
+    return new DerivedRow(fields, shape, values, stored);
+  }
+
+  /** A row that 0.3.0 let pass the limit can still be patched, if that makes it no longer. */
+  private boolean growsPastLimit(Row line, Map<String, Cell> given) {
+    long growth = 0;
+    for (Cell cell : given.values()) {
+      growth += cell.length() - lengthOf(cell.name());
+    }
+    growth -= line.edit().removed().stream().mapToLong(this::lengthOf).sum();
+    return growth > 0 && length(line.id()) + growth > Limits.MAX_ROW_BYTES;
+  }
+
+  private long length(String id) {
+    return "{\"id\":}".length()
+        + leastLength(id)
+        + cells.values().stream().mapToLong(Cell::length).sum();
+  }
+
+  private long lengthOf(String field) {
+    Cell cell = cells.get(field);
+    return cell == null ? 0 : cell.length();
+  }
+
+  private static Map<String, Cell> cellsOf(RowFields row) {
+    var cells = new LinkedHashMap<String, Cell>();
+    for (byte shape : row.shape()) {
+      var cell = new Cell(row, shape);
+      cells.put(cell.name(), cell);
+    }
+    return cells;
+  }
+
+  /**
+   * The shortest JSON that a value can have been sent as. As it is printed, with 1.0 for 1, a row
+   * of 600 KB was past the limit, and its patches were ignored ({@code PatchWorkTest}).
+   */
+  private static long leastLength(Object value) {
+    return switch (value) {
+      case Number number -> {
+        BigDecimal exact = new BigDecimal(number.toString()).stripTrailingZeros();
+        String withExponent = exact.unscaledValue() + "e" + -exact.scale();
+        yield Math.min(exact.toPlainString().length(), withExponent.length());
+      }
+      case float[] vector -> {
+        long length = 1;
+        for (float x : vector) {
+          length += leastLength(x) + 1;
+        }
+        yield length;
+      }
+      case List<?> items ->
+          Math.max(2, 1 + items.stream().mapToLong(item -> leastLength(item) + 1).sum());
+      default -> RowJson.value(value).length;
+    };
+  }
+}
