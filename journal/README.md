@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The log: Apache Ratis, on our own network](ratis.md) †: which Raft, and what was replaced in it.
 - [Opening a directory](opening-a-directory.md): one snapshot and the entries after it, and how a torn end is told from a lost one.
+- [A digest of what was applied](digests.md): how a member finds that it differs, and why the leader is not trusted.
 - [The start-up gate](start-up-gate.md) †: a member with an old or empty disk.
 - [Restarting a coordinator while another is dead](absent-members.md): the leader marks members absent.
 - [What may cost a leader its office](staying-in-office.md): busy threads, pauses, and a save that outlasted a cut.

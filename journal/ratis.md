@@ -54,5 +54,7 @@ Read from the source of 3.3.0, or found in the trials. Check each again before c
 | It keeps log files that overlap a snapshot from the leader. | `Receiver` [cuts the log first](bugs/LOG-1.md). |
 | It checks an append's term under its lock, and appends outside it. | A vote [takes the same lock](bugs/LOG-9.md) as an append. |
 | It syncs neither the entries that it finds at a start nor the name of a new file. | `Opening` and `RatisFolder` do. |
+| A snapshot's MD5 is of whatever the leader read. | [Both ends check the file](bugs/LOG-6.md). |
+| After one entry that it could not read, its appender can fill no more requests. | `Appender` [fills its own](bugs/LOG-7.md). |
 | An entry must fit the append buffer. | `Parts` splits entries at 1 MB. |
 | A damaged entry stops it from starting. | It never sees one at a start: see [Opening a directory](opening-a-directory.md). |

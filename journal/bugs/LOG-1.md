@@ -8,6 +8,8 @@
 
 **Fix.** `Receiver` lets Ratis install a snapshot only over a log that ends before it. A log that has the snapshot's last entry commits through it and installs nothing. Any other is first cut at the snapshot's index. It is not cut at its commit index, since entries in between may have been confirmed, and the snapshot may never arrive whole. A model that reviewed the log proposed this.
 
+Stale entries that 0.4.0 left are dropped when [the directory is opened](../opening-a-directory.md). A member that has already applied some is found by [its digest](../digests.md).
+
 **Test.** `OneHistoryTest.aSnapshotTakesADeposedLeadersEntriesWithIt`. Without the fix: `[a stale entry] expected: null but was: (t:1, i:2)`.
 
 **Cost.** A follower refuses a snapshot while it still has entries to sync, and the leader tries again.

@@ -10,4 +10,4 @@
 
 **Test.** `OneHistoryTest.aVoteDoesNotOverlookAnEntryThatIsThenConfirmed`. Without the fix: `[the old leader's entry is confirmed] Expecting value to be false but was true`.
 
-**Cost.** A vote that meets an append is refused, and that election may need another round.
+**Cost.** A vote waits up to 100 ms for an append, and is then refused.

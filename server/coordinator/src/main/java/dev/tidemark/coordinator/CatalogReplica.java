@@ -6,18 +6,22 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 
 /** This member's copy of the committed catalog. */
 final class CatalogReplica implements Replica {
@@ -116,6 +120,25 @@ final class CatalogReplica implements Replica {
 
   synchronized CatalogImage image() {
     return catalog.image();
+  }
+
+  /** Snapshots keep digests of this, so what goes into it is part of the log's format. */
+  @Override
+  public synchronized long summary() {
+    long summary = checksum(catalog.position(), catalog.term());
+    for (CollectionState state : catalog.collections()) {
+      Counters counters = state.counters();
+      summary += checksum(state.spec().id(), counters.version(), counters.change());
+    }
+    return summary;
+  }
+
+  private static long checksum(long... numbers) {
+    var bytes = ByteBuffer.allocate(numbers.length * Long.BYTES);
+    bytes.asLongBuffer().put(numbers);
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return checksum.getValue();
   }
 
   @Override

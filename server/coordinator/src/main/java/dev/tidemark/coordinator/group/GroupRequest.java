@@ -26,6 +26,9 @@ public sealed interface GroupRequest {
   /** A heartbeat for reads, which the member refuses unless it may follow a leader of that term. */
   record Confirm(Member from, long term) implements GroupRequest {}
 
+  /** Asks for the digest of all that the member has applied through {@code index}, once it has. */
+  record Digest(Member from, long group, long index) implements GroupRequest {}
+
   /** One of Ratis's own requests. The reply is Ratis's own too. */
   @SuppressWarnings("ArrayRecordComponent") // Passed along, never compared.
   record Raft(Member from, Kind kind, byte[] protobuf) implements GroupRequest {}

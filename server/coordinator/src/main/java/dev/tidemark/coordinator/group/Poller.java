@@ -66,11 +66,16 @@ public final class Poller {
     return statuses;
   }
 
-  /** Runs one round, and blocks until every member has answered or timed out. */
-  public void round() throws IOException {
+  /** Gives the others what the roster holds, and returns their answers. For any thread. */
+  public Map<String, MemberStatus> tellOthers() {
     var request =
         new GroupRequest.Poll(roster.group(), roster.members(), Set.of(), roster.forcedAtMs());
-    Map<String, MemberStatus> answers = poll(network, Member.addresses(roster.others()), request);
+    return poll(network, Member.addresses(roster.others()), request);
+  }
+
+  /** Runs one round, and blocks until every member has answered or timed out. */
+  public void round() throws IOException {
+    Map<String, MemberStatus> answers = tellOthers();
     for (MemberStatus answer : answers.values()) {
       roster.merge(answer.group(), answer.roster());
       roster.forced(answer.group(), answer.forcedAtMs());

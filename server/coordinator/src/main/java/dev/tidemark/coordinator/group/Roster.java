@@ -143,6 +143,10 @@ public final class Roster {
     return seats.values().stream().sorted(Comparator.comparing(Member::id)).toList();
   }
 
+  public boolean isAlone() {
+    return seats.size() == 1;
+  }
+
   public List<Member> others() {
     return members().stream().filter(member -> !member.id().equals(self.id())).toList();
   }

@@ -1,19 +1,26 @@
 package dev.tidemark.coordinator.log;
 
+import dev.tidemark.coordinator.log.files.SnapshotFile;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -21,6 +28,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,14 +50,18 @@ final class Appender extends LogAppenderBase {
   private static final long KEEP_ALIVE_MS = RatisSettings.ELECTION_MIN_MS / 2;
 
   private final Transport transport;
+  private final ReplicaMachine machine;
   private final Semaphore news = new Semaphore(0);
   private boolean failing;
+  private boolean entriesUnreadable;
+  private volatile boolean followsLog = true;
   private volatile @Nullable EntryStream stream;
 
   Appender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower, Transport transport) {
     super(server, leader, follower);
     this.transport = transport;
+    machine = (ReplicaMachine) server.getStateMachine();
   }
 
   @Override
@@ -61,14 +73,20 @@ final class Appender extends LogAppenderBase {
         continue;
       }
       try {
-        SnapshotInfo snapshot = shouldInstallSnapshot();
-        if (!transport.isPresent(getFollowerId())) {
+        boolean present = transport.isPresent(getFollowerId());
+        boolean needsSnapshot = entriesUnreadable || shouldInstallSnapshot() != null;
+        followsLog = present && !needsSnapshot && !failing;
+        if (!present) {
           var _ = transport.append(bareHeartbeat());
           Thread.sleep(KEEP_ALIVE_MS);
-        } else if (snapshot != null) {
-          install(snapshot);
+        } else if (needsSnapshot && (machine.isRenewing() || !transport.maySendSnapshot())) {
+          keepAlive();
+          Thread.sleep(RETRY_MS);
+        } else if (needsSnapshot) {
+          install(Objects.requireNonNull(machine.getLatestSnapshot()));
         } else if (append()) {
           failing = false;
+          followsLog = true;
           streamIfUpToDate();
         }
         failing = false;
@@ -89,6 +107,19 @@ final class Appender extends LogAppenderBase {
       open.wake();
     } else {
       news.release();
+    }
+  }
+
+  /** Whether, for all that is known, the follower can catch up without a snapshot. */
+  boolean followsLog() {
+    return followsLog;
+  }
+
+  /** A stream that has yet to begin does so with a heartbeat. */
+  void announceCommit() {
+    EntryStream open = stream;
+    if (open != null) {
+      transport.loop().execute(open::heartbeat);
     }
   }
 
@@ -124,7 +155,7 @@ final class Appender extends LogAppenderBase {
    * aFollowerWhoseConfirmationsWereLostGetsLaterEntries}).
    */
   private boolean append() throws IOException, InterruptedException {
-    AppendEntriesRequestProto request = newAppendEntriesRequest(CallId.getAndIncrement(), false);
+    AppendEntriesRequestProto request = nextRequest();
     if (request == null || !transport.isPresent(getFollowerId())) {
       return false;
     }
@@ -159,8 +190,40 @@ final class Appender extends LogAppenderBase {
     return count > 0 && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS;
   }
 
+  /** Ratis's own way to fill a request throws for ever once it has failed to read an entry. */
+  private @Nullable AppendEntriesRequestProto nextRequest() throws IOException {
+    if (getHeartbeatWaitTimeMs() <= 0) {
+      return newAppendEntriesRequest(CallId.getAndIncrement(), true);
+    }
+    long next = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(next);
+    if (previous == null && next > RaftLog.LEAST_VALID_LOG_INDEX) {
+      return null; // It has just been trimmed.
+    }
+    var entries = new ArrayList<LogEntryProto>();
+    for (long bytes = 0; bytes < Parts.MAX_BYTES && next < getRaftLog().getNextIndex(); next++) {
+      entries.add(read(next));
+      bytes += entries.getLast().getSerializedSize();
+    }
+    return getLeaderState()
+        .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
+  }
+
+  private LogEntryProto read(long index) throws IOException {
+    try {
+      return Optional.ofNullable(getRaftLog().get(index))
+          .orElseThrow(() -> new IOException("entry " + index + " has left the log"));
+    } catch (RaftLogIOException e) {
+      if (isRunning() && getRaftLog().getTermIndex(index) != null) {
+        machine.cannotRead("entry " + index + " of its log", index);
+        entriesUnreadable = true;
+      }
+      throw e;
+    }
+  }
+
   /** Waits for a reply, with heartbeats so that a slow disk does not pass for a lost follower. */
-  private byte[] keepAliveUntil(CompletableFuture<byte[]> reply)
+  private <T> T keepAliveUntil(CompletableFuture<T> reply)
       throws IOException, InterruptedException {
     while (!reply.isDone()) {
       try {
@@ -168,10 +231,14 @@ final class Appender extends LogAppenderBase {
       } catch (ExecutionException _) {
         break;
       } catch (TimeoutException _) {
-        var _ = transport.append(bareHeartbeat()).thenRun(getFollower()::updateLastRpcResponseTime);
+        keepAlive();
       }
     }
     return Transport.await(reply);
+  }
+
+  private void keepAlive() {
+    var _ = transport.append(bareHeartbeat()).thenRun(getFollower()::updateLastRpcResponseTime);
   }
 
   AppendEntriesRequestProto bareHeartbeat() {
@@ -183,7 +250,26 @@ final class Appender extends LogAppenderBase {
         .build();
   }
 
-  private void install(SnapshotInfo snapshot) throws IOException {
+  private void verify(SnapshotInfo snapshot) throws IOException, InterruptedException {
+    Path file = snapshot.getFiles().getFirst().getPath();
+    Supplier<Boolean> isSound =
+        () -> {
+          try {
+            return SnapshotFile.isSound(file);
+          } catch (IOException _) {
+            return false;
+          }
+        };
+    if (!keepAliveUntil(CompletableFuture.supplyAsync(isSound, Thread::startVirtualThread))) {
+      if (snapshot.equals(machine.getLatestSnapshot())) {
+        machine.cannotRead("its snapshot", RaftLog.INVALID_LOG_INDEX);
+      }
+      throw new IOException(file + " is damaged or gone");
+    }
+  }
+
+  private void install(SnapshotInfo snapshot) throws IOException, InterruptedException {
+    verify(snapshot);
     Iterator<InstallSnapshotRequestProto> chunks =
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot).iterator();
     while (chunks.hasNext()) {
@@ -191,7 +277,7 @@ final class Appender extends LogAppenderBase {
       InstallSnapshotRequestProto chunk =
           Transport.await(CompletableFuture.supplyAsync(chunks::next, Thread::startVirtualThread));
       getFollower().updateLastRpcSendTime(false);
-      InstallSnapshotReplyProto reply = transport.installSnapshot(chunk);
+      var reply = InstallSnapshotReplyProto.parseFrom(keepAliveUntil(transport.install(chunk)));
       getFollower().updateLastRpcResponseTime();
       switch (reply.getResult()) {
         case SUCCESS, ALREADY_INSTALLED -> {}
@@ -200,6 +286,7 @@ final class Appender extends LogAppenderBase {
       }
     }
     getFollower().setSnapshotIndex(snapshot.getIndex());
+    entriesUnreadable = false;
     LOG.info("Sent {} the snapshot at {}", getFollowerId(), snapshot.getTermIndex());
   }
 

@@ -143,7 +143,7 @@ final class EntryStream {
     return bytes;
   }
 
-  private void heartbeat() {
+  void heartbeat() {
     if (!ended.isDone()) {
       long commit = Math.min(log.getLastCommittedIndex(), lastSent.getIndex());
       send(afterLastSent().setLeaderCommit(commit).build(), 0);

@@ -20,6 +20,10 @@ final class Parts {
 
   private static final ByteString NO_PARTS = ByteString.copyFrom(new byte[HEADER_BYTES]);
 
+  /** The group's own entry at which {@link Digests} begin: part 1 of none. */
+  static final ByteString BEGIN_DIGESTS =
+      ByteString.copyFrom(ByteBuffer.allocate(HEADER_BYTES).putInt(0, 1));
+
   private ByteString joined = ByteString.EMPTY;
   private int taken;
   private long term;

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -36,6 +37,11 @@ final class ReplicaMachine extends BaseStateMachine {
   /** Entries carry rows, so their number alone bounds neither the disk nor the time to restart. */
   static final long MAX_LOG_BYTES = 64 << 20;
 
+  /** What a snapshot has before the replica's state. Format 3 and earlier have no digest. */
+  private record Preface(Set<String> absent, Set<String> returning, long digest) {
+    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE);
+  }
+
   private final Replica replica;
   private final RatisFolder folder;
   private final AppliedMark mark;
@@ -44,8 +50,11 @@ final class ReplicaMachine extends BaseStateMachine {
   private final Faults faults;
   private final ReplicatedLog.Listener listener;
   private final Parts parts = new Parts();
+  private final Digests digests = new Digests();
   private long bytesSinceSnapshot;
   private volatile boolean paused;
+  private volatile boolean renewing;
+  private volatile Optional<String> unreadable = Optional.empty();
   private volatile Attendance attendance = Attendance.EVERYONE;
 
   ReplicaMachine(
@@ -74,7 +83,7 @@ final class ReplicaMachine extends BaseStateMachine {
   }
 
   @Override
-  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     boolean accepted;
     try {
@@ -91,17 +100,39 @@ final class ReplicaMachine extends BaseStateMachine {
 
   private boolean apply(LogEntryProto entry) {
     ByteString part = entry.getStateMachineLogEntry().getLogData();
-    Optional<Attendance> changed = Parts.attendance(part);
-    if (changed.isPresent()) {
-      attendance = changed.get();
+    if (part.equals(Parts.BEGIN_DIGESTS)) {
+      digests.summarize(entry.getTerm(), entry.getIndex(), true, replica::summary);
+      listener.leadershipChanged();
       return true;
     }
-    return parts.join(entry.getTerm(), part).map(replica::apply).orElse(false);
+    Optional<Attendance> changed = Parts.attendance(part);
+    changed.ifPresent(next -> attendance = next);
+    boolean accepted =
+        changed.isPresent() || parts.join(entry.getTerm(), part).map(replica::apply).orElse(false);
+    digests.applied(entry.getTerm(), entry.getIndex(), part, accepted);
+    return accepted;
+  }
+
+  /** For Ratis's own entry at the start of each term. Once it is applied, the leader is ready. */
+  @Override
+  public synchronized void notifyTermIndexUpdated(long term, long index) {
+    parts.clear(); // The rest of an earlier term's entry will never come.
+    digests.summarize(term, index, false, replica::summary);
+    updateLastAppliedTermIndex(term, index);
+    listener.leadershipChanged();
+  }
+
+  Digests digests() {
+    return digests;
   }
 
   /** As committed. It is at least as new as an {@link #appliedIndex} that was read before it. */
   Attendance attendance() {
     return attendance;
+  }
+
+  long appliedTerm() {
+    return getLastAppliedTermIndex().getTerm();
   }
 
   long appliedIndex() {
@@ -114,7 +145,7 @@ final class ReplicaMachine extends BaseStateMachine {
    * and a later one reports it, which lets Ratis trim the log.
    */
   @Override
-  public long takeSnapshot() {
+  public synchronized long takeSnapshot() {
     SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
     long entries =
         appliedIndex() - (latest == null ? RaftLog.INVALID_LOG_INDEX : latest.getIndex());
@@ -123,30 +154,73 @@ final class ReplicaMachine extends BaseStateMachine {
         && !parts.midEntry()
         && (entries >= snapshotEvery || bytesSinceSnapshot >= MAX_LOG_BYTES)
         && bytesSinceSnapshot >= snapshots.latestBytes()) {
-      bytesSinceSnapshot = 0;
-      var _ =
-          snapshots
-              .draft(getLastAppliedTermIndex(), capture())
-              .exceptionally(
-                  e -> {
-                    listener.failed(new IOException("could not write a snapshot", e));
-                    return null;
-                  });
+      draftSnapshot();
     }
+    return publishSnapshot();
+  }
+
+  /**
+   * A file of this member has gone bad since it started. Its memory may be the last good copy, so
+   * it does not stop, but asks for a new snapshot ({@code DamagedLeaderTest}). For any thread.
+   *
+   * @param through the last entry that the file was needed for
+   */
+  void cannotRead(String what, long through) {
+    if (through > appliedIndex()) {
+      listener.failed(new IOException("could not read " + what));
+    }
+    unreadable = Optional.of(what);
+    renewing = true;
+  }
+
+  /** The last thing that it {@link #cannotRead}. */
+  Optional<String> unreadable() {
+    return unreadable;
+  }
+
+  boolean isRenewing() {
+    return renewing;
+  }
+
+  /** Takes one step towards that snapshot. Ratis asks for none while no entries come. */
+  synchronized void renewSnapshot() {
+    if (snapshots.isDrafting()) {
+      var _ = publishSnapshot();
+    } else if (renewing && !parts.midEntry() && !paused) {
+      draftSnapshot();
+    }
+  }
+
+  private void draftSnapshot() {
+    bytesSinceSnapshot = 0;
+    var _ =
+        snapshots
+            .draft(getLastAppliedTermIndex(), capture())
+            .exceptionally(
+                e -> {
+                  listener.failed(new IOException("could not write a snapshot", e));
+                  return null;
+                });
+  }
+
+  private long publishSnapshot() {
     try {
-      return snapshots.publish().map(TermIndex::getIndex).orElse(RaftLog.INVALID_LOG_INDEX);
+      Optional<TermIndex> published = snapshots.publish();
+      if (published.isPresent()) {
+        renewing = false;
+      }
+      return published.map(TermIndex::getIndex).orElse(RaftLog.INVALID_LOG_INDEX);
     } catch (IOException e) {
       listener.failed(new IOException("could not save a snapshot", e));
       return RaftLog.INVALID_LOG_INDEX;
     }
   }
 
-  /** A snapshot is the attendance and then the replica's state. */
   private DurableFiles.Writer capture() {
-    Attendance present = attendance;
+    var preface = new Preface(attendance.absent(), attendance.returning(), digests.latest());
     DurableFiles.Writer state = replica.capture();
     return out -> {
-      Format.writePreface(present, out);
+      Format.writePreface(preface, out);
       state.writeTo(out);
     };
   }
@@ -180,7 +254,7 @@ final class ReplicaMachine extends BaseStateMachine {
   }
 
   @Override
-  public void reinitialize() throws IOException {
+  public synchronized void reinitialize() throws IOException {
     snapshots.afterInstall();
     loadSnapshot();
     paused = false;
@@ -195,6 +269,13 @@ final class ReplicaMachine extends BaseStateMachine {
     return paused;
   }
 
+  /** If Ratis got as far as to pause this machine, it will never resume it. */
+  void installFailed(IOException cause) {
+    if (paused) {
+      listener.failed(new IOException("could not save the leader's snapshot", cause));
+    }
+  }
+
   private void loadSnapshot() throws IOException {
     SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
     if (snapshot == null) {
@@ -202,12 +283,13 @@ final class ReplicaMachine extends BaseStateMachine {
     }
     Path file = snapshot.getFile().getPath();
     try (var in = new PushbackInputStream(Files.newInputStream(file))) {
-      Attendance stored =
+      Preface stored =
           SnapshotFile.hasPreface(in)
-              ? Format.unpack(Format.preface(in), Attendance.class)
-              : Attendance.EVERYONE;
+              ? Format.unpack(Format.preface(in), Preface.class)
+              : Preface.NONE;
       replica.restore(in);
-      attendance = stored;
+      attendance = new Attendance(stored.absent(), stored.returning());
+      digests.restore(snapshot.getIndex(), stored.digest());
     } catch (IOException e) {
       throw new IOException("could not read the snapshot " + file + ": " + e.getMessage(), e);
     }
@@ -220,11 +302,6 @@ final class ReplicaMachine extends BaseStateMachine {
   @Override
   public Snapshots getStateMachineStorage() {
     return snapshots;
-  }
-
-  @Override
-  public void notifyLeaderReady() {
-    listener.leadershipChanged();
   }
 
   @Override

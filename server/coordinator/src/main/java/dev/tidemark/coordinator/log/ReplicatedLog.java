@@ -15,9 +15,11 @@ import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.coordinator.log.files.AppliedMark;
 import dev.tidemark.coordinator.log.files.Opening;
 import dev.tidemark.coordinator.log.files.RatisFolder;
+import dev.tidemark.wire.DurableFiles;
 import dev.tidemark.wire.Faults;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -59,6 +61,7 @@ public final class ReplicatedLog implements Closeable {
   static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("74696465-6d61-726b-0000-000000000001"));
 
+  private final DataDirectory directory;
   private final Roster roster;
   private final Listener listener;
   private final RejoinGuard gate = new RejoinGuard();
@@ -72,7 +75,9 @@ public final class ReplicatedLog implements Closeable {
   private final BlockingCalls blocking = new BlockingCalls();
   private final Poller poller;
   private final Watcher watcher;
-  private final Thread watching;
+  private final Auditor auditor;
+  private final Transport transport;
+  private final List<Thread> loops = new ArrayList<>();
   private volatile boolean closed;
 
   /**
@@ -101,19 +106,23 @@ public final class ReplicatedLog implements Closeable {
         roster.members().stream().map(m -> RaftPeer.newBuilder().setId(m.id()).build()).toList();
     var folder = new RatisFolder(directory.log().resolve(GROUP.getUuid().toString()));
     AppliedMark mark = Opening.open(directory, folder, roster);
+    this.directory = directory;
+    var news = new News();
     machine =
         new ReplicaMachine(
-            replica, folder, mark, directory.snapshotDraft(), snapshotEvery, faults, listener);
+            replica, folder, mark, directory.snapshotDraft(), snapshotEvery, faults, news);
     attendance = new AttendanceLog(machine);
+    auditor = new Auditor(news, machine.digests(), roster, apart);
+    transport =
+        new Transport(
+            roster, gate, apart, loop, attendance, this::diskHangs, () -> leadingTerm() > 0);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(roster.self().id()))
             .setGroup(RaftGroup.valueOf(GROUP, seats))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(RatisSettings.of(directory.log(), seats.size(), snapshotEvery))
-            .setParameters(
-                new Transport(roster, gate, apart, loop, attendance, this::diskHangs)
-                    .asParameters())
+            .setParameters(transport.asParameters())
             .setStateMachine(machine)
             .build();
     try {
@@ -130,14 +139,25 @@ public final class ReplicatedLog implements Closeable {
     receiver = new Receiver(division, machine, roster, gate, blocking);
     reads = new ReadRounds(roster, network, loop, this::leadingTerm);
     poller = new Poller(roster, gate, apart, witness, this::status);
-    watcher = new Watcher(this, directory, division, roster, gate, poller);
-    watching = Thread.ofPlatform().daemon().name("group-watcher").start(this::watch);
+    watcher = new Watcher(this, machine, directory, division, roster, gate, poller);
+    loops.add(repeat("group-watcher", watcher::round));
+    if (!roster.isAlone()) {
+      loops.add(repeat("group-auditor", auditor::round));
+    }
   }
 
-  /** The Raft term in which this member leads and has applied all earlier entries, or 0. */
+  /**
+   * The Raft term in which this member leads, has applied all earlier entries, and has heard from a
+   * majority that they came to the same. Otherwise 0.
+   */
   public long leadingTerm() {
+    return auditor.servingTerm();
+  }
+
+  /** The same, whatever the others came to. */
+  long electedTerm() {
     long term = division.getInfo().getCurrentTerm();
-    return division.getInfo().isLeaderReady() ? term : 0;
+    return division.getInfo().isLeaderReady() && machine.appliedTerm() == term ? term : 0;
   }
 
   /**
@@ -204,6 +224,7 @@ public final class ReplicatedLog implements Closeable {
       return switch (GroupRequest.decode(request)) {
         case GroupRequest.Raft raft -> receiver.receive(raft);
         case GroupRequest.Confirm confirm -> receiver.confirm(confirm);
+        case GroupRequest.Digest digest -> receiver.digest(digest);
         case GroupRequest.Poll poll -> blocking.run(() -> answer(poll));
       };
     } catch (IOException e) {
@@ -246,13 +267,14 @@ public final class ReplicatedLog implements Closeable {
   public boolean isReady() {
     return gate.isOpen()
         && !roster.isBlank()
+        && auditor.dispute().isEmpty()
         && division.getInfo().getLeaderId() != null
         && attendance.vouchesForAll();
   }
 
-  /** What is wrong with this member's disk, in words for an operator. */
+  /** What is wrong with this member's disk or history, in words for an operator. */
   public Optional<String> warning() {
-    return watcher.warning();
+    return auditor.dispute().or(watcher::warning);
   }
 
   public Poller poller() {
@@ -293,24 +315,79 @@ public final class ReplicatedLog implements Closeable {
     return watcher.diskHangs();
   }
 
-  private void watch() {
-    try {
-      while (!closed) {
-        watcher.round();
-      }
-    } catch (InterruptedException _) {
-      // Closed.
-    } catch (IOException | RuntimeException e) {
-      if (!closed) {
-        listener.failed(new IOException(e.getMessage(), e));
-      }
+  private interface Round {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private Thread repeat(String name, Round round) {
+    Runnable loop =
+        () -> {
+          try {
+            while (!closed) {
+              round.run();
+            }
+          } catch (InterruptedException _) {
+            // Closed.
+          } catch (IOException | RuntimeException e) {
+            if (!closed) {
+              listener.failed(new IOException(e.getMessage(), e));
+            }
+          }
+        };
+    return Thread.ofPlatform().daemon().name(name).start(loop);
+  }
+
+  /** Between the machine, the auditor and the listener. */
+  private final class News implements Listener, Auditor.Subject {
+    @Override
+    public void leadershipChanged() {
+      auditor.wake();
+      listener.leadershipChanged();
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      listener.failed(cause);
+    }
+
+    @Override
+    public boolean takesPart() {
+      return !gate.isHeld();
+    }
+
+    @Override
+    public long electedTerm() {
+      return ReplicatedLog.this.electedTerm();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> beginDigests() {
+      return append(List.of(Parts.BEGIN_DIGESTS));
+    }
+
+    @Override
+    public void announceCommit() {
+      transport.announceCommit();
+    }
+
+    @Override
+    public void verdictChanged() {
+      listener.leadershipChanged();
+    }
+
+    /** It may have led, and given out numbers that the majority's history has yet to reach. */
+    @Override
+    public void disown() throws IOException {
+      var _ = roster.forceNow();
+      DurableFiles.replace(directory.diverged(), _ -> {});
+      var _ = poller.tellOthers();
     }
   }
 
   @Override
   public void close() throws IOException {
     closed = true;
-    watching.interrupt();
+    loops.forEach(Thread::interrupt);
     blocking.close();
     server.close();
   }

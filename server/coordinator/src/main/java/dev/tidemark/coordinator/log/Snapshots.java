@@ -1,7 +1,10 @@
 package dev.tidemark.coordinator.log;
 
+import dev.tidemark.coordinator.log.files.SnapshotFile;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -10,6 +13,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -18,6 +23,7 @@ import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +82,7 @@ final class Snapshots implements StateMachineStorage {
     return written;
   }
 
-  /** Makes the draft the latest snapshot, if it is written and still the newest. */
+  /** Makes the draft the latest snapshot, if it is written and none is newer. */
   synchronized Optional<TermIndex> publish() throws IOException {
     if (draft == null || !draft.written().isDone() || installing) {
       return Optional.empty();
@@ -86,7 +92,7 @@ final class Snapshots implements StateMachineStorage {
     TermIndex at = done.at();
     SingleFileSnapshotInfo previous = latest;
     if (done.written().isCompletedExceptionally()
-        || (previous != null && previous.getIndex() >= at.getIndex())) {
+        || (previous != null && previous.getIndex() > at.getIndex())) {
       return Optional.empty();
     }
     String name = SimpleStateMachineStorage.getSnapshotFileName(at.getTerm(), at.getIndex());
@@ -105,6 +111,28 @@ final class Snapshots implements StateMachineStorage {
   synchronized void awaitDraft() {
     if (draft != null) {
       draft.written().exceptionally(_ -> null).join();
+    }
+  }
+
+  /** Deletes what is left of transfers that broke off. */
+  void clearArrivals() throws IOException {
+    FileUtils.deleteFully(storage().getTmpDir());
+  }
+
+  /** Checks a snapshot from the leader before Ratis is given its last chunk, and swaps it in. */
+  void verifyArrival(SnapshotChunkProto last) throws IOException {
+    for (FileChunkProto chunk : last.getFileChunksList()) {
+      Path earlier =
+          storage()
+              .getTmpDir()
+              .toPath()
+              .resolve("snapshot-" + last.getRequestId())
+              .resolve(Path.of(chunk.getFilename()).getFileName());
+      InputStream head =
+          chunk.getOffset() == 0 ? InputStream.nullInputStream() : Files.newInputStream(earlier);
+      if (!SnapshotFile.isSound(new SequenceInputStream(head, chunk.getData().newInput()))) {
+        throw new IOException("the snapshot arrived damaged");
+      }
     }
   }
 

@@ -10,8 +10,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
@@ -68,6 +70,10 @@ final class Transport implements ServerFactory, RaftServerRpc {
   private final Pacing pacing;
   private final AttendanceLog attendance;
   private final BooleanSupplier diskHangs;
+  private final BooleanSupplier serves;
+
+  /** Those of the last term in which this member led. */
+  private final Map<RaftPeerId, Appender> appenders = new ConcurrentHashMap<>();
 
   Transport(
       Roster roster,
@@ -75,7 +81,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
       Network network,
       ScheduledExecutorService loop,
       AttendanceLog attendance,
-      BooleanSupplier diskHangs) {
+      BooleanSupplier diskHangs,
+      BooleanSupplier serves) {
+    this.serves = serves;
     this.attendance = attendance;
     this.roster = roster;
     this.gate = gate;
@@ -154,13 +162,24 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        await(
-            send(
-                request.getServerRequest(),
-                GroupRequest.Kind.SNAPSHOT,
-                request,
-                WRITE_TIMEOUT_MS)));
+    return InstallSnapshotReplyProto.parseFrom(await(install(request)));
+  }
+
+  CompletableFuture<byte[]> install(InstallSnapshotRequestProto chunk) {
+    return send(chunk.getServerRequest(), GroupRequest.Kind.SNAPSHOT, chunk, WRITE_TIMEOUT_MS);
+  }
+
+  /**
+   * A member that takes a snapshot agrees with its sender from then on. So a leader whose history
+   * is in doubt sends none while it could hear a majority without ({@code DivergenceTest}).
+   */
+  boolean maySendSnapshot() {
+    long witnesses = 1 + appenders.values().stream().filter(Appender::followsLog).count();
+    return serves.getAsBoolean() || witnesses <= roster.members().size() / 2;
+  }
+
+  void announceCommit() {
+    appenders.values().forEach(Appender::announceCommit);
   }
 
   @Override
@@ -190,7 +209,9 @@ final class Transport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    return new Appender(server, leader, follower, this);
+    var appender = new Appender(server, leader, follower, this);
+    appenders.put(follower.getId(), appender);
+    return appender;
   }
 
   @Override

@@ -27,6 +27,7 @@ final class Watcher {
   private static final int STALLED_ROUNDS = 6;
 
   private final ReplicatedLog member;
+  private final ReplicaMachine machine;
   private final DataDirectory directory;
   private final RaftServer.Division division;
   private final Roster roster;
@@ -44,12 +45,14 @@ final class Watcher {
 
   Watcher(
       ReplicatedLog member,
+      ReplicaMachine machine,
       DataDirectory directory,
       RaftServer.Division division,
       Roster roster,
       RejoinGuard gate,
       Poller poller) {
     this.member = member;
+    this.machine = machine;
     this.directory = directory;
     hasSetAside = Files.exists(directory.setAside());
     this.division = division;
@@ -66,7 +69,9 @@ final class Watcher {
     return hasSetAside
         ? Optional.of(
             "its log was cut or damaged. Check its disk, and then delete " + directory.setAside())
-        : Optional.empty();
+        : machine
+            .unreadable()
+            .map(what -> what + " could not be read. Check its disk, and restart it");
   }
 
   /** Runs one round and rests. Throws if the member cannot go on. */
@@ -84,6 +89,9 @@ final class Watcher {
       roster.markWhole();
     }
     keepAttendance();
+    if (machine.isRenewing()) {
+      machine.renewSnapshot();
+    }
     hasSetAside = hasSetAside && Files.exists(directory.setAside());
     if (!roster.seats(roster.self())) {
       throw new IOException(
@@ -102,7 +110,7 @@ final class Watcher {
 
   /** One change at a time, each judged from the committed one before it. */
   private void keepAttendance() {
-    if (member.leadingTerm() > 0 && attendanceChange.isDone()) {
+    if (member.electedTerm() > 0 && attendanceChange.isDone()) {
       Attendance committed = member.committedAttendance();
       Attendance next = poller.review(committed);
       if (!next.equals(committed)) {

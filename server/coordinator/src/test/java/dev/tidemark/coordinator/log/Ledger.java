@@ -15,6 +15,7 @@ final class Ledger implements Replica {
   private final List<String> entries = new ArrayList<>();
   volatile int restores;
   volatile boolean diskFull;
+  volatile boolean rejects;
 
   synchronized List<String> entries() {
     return List.copyOf(entries);
@@ -22,7 +23,12 @@ final class Ledger implements Replica {
 
   @Override
   public synchronized boolean apply(byte[] entry) {
-    return entries.add(new String(entry, UTF_8));
+    return !rejects && entries.add(new String(entry, UTF_8));
+  }
+
+  @Override
+  public synchronized long summary() {
+    return entries.hashCode();
   }
 
   @Override

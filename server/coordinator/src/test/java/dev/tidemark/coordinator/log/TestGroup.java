@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.coordinator.disk.DataDirectory;
+import dev.tidemark.coordinator.group.GroupRequest;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Replacement;
@@ -32,6 +33,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A group of logs in one JVM, on real sockets and disks, with a record of what was confirmed. */
 final class TestGroup implements AutoCloseable {
@@ -55,7 +57,7 @@ final class TestGroup implements AutoCloseable {
                 directory,
                 roster,
                 byName(Network.over(wire)),
-                byName(Network.apart(wire)),
+                steered(member, byName(Network.apart(wire))),
                 wire.linkLoop(),
                 TestGroup.this::exchangeNotes,
                 wire.faults(),
@@ -99,6 +101,10 @@ final class TestGroup implements AutoCloseable {
   private final Set<String> notes = ConcurrentHashMap.newKeySet();
 
   volatile boolean storeAnswers = true;
+
+  /** If set, the requests for votes of all other members are lost. */
+  volatile @Nullable String onlyCandidate;
+
   private final Wire operator = new Wire("operator", 1, WireOptions.DEFAULT);
   private final Set<String> wiped = new HashSet<>();
   private final Path root;
@@ -128,6 +134,18 @@ final class TestGroup implements AutoCloseable {
       return socket == null
           ? CompletableFuture.failedFuture(new IOException(address + " is down"))
           : network.ask(socket, request, timeoutMs);
+    };
+  }
+
+  private Network steered(Member from, Network network) {
+    return (address, request, timeoutMs) -> {
+      String candidate = onlyCandidate;
+      return candidate != null
+              && !candidate.equals(from.id())
+              && GroupRequest.decode(request) instanceof GroupRequest.Raft raft
+              && raft.kind() == GroupRequest.Kind.VOTE
+          ? CompletableFuture.failedFuture(new IOException("it may not stand"))
+          : network.ask(address, request, timeoutMs);
     };
   }
 

@@ -43,7 +43,7 @@ public final class Opening {
     this.directory = directory;
     this.folder = folder;
     this.roster = roster;
-    alone = roster.members().size() == 1;
+    alone = roster.isAlone();
   }
 
   /** Leaves {@code folder} fit for Ratis, or throws and leaves it as it was. */

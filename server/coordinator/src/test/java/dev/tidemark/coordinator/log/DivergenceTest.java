@@ -1,0 +1,125 @@
+package dev.tidemark.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Members whose replicas differ, though their logs agree and each directory looks sound. */
+class DivergenceTest {
+  @TempDir Path dir;
+
+  @ParameterizedTest(name = "elected: {0}")
+  @ValueSource(strings = {"c1", "c2"})
+  void aMemberThatRelease4LeftDifferentNeverServesAndIsRepaired(String elected) throws IOException {
+    try (var group = ofRelease4("wrong", "right", "right")) {
+      group.onlyCandidate = elected;
+      startEach(group);
+      TestGroup.Running odd = group.get("c1");
+      TestGroup.until(
+          "it stops",
+          () -> {
+            assertThat(odd.log.leadingTerm()).as("the term in which it serves").isZero();
+            return odd.failure.isDone();
+          });
+      assertThat(odd.failure.join()).hasMessageContaining("differs from that of c2 and c3");
+      assertThat(group.get("c2").log.status().forcedAtMs()).isPositive();
+
+      group.onlyCandidate = null;
+      group.stop("c1");
+      group.confirmed.add("right");
+      group.startAll().assertNothingLost();
+      assertThat(group.get("c1").log.warning().orElseThrow()).contains("set-aside");
+    }
+  }
+
+  @Test
+  void withNoMajorityNobodyServesUntilAnOperatorChooses() throws IOException {
+    try (var group = ofRelease4("one", "two", "three")) {
+      startEach(group);
+      assertDisputed(group, "c1", "c2", "c3");
+
+      group.stopAll();
+      group.wipe("c1");
+      group.wipe("c3");
+      group.confirmed.add("two");
+      group.startAllWithOperator().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aLeaderDoesNotWinItsMajorityBySendingALaggardItsSnapshot() throws IOException {
+    try (var group = ofRelease4("wrong", "right", "right")) {
+      Path snapshot = group.files("c3", "snapshot.").getFirst();
+      Files.move(
+          snapshot,
+          snapshot.resolveSibling(snapshot.getFileName().toString().replace("_1000", "_900")));
+      group.onlyCandidate = "c1";
+      startEach(group);
+      assertDisputed(group, "c1", "c2");
+      assertThat(group.get("c3").ledger.entries()).containsExactly("right");
+    }
+  }
+
+  @ParameterizedTest(name = "it leads: {0}")
+  @ValueSource(booleans = {false, true})
+  void aMemberThatAppliesAnEntryDifferentlyIsRepaired(boolean leads) throws IOException {
+    try (var group = new TestGroup(dir, 3, 5).startAll()) {
+      group.assertNothingLost();
+      String leader = group.leader();
+      TestGroup.Running odd = group.get(leads ? leader : group.others(leader).getFirst());
+      odd.ledger.rejects = true;
+      TestGroup.until(
+          "it stops",
+          () -> {
+            group.leading().ifPresent(member -> group.tryWrite(member, ""));
+            return odd.failure.isDone();
+          });
+      group.stop(odd.member.id());
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  private static void assertDisputed(TestGroup group, String... ids) {
+    for (String id : ids) {
+      ReplicatedLog log = group.get(id).log;
+      TestGroup.until(
+          id + " says why",
+          () -> {
+            assertThat(group.leading()).as("a member that serves").isEmpty();
+            return log.warning().orElse("").contains("no majority");
+          });
+      assertThat(log.isReady()).isFalse();
+    }
+    group.assertNobodyLeads();
+    assertThat(group.ids()).noneMatch(id -> group.get(id).failure.isDone());
+  }
+
+  private static void startEach(TestGroup group) throws IOException {
+    for (String id : group.ids()) {
+      group.start(id);
+    }
+  }
+
+  /** A stopped group whose snapshots have no digest, are at one index, and hold these. */
+  private TestGroup ofRelease4(String... ledgers) throws IOException {
+    var group = new TestGroup(dir, ledgers.length, 1_000).startAll();
+    group.stopAll();
+    for (int i = 0; i < ledgers.length; i++) {
+      String id = group.ids().get(i);
+      Files.write(
+          group.files(id, "sm").getFirst().resolve("snapshot.100_1000"),
+          Puppets.snapshotOf(List.of(ledgers[i])));
+      Files.writeString(
+          group.files(id, "current").getFirst().resolve("raft-meta"), "term=100\nvotedFor=\n");
+      Damage.asOfRelease4(group, id);
+    }
+    return group;
+  }
+}
