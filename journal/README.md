@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A higher claim takes room anywhere in the cluster](room-anywhere.md) †: why full clusters stalled with memory to spare, and when pins end. See [One memory rule](one-memory-rule.md).
 - [One memory rule](one-memory-rule.md): three kinds of claim, two lines, and no write saved in the hope of moves.
 - [Headroom for writers, and a script for each rule](headroom.md): why writes were refused with room in the cell, and the drills at 85% memory.
+- [Work that lacks room holds nothing](work-that-lacks-room.md): why a rebuild that grows could stop every compaction, and a script that asked the impossible.
 - [Advisers: choices leave the promoting thread](advisers.md): placement and compaction are chosen on other threads.
 - [Making a step cost what it changes](what-a-step-costs.md): shared pieces, a share of the thread for each collection, a freeze, and a target that was missed.
 - [The planner runs ahead of the log](speculative-planner.md) †: decide at once, and hold the outputs until the commit.

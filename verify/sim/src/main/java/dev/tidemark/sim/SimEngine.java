@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The model engine: builds segments of {@link Row}s, and works out which of them a view shows. */
 final class SimEngine {
+  /** Its indexes are three times as large as any other's. */
+  static final IndexSettings BULKY = new IndexSettings.Text("folded");
+
   /**
    * An open slice.
    *
@@ -286,6 +289,9 @@ final class SimEngine {
       if (sizesVary) {
         boolean larger = new IndexSettings.Text("english").equals(spec.indexes().get(field));
         length += Math.min(length / 2, 4 << 10) + (larger ? length / 20 : 0);
+      }
+      if (BULKY.equals(spec.indexes().get(field))) {
+        length *= 3;
       }
       StoredObject object = object(length);
       indexed.put(object, rows);

@@ -14,6 +14,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,13 @@ class CompactionPolicyTest {
     long segment = rig.state("shop").current().pieces().getFirst().id();
     node.waste = List.of(new ReplicaReport.Waste(segment, rows, bytes));
     rig.report(node);
+  }
+
+  private Change rewriteOf(Piece input, long bytes) {
+    return new Change.Compact(
+        List.of(new Change.Input(input.id(), input.shards())),
+        List.of(rig.content("shop", input.shards(), 1_000, bytes)),
+        false);
   }
 
   @Test
@@ -179,6 +187,34 @@ class CompactionPolicyTest {
     worker.compactions(6_000);
     hide(1, KB);
     assertThat(worker.compactions(500)).isEmpty();
+  }
+
+  @Test
+  void soDoesAReplacementThatLacksRoom() {
+    start(1_000 * MB);
+    fill(10 * MB);
+    Piece input = rig.state("shop").current().pieces().getLast();
+    Change change = rewriteOf(input, 900 * MB);
+    rig.call(Call.Submit.of(rig.state("shop").spec(), List.of(), change, true));
+    hide(1, KB);
+    assertThat(worker.compactions(500)).hasSize(1);
+  }
+
+  @Test
+  void aSplitThatLackedRoomDropsDeletedRowsAtItsNextTry() {
+    rig.addNodes(1, 100 * MB);
+    rig.create("shop", 1, 1);
+    seal(1, ONE, 100 * KB);
+    rig.call(new Call.CompactAll("shop"));
+    assertThat(worker.compactions(500)).singleElement().matches(job -> job.context() == null);
+    Piece input = rig.state("shop").current().pieces().getFirst();
+    rig.call(rig.submit("shop", rewriteOf(input, 99 * MB)));
+    worker.end(worker.running.getFirst(), null);
+    assertThat(worker.compactions(500)).isEmpty();
+
+    hide(900, 90 * KB);
+
+    assertThat(worker.compactions(500)).singleElement().matches(job -> job.context() != null);
   }
 
   @Test

@@ -102,7 +102,7 @@ class CompactionTest {
   }
 
   @Test
-  void aPipelinesCompactionThatDoesNotFitWaitsAndBlocksNothing() {
+  void aPipelinesCompactionThatDoesNotFitIsReportedAndHoldsUpNoSeal() {
     seal(ShardSet.of(0), MB);
     var input =
         new Change.Input(rig.state("shop").current().pieces().getFirst().id(), ShardSet.of(0));
@@ -113,7 +113,7 @@ class CompactionTest {
     rig.pass(5_000);
     seal(ShardSet.of(0), MB);
     assertThat(rig.state("shop").waiting()).singleElement().isInstanceOf(Waiting.Compaction.class);
-    assertThat(rig.status("shop").state()).isEqualTo(State.ROLLING);
+    assertThat(rig.status("shop").state()).isEqualTo(State.BLOCKED);
 
     // The next planner knows from the catalog alone that it must not discard it.
     CollectionState stored = new Catalog(rig.log.image()).collection("shop").orElseThrow();

@@ -75,7 +75,7 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
   }
 
   boolean hasJob() {
-    return pieces.stream().anyMatch(segments::isTaken);
+    return pieces.stream().anyMatch(segments::isBeingRewritten);
   }
 
   int smallSegments() {

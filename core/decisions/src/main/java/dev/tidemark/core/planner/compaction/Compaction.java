@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
+import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -56,6 +57,7 @@ public final class Compaction {
 
   private final PlannerState planner;
   private final ReplicaSet collection;
+  private final Reservations reservations;
   private final Losses losses;
   private final Ledgers ledgers;
   private final LongSupplier buildableBytes;
@@ -86,11 +88,13 @@ public final class Compaction {
   public Compaction(
       PlannerState planner,
       ReplicaSet collection,
+      Reservations reservations,
       Losses losses,
       Ledgers ledgers,
       LongSupplier buildableBytes) {
     this.planner = planner;
     this.collection = collection;
+    this.reservations = reservations;
     this.losses = losses;
     this.ledgers = ledgers;
     this.buildableBytes = buildableBytes;
@@ -219,9 +223,24 @@ public final class Compaction {
     survey = Objects.requireNonNullElse(result, Survey.NOTHING);
     proposed.clear();
     proposed.addAll(unfit.isEmpty() ? survey.jobs() : List.of());
+    discardOutdated();
     boolean hasWork = !proposed.isEmpty();
     if (survey.more() || hasWork != hadWork) {
       collection.wakeAtNextTick();
+    }
+  }
+
+  /** Frees the inputs of the compactions that still lack room, and would now come out smaller. */
+  private void discardOutdated() {
+    if (survey.outdated().isEmpty() || collection.isDropped()) {
+      return;
+    }
+    Set<Long> lacking = reservations.lackingRoom();
+    for (Waiting change : collection.backlog().replacements()) {
+      if (survey.outdated().contains(change.number()) && lacking.contains(change.number())) {
+        losses.discard(change);
+        collection.wake();
+      }
     }
   }
 
@@ -237,7 +256,8 @@ public final class Compaction {
         LogRoom.isDue(planner.catalog(), collection.state()),
         collection.isCoveredBy(ReplicaState::isRoutable),
         maxSegmentBytes(),
-        patchedBytes);
+        patchedBytes,
+        reservations.lackingRoom());
   }
 
   /** The ledgers of the copies that were asked for. A copy for heat shapes no segment. */

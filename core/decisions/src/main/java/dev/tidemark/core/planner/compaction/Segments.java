@@ -31,23 +31,27 @@ public final class Segments {
   final long maxRunBytes;
 
   private final Set<Long> taken;
+  private final Set<Long> stuck;
   private final Map<Long, ReplicaReport.Waste> waste;
   private final Map<Long, Cut> finest;
   private final Predicate<Piece> rewrittenInVain;
 
   /**
    * @param taken the segments that a job or a waiting change has already
+   * @param stuck those of them whose waiting change lacks room
    * @param finest for the segments whose last rewrite found no room, the finest cut left to try
    * @param rewrittenInVain whether a job made a segment from one that was just the same
    */
   Segments(
       Situation situation,
       Set<Long> taken,
+      Set<Long> stuck,
       Map<Long, ReplicaReport.Waste> waste,
       Map<Long, Cut> finest,
       Predicate<Piece> rewrittenInVain) {
     this.situation = situation;
     this.taken = taken;
+    this.stuck = stuck;
     this.waste = waste;
     this.finest = finest;
     this.rewrittenInVain = rewrittenInVain;
@@ -89,6 +93,11 @@ public final class Segments {
 
   boolean isTaken(Piece piece) {
     return taken.contains(piece.id());
+  }
+
+  /** Whether it is taken by a rewrite that will end by itself. */
+  boolean isBeingRewritten(Piece piece) {
+    return isTaken(piece) && !stuck.contains(piece.id());
   }
 
   /** Whether no rewrite of it has found room, and no user has ordered one. */

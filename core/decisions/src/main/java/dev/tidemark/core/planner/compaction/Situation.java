@@ -8,6 +8,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * All that a {@link Surveyor} is told. It is immutable.
@@ -43,13 +44,15 @@ record Situation(
    * @param logDue whether the seals that are only in the log must now go to the store
    * @param reported whether every shard has a copy in sync, so that its waste is known
    * @param patchedBytes the most that a node holds of rows that it has built from patches
+   * @param lackingRoom the numbers of the replacements that wait until somebody makes room
    */
   record Conditions(
       Pressure pressure,
       boolean logDue,
       boolean reported,
       long maxSegmentBytes,
-      long patchedBytes) {}
+      long patchedBytes,
+      Set<Long> lackingRoom) {}
 
   /** A change that needed its fullest node to have so much room. */
   record Unfit(Waiting change, long room) {}

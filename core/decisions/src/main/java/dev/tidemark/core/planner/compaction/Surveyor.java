@@ -1,17 +1,20 @@
 package dev.tidemark.core.planner.compaction;
 
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,9 +24,6 @@ import java.util.stream.Stream;
 
 /** Works out one collection's jobs. Only the compaction adviser's thread uses it. */
 final class Surveyor {
-  /** Outputs wait in the store until there is room to stage them. This bounds how many. */
-  private static final int MAX_OUTSTANDING = 64;
-
   /** An index of no more rows than this is rebuilt in the quick lane. */
   private static final int QUICK_REBUILD_ROWS = Compaction.QUICK_ROWS / 4;
 
@@ -42,6 +42,15 @@ final class Surveyor {
   private final Map<Long, ReplicaReport.Waste> waste = new HashMap<>();
   private final Map<Long, Coarser> coarser = new HashMap<>();
 
+  /** The segments whose rewrite has lacked room. Any later one drops their hidden rows. */
+  private final Set<Long> lackedRoom = new HashSet<>();
+
+  /** How many hidden rows a segment was known to have when a job set out to drop them. */
+  private final Map<Long, Integer> dropped = new HashMap<>();
+
+  /** The index settings for which rewrites were found to lack room. */
+  private Map<String, IndexSettings> indexes = Map.of();
+
   /** Searches do without a summary that found no room, until its nodes have this much. */
   private long summaryRoom = Long.MIN_VALUE;
 
@@ -59,7 +68,11 @@ final class Surveyor {
     Set<Long> taken = Compaction.taken(now.state(), now.running());
     var finest = new HashMap<Long, Cut>();
     coarser.forEach((id, its) -> finest.put(id, its.finest()));
-    var segments = new Segments(now, taken, waste, finest, this::wasRewrittenInVain);
+    var outstanding = new Outstanding(now);
+    List<Waiting> stuck = outstanding.stuckCompactions();
+    Set<Long> stuckInputs = stuck.stream().flatMap(Footprint::inputs).collect(Collectors.toSet());
+    lackedRoom.addAll(stuckInputs);
+    var segments = new Segments(now, taken, stuckInputs, waste, finest, this::wasRewrittenInVain);
     CompactionPolicy policy = CompactionPolicy.of(segments);
 
     var jobs = new ArrayList<Job>();
@@ -69,9 +82,10 @@ final class Surveyor {
     }
     boolean more = summary == Summaries.Need.SOON;
     long freedBytes = 0;
-    for (Run run : policy.runs()) {
+    for (Run chosen : policy.runs()) {
+      Run run = cleaningIfItLackedRoom(segments, chosen);
       run.inputs().forEach(piece -> taken.add(piece.id()));
-      if (mustWait(now, run, jobs)) {
+      if (mustWait(segments, run, outstanding, jobs)) {
         more = true;
       } else {
         jobs.add(job(now, run, policy.debt() >= Compaction.FAR_BEHIND));
@@ -79,27 +93,54 @@ final class Surveyor {
         freedBytes += run.freedBytes();
       }
     }
-    more |= addRebuilds(segments, jobs);
+    more |= addRebuilds(segments, outstanding, jobs);
     boolean awaitsRoom = !coarser.isEmpty() || now.room() < summaryRoom;
     long wantedBytes = segments.pressure.isTight() ? freedBytes : 0;
-    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes);
+    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes, outdated(now, stuck));
+  }
+
+  /** A split keeps hidden rows as a rule, so no delete would make it any smaller. */
+  private Run cleaningIfItLackedRoom(Segments segments, Run run) {
+    long hidden = run.inputs().stream().mapToLong(segments::hiddenBytes).sum();
+    return run.inputs().stream().anyMatch(piece -> lackedRoom.contains(piece.id()))
+        ? run.cleaning(hidden)
+        : run;
+  }
+
+  /**
+   * Our own compactions whose outputs have rows that were deleted since. Each kept its inputs from
+   * being freed while it waited for the room that they took ({@code GrowingRewriteTest}).
+   */
+  private Set<Long> outdated(Situation now, List<Waiting> stuck) {
+    return stuck.stream()
+        .filter(now.state()::isOwn)
+        .filter(
+            change ->
+                Footprint.inputs(change)
+                    .anyMatch(id -> hiddenRows(id) > dropped.getOrDefault(id, 0)))
+        .map(Waiting::number)
+        .collect(Collectors.toSet());
+  }
+
+  private int hiddenRows(long segment) {
+    ReplicaReport.Waste its = waste.get(segment);
+    return its == null ? 0 : its.hiddenRows();
   }
 
   /** Minor compactions are never held back by the others, since they are what ends a backlog. */
-  private static boolean mustWait(Situation now, Run run, List<Job> chosen) {
+  private static boolean mustWait(
+      Segments segments, Run run, Outstanding outstanding, List<Job> chosen) {
+    Situation now = segments.situation;
+    boolean onlyOrdered =
+        run.freedBytes() == 0 && run.inputs().stream().anyMatch(segments::isOrdered);
     boolean onlyTidies = run.eager() && !now.conditions().pressure().isTight();
     return run.minor()
         ? onlyTidies && now.minorsPaused()
-        : (onlyTidies && now.bulkLoad()) || hasEnoughOutstanding(now, chosen);
-  }
-
-  private static boolean hasEnoughOutstanding(Situation now, List<Job> chosen) {
-    int outputs = now.state().behindNext().size() - now.state().sealsBehindNext().size();
-    return outputs + now.running().size() + chosen.size() >= MAX_OUTSTANDING;
+        : (onlyTidies && now.bulkLoad()) || outstanding.holdsBackCompaction(onlyOrdered, chosen);
   }
 
   /** Adds jobs for the indexes that are lost or outdated, and says whether more of them wait. */
-  private static boolean addRebuilds(Segments segments, List<Job> jobs) {
+  private static boolean addRebuilds(Segments segments, Outstanding outstanding, List<Job> jobs) {
     Situation now = segments.situation;
     boolean more = false;
     for (Piece piece : now.state().current().pieces()) {
@@ -110,7 +151,7 @@ final class Surveyor {
                 && !segments.isOrdered(piece);
         // No version loads until all its lost indexes are rebuilt, however many they are.
         boolean gone = now.isGone(index.object());
-        if (outdated && !gone && hasEnoughOutstanding(now, jobs)) {
+        if (outdated && !gone && outstanding.holdsBackRebuild(index.field(), jobs)) {
           more = true;
         } else if ((gone || outdated)
             && !Compaction.isSwapping(now.state(), now.running(), piece.id(), index.field())) {
@@ -124,6 +165,7 @@ final class Surveyor {
 
   private void noteRewritten(Segments segments, Run run) {
     for (Piece input : run.inputs()) {
+      dropped.put(input.id(), run.cleans() ? hiddenRows(input.id()) : 0);
       if (segments.isOversize(input) || (run.cleans() && run.inputs().size() == 1)) {
         rewritten.put(Likeness.of(input), input.id());
       }
@@ -140,6 +182,10 @@ final class Surveyor {
       rewritten.clear();
     }
     maxSegmentBytes = now.rules().maxSegmentBytes();
+    if (!indexes.equals(now.rules().spec().indexes())) {
+      indexes = now.rules().spec().indexes();
+      coarser.clear();
+    }
     now.unfit().forEach(this::remember);
     for (ReplicaReport.Waste news : now.waste()) {
       ReplicaReport.Waste old = waste.get(news.segment());
@@ -153,6 +199,8 @@ final class Surveyor {
     Predicate<Long> isGone =
         id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
     waste.keySet().removeIf(isGone);
+    dropped.keySet().removeIf(isGone);
+    lackedRoom.removeIf(isGone);
     if (!rewritten.isEmpty()) {
       rewritten
           .keySet()
@@ -170,6 +218,7 @@ final class Surveyor {
       return;
     }
     List<Long> inputs = Footprint.inputs(unfit.change()).toList();
+    lackedRoom.addAll(inputs);
     Cut tried =
         outputs.size() < 2
             ? Cut.WHOLE

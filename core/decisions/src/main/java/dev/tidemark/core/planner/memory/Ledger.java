@@ -138,7 +138,7 @@ public final class Ledger {
     return capacity() - total.held();
   }
 
-  /** Has a claim wait here. Optional ones go if they are in its way, and waste for saved rows. */
+  /** Has a claim wait here. Optional ones go if they are in its way, and waste if it is blocked. */
   void await(Shortage waiter) {
     if (waiter.blocks()) {
       refused();

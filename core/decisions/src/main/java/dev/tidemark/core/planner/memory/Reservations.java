@@ -11,6 +11,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,12 @@ public final class Reservations {
   /** How far a waiting change has come. One without a ticket has not asked for room yet. */
   private sealed interface Ticket {}
 
-  /** It found no room, and keeps its place. */
-  private record Queued(long since) implements Ticket {}
+  /**
+   * It found no room, and keeps its place.
+   *
+   * @param lasting false if the room will come by itself
+   */
+  private record Queued(long since, boolean lasting) implements Ticket {}
 
   /**
    * Its bytes are set aside on every active copy's node. It keeps them if it enters a next.
@@ -287,7 +292,7 @@ public final class Reservations {
             since);
     ledgers.of(replica.node()).await(waiter);
     shortage = shortage == null && bytes > 0 ? waiter : shortage;
-    tickets.put(change.number(), new Queued(since));
+    tickets.put(change.number(), new Queued(since, lasting));
     collection.wakeAtNextTick();
   }
 
@@ -372,6 +377,17 @@ public final class Reservations {
   public List<Waiting> reservedReplacements() {
     List<Waiting> all = collection.backlog().replacements();
     return all.isEmpty() ? all : all.stream().filter(this::isReserved).toList();
+  }
+
+  /** The numbers of the replacements that cannot load until somebody makes room. */
+  public Set<Long> lackingRoom() {
+    var numbers = new HashSet<Long>();
+    for (Waiting change : collection.backlog().replacements()) {
+      if (tickets.get(change.number()) instanceof Queued queued && queued.lasting()) {
+        numbers.add(change.number());
+      }
+    }
+    return numbers;
   }
 
   /** The reserved changes that are not in next. */

@@ -44,8 +44,17 @@ public record Shortage(
     return claim.kind() == Claim.Kind.OPTIONAL;
   }
 
-  /** Whether saved rows cannot be served until somebody makes room. */
+  /**
+   * Whether something that a user has asked for cannot go on until somebody makes room. A
+   * compaction that nobody ordered is given up in the pass in which it first lacks room.
+   */
   public boolean blocks() {
-    return lasting && !isOptional() && (subject == Subject.ONLY_COPY || subject == Subject.SEAL);
+    return lasting
+        && !isOptional()
+        && switch (subject) {
+          case ONLY_COPY, SEAL -> true;
+          case REPLACEMENT -> waitedMs() > 0;
+          case COPY -> false;
+        };
   }
 }

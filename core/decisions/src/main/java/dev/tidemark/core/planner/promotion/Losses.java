@@ -182,11 +182,17 @@ public final class Losses {
       if (change instanceof Waiting.Swap swap
           ? !state.spec().wants(swap.index())
           : state.isOwn(change)
-              && change.number() <= state.counters().rewrite()
-              && !reservations.isReserved(change)) {
+              && !reservations.isReserved(change)
+              && (change.number() <= state.counters().rewrite() || hasOutdatedIndex(change))) {
         discard(change);
       }
     }
+  }
+
+  private boolean hasOutdatedIndex(Waiting change) {
+    return change.added().stream()
+        .flatMap(segment -> segment.content().indexes().stream())
+        .anyMatch(index -> !collection.state().spec().wants(index));
   }
 
   /** Its inputs are still in current, so the work can be done again. */

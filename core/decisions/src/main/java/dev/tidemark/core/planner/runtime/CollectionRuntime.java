@@ -49,7 +49,8 @@ public record CollectionRuntime(
     var promotion = new Promotion(replicas, reservations);
     var losses = new Losses(replicas, reservations, promotion, ledgers);
     var writes = new WriteAdmission(replicas, reservations, ledgers);
-    var compaction = new Compaction(planner, replicas, losses, ledgers, workers::buildableBytes);
+    var compaction =
+        new Compaction(planner, replicas, reservations, losses, ledgers, workers::buildableBytes);
     return new CollectionRuntime(
         replicas,
         reservations,

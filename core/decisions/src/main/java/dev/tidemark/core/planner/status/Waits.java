@@ -141,7 +141,9 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
               (shortage.blocks() || shortage.isOptional()) && waited >= BLOCKED_AFTER_MS),
           Cause.MEMORY,
           "node %s lacks %d bytes for the next change".formatted(node, shortage.bytes()),
-          MORE_MEMORY,
+          shortage.subject() == Shortage.Subject.REPLACEMENT && !runtime.state().spec().opaque()
+              ? MORE_MEMORY + "; if new index settings take more room, you can also set them back"
+              : MORE_MEMORY,
           place,
           shortage.bytes(),
           waited);
