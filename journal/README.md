@@ -125,6 +125,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Frames on Netty, not gRPC](frames-not-grpc.md) †: the cost of one exchange.
 - [What the wire costs beside the message](wire-overhead.md): idle connections and timers.
 - [Connections name their cluster and their process](who-is-at-the-other-end.md): reused addresses and ids.
+- [A client names its cluster](a-client-names-its-cluster.md): a reused address, cells, and a restore.
 - [The HTTP server: Netty on the node's own event loops](http-server.md): against Vert.x, and refusing on the headers.
 - [Clients that take room and do not use it](stalled-clients.md): room for bodies is only lent.
 - [The Java client: transport and hedging](java-client.md) †: hedge on silence. See [Failure at peak, and retries that multiply](failure-at-peak.md).

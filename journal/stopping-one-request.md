@@ -2,7 +2,7 @@
 
 ## A caller hangs up
 
-A node fenced a call that it had stopped waiting for only if the call had no token. With a token that was the client's job, and a command that is killed does none. Its batch then lay in a worker, and overwrote a later write. The options were reasoned from the clients' code, and the last was built.
+A node fenced a call that it had stopped waiting for only if the call had no token. With a token that was the client's job, and a command that is killed does none. Its batch then lay in a worker, and overwrote a later write ([CALL-3](bugs/CALL-3.md)). The options were reasoned from the clients' code, and the last was built.
 
 | option | flaw |
 | --- | --- |

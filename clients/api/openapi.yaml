@@ -5,6 +5,8 @@ info:
   description: |
     Every query node takes every call. Bodies are read as UTF-8 JSON whatever their Content-Type.
     Requests are strict: an unknown key is an error. Replies may gain keys in later releases.
+    Each reply names its cluster in the header Tidemark-Cluster. A request that sends that header
+    back gets 421 from a node of any other cluster, and has no effect there.
 servers:
   - url: http://127.0.0.1:7400
 tags: [{name: Search}, {name: Changes}, {name: Collections}, {name: Drafts}, {name: Cluster}, {name: Node}]
@@ -2051,9 +2053,9 @@ components:
               type: string
               enum:
                 [bad_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict,
-                 duplicate, cursor_expired, stale_token, expired_token, fenced, too_large, overloaded,
-                 backlog, over_quota, log_full, internal, no_room, not_leader, behind, view_not_held, timeout,
-                 unavailable]
+                 duplicate, cursor_expired, stale_token, expired_token, fenced, too_large,
+                 wrong_cluster, overloaded, backlog, over_quota, log_full, internal, no_room,
+                 not_leader, behind, view_not_held, timeout, unavailable]
             message: {type: string}
             retryable: {type: boolean}
             write_token:

@@ -3,24 +3,30 @@
 import json
 import re
 import ssl
-import threading
+import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, cast
 from urllib.parse import quote
 
-from .transport import WRITE_TOKEN, Call, TidemarkError, Transport
+from .attempts import WRITE_TOKEN, Call
+from .errors import TidemarkError
+from .seen_version import SeenVersion
+from .transport import Transport
 from .types import Answer, EngineAnswer, Json, Search
 
 _SEARCH_TIMEOUT_MS = 5_000
 #: Past a search's own timeout, so that the entry's explanation can arrive.
 _SEARCH_GRACE_S = 0.25
+#: Half a write token's life, so that one seldom expires while a write is under way.
+_TOKEN_S = 300
 
 
 class Tidemark:
     """
-    A connection to a cluster, which threads may share. Each search carries the newest version of
-    its collection that this client has seen, and every call is retried on other nodes.
+    A connection to a cluster, which threads and forked processes may share. Each search carries
+    the newest version of its collection that this client has seen, and every call is retried on
+    other nodes.
     """
 
     def __init__(
@@ -35,9 +41,9 @@ class Tidemark:
         if token is not None:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._timeout_s = timeout_s
-        self._seen: dict[str, int] = {}
+        self._seen: dict[str, SeenVersion] = {}
         self._write_tokens: dict[str, str] = {}
-        self._lock = threading.Lock()
+        self._written_at: dict[str, float] = {}
 
     def __enter__(self) -> "Tidemark":
         return self
@@ -68,6 +74,7 @@ class Tidemark:
             if "cursor" not in page:
                 return
             search["cursor"] = page["cursor"]
+            search.pop("offset", None)
 
     def query(self, collection: str, query: Any, min_change: int = 0) -> EngineAnswer:
         """Asks the engine of an opaque collection."""
@@ -164,18 +171,20 @@ class Tidemark:
         return self._transport.send(self._changing(method, path, data, None, "none"))
 
     def seen_version(self, collection: str) -> int:
-        return self._seen.get(collection, 0)
+        return self._seen_of(collection).newest
+
+    def _seen_of(self, collection: str) -> SeenVersion:
+        return self._seen.setdefault(collection, SeenVersion(self._transport.lock))
 
     def _read(self, collection: str, kind: str, body: Mapping[str, Any], carry: bool) -> Json:
-        floor = max(body.get("min_version", 0), self.seen_version(collection) if carry else 0)
         timeout_s = body.get("timeout_ms", _SEARCH_TIMEOUT_MS) / 1000 + _SEARCH_GRACE_S
-        data = _json({**body, "min_version": floor})
-        answer = self._transport.send(
-            Call("POST", _path(collection, kind), data, self._headers, timeout_s, 1)
-        )
-        with self._lock:
-            self._seen[collection] = max(answer["version"], self.seen_version(collection))
-        return answer
+
+        def send(floor: int) -> Json:
+            data = _json({**body, "min_version": floor})
+            call = Call("POST", _path(collection, kind), data, self._headers, timeout_s, 1)
+            return self._transport.send(call)
+
+        return self._seen_of(collection).search(body.get("min_version", 0), not carry, send)
 
     def _save(
         self,
@@ -184,12 +193,17 @@ class Tidemark:
         key: str | None,
         headers: Mapping[str, str],
     ) -> Json:
+        if key and not (isinstance(key, str) and re.fullmatch("[ -~]{1,128}", key)):
+            message = "the idempotency key must be a str of 1 to 128 printable ASCII characters"
+            raise TidemarkError("bad_request", message, False)
         body = b"\n".join(map(_json, rows))
-        token = self._write_tokens.get(collection, "none")
+        recent = time.time() - self._written_at.get(collection, 0) < _TOKEN_S
+        token = self._write_tokens[collection] if recent else "none"
         call = self._changing("POST", _path(collection, "rows"), body, key, token)
         call.headers.update(headers)
         saved = self._transport.send(call)
         self._write_tokens[collection] = call.headers[WRITE_TOKEN]
+        self._written_at[collection] = time.time()
         return saved
 
     def _changing(
@@ -200,9 +214,8 @@ class Tidemark:
         return Call(method, path, body, headers, self._timeout_s, 2 + len(body or b"") / 1e6)
 
     def _redefine(self, collection: str, method: str, body: Json | None) -> Json:
-        """The next search then confirms its version, and so cannot land on a dropped predecessor."""
         status = self.call(method, _path(collection), body)
-        self._seen.pop(collection, None)
+        self._seen_of(collection).redefined()
         return status
 
 

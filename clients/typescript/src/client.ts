@@ -1,3 +1,4 @@
+import { SeenVersion } from "./seen-version.js";
 import { type Call, CallToken, type Options, TidemarkError, Transport } from "./transport.js";
 import type {
   CollectionStatus,
@@ -26,7 +27,7 @@ const TOKEN_MS = 5 * 60_000;
 export class Tidemark {
   readonly #transport: Transport;
   readonly #hedgeAfterMs: number;
-  readonly #seen = new Map<string, number>();
+  readonly #seen = new Map<string, SeenVersion>();
   readonly #writeTokens = new Map<string, { value: string; at: number }>();
 
   constructor(options: Options) {
@@ -64,19 +65,21 @@ export class Tidemark {
     request: Pick<SearchRequest, "min_version" | "timeout_ms">,
     laterPinnedPage: boolean,
   ): Promise<Answer> {
-    const floor = Math.max(
-      request.min_version ?? 0,
-      laterPinnedPage ? 0 : this.seenVersion(collection),
+    return this.#seenOf(collection).search(request.min_version ?? 0, laterPinnedPage, (floor) =>
+      this.#transport.send<Answer>({
+        method: "POST",
+        path: pathOf(collection, call),
+        body: json({ ...request, min_version: floor || undefined }),
+        timeoutMs: (request.timeout_ms ?? DEFAULT_SEARCH_TIMEOUT_MS) + SEARCH_GRACE_MS,
+        patienceMs: this.#hedgeAfterMs,
+      }),
     );
-    const response = await this.#transport.send<Answer>({
-      method: "POST",
-      path: pathOf(collection, call),
-      body: json({ ...request, min_version: floor || undefined }),
-      timeoutMs: (request.timeout_ms ?? DEFAULT_SEARCH_TIMEOUT_MS) + SEARCH_GRACE_MS,
-      patienceMs: this.#hedgeAfterMs,
-    });
-    this.#seen.set(collection, Math.max(response.version, this.seenVersion(collection)));
-    return response;
+  }
+
+  #seenOf(collection: string): SeenVersion {
+    const seen = this.#seen.get(collection) ?? new SeenVersion();
+    this.#seen.set(collection, seen);
+    return seen;
   }
 
   /** Every page of a search. With `pin`, they are all of one version. */
@@ -161,7 +164,7 @@ export class Tidemark {
 
   /** The newest version of a collection that this client has seen, or 0. */
   seenVersion(collection: string): number {
-    return this.#seen.get(collection) ?? 0;
+    return this.#seen.get(collection)?.newest ?? 0;
   }
 
   /** Resolves once the collection can be searched. */
@@ -288,14 +291,13 @@ export class Tidemark {
     return (await this.#call<Schemas["NodeList"]>("GET", "/v1/nodes")).nodes;
   }
 
-  /** The next search then confirms its version, and so cannot land on a dropped predecessor. */
   async #redefine(
     collection: string,
     method: Call["method"],
     body?: object,
   ): Promise<CollectionStatus> {
     const status = await this.#call<CollectionStatus>(method, pathOf(collection), body);
-    this.#seen.delete(collection);
+    this.#seenOf(collection).redefined();
     return status;
   }
 

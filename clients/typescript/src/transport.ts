@@ -1,3 +1,4 @@
+import { Belonging } from "./belonging.js";
 import { RetryBudget } from "./retry-budget.js";
 import type { ErrorCode, Schemas } from "./types.js";
 
@@ -49,6 +50,11 @@ export class CallToken {
     return this.value;
   }
 
+  /** An attempt has reached no node of the cluster. */
+  missed(borne: string | undefined): void {
+    if (borne === this.value) this.#attempts--;
+  }
+
   /** Whether an attempt has been sent that the catalog could carry out. */
   get inDoubt(): boolean {
     return this.#attempts > 0 && this.value !== "none";
@@ -75,6 +81,8 @@ class TokenRefusal extends TidemarkError {
 }
 
 const WRITE_TOKEN = "tidemark-write-token";
+const CLUSTER = "tidemark-cluster";
+const WRONG_CLUSTER = 421;
 const IN_DOUBT =
   "the cluster can no longer tell whether an earlier attempt of this call took effect";
 
@@ -98,11 +106,13 @@ export class Transport {
   /** By a collection's path, the keys of calls that were given up and have yet to be fenced. */
   readonly #givenUp = new Map<string, { key: string }[]>();
   readonly #retries = new Map<string, RetryBudget>();
+  readonly #belonging: Belonging;
   #turn = 0;
 
   constructor({ urls, token, timeoutMs = 60_000 }: Options) {
     if (urls.length === 0) throw new TypeError("give at least one URL");
     this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+    this.#belonging = new Belonging(new Set(this.#urls).size);
     this.#timeoutMs = timeoutMs;
     if (token !== undefined) this.#headers.authorization = `Bearer ${token.trim()}`;
   }
@@ -164,7 +174,7 @@ export class Transport {
       // After a cut TCP may leave a connection silent for as long again, so hedges never stop. The
       // first attempt is left to run, in case the call is only slow.
       attempt = () => {
-        running.forEach((slow) => this.#avoid(slow));
+        running.forEach((slow) => this.#failed(slow, this.#belonging.cluster));
         const second = [...running.keys()][1];
         if (second && (running.size >= MOST_RUNNING || allAsked())) {
           running.delete(second);
@@ -222,8 +232,14 @@ export class Transport {
   ): Promise<T> {
     let response: Response;
     let text: string;
+    const named = this.#belonging.cluster;
     try {
-      const headers = { ...this.#headers, ...call.headers, ...(borne && { [WRITE_TOKEN]: borne }) };
+      const headers = {
+        ...this.#headers,
+        ...call.headers,
+        ...(borne && { [WRITE_TOKEN]: borne }),
+        ...(named && { [CLUSTER]: named }),
+      };
       response = await fetch(url + call.path, {
         method: call.method,
         body: call.body,
@@ -232,25 +248,32 @@ export class Transport {
       });
       text = await response.text();
     } catch (cause) {
-      if (!signal.aborted) this.#avoid(url);
+      if (!signal.aborted) this.#failed(url, named);
       throw new TidemarkError("unavailable", `cannot reach ${url}`, true, { cause });
     }
+    if (response.status === WRONG_CLUSTER) {
+      this.#failed(url, named, response.headers.get(CLUSTER));
+      call.token?.missed(borne);
+      throw new TidemarkError("unavailable", `${url} has passed to another cluster`, true);
+    }
+    this.#belonging.answered(url, named, response.headers.get(CLUSTER));
     const json = parse(text);
     if (response.ok && json !== undefined) {
       if (call.token) call.token.value = response.headers.get(WRITE_TOKEN) ?? "none";
       return json as T;
     }
-    const refusal = (json as Partial<Schemas["Error"]> | undefined)?.error;
+    const refusal = ownRefusal(response.status, json);
     if (refusal?.write_token)
       throw new TokenRefusal(refusal.code, refusal.message, refusal.write_token);
-    if (refusal?.code) throw new TidemarkError(refusal.code, refusal.message, refusal.retryable);
+    if (refusal) throw new TidemarkError(refusal.code, refusal.message, refusal.retryable);
     // A proxy answered in the node's place.
-    const passing = [429, 502, 503, 504].includes(response.status);
+    const passing = [408, 429, 502, 503, 504].includes(response.status);
     const message = `${url} answered ${response.status}, and not with Tidemark's JSON`;
     throw new TidemarkError(passing ? "unavailable" : "internal", message, passing);
   }
 
-  #avoid(url: string): void {
+  #failed(url: string, named: string | undefined, stranger: string | null = null): void {
+    this.#belonging.failed(url, named, stranger);
     this.#avoidedUntil.set(url, performance.now() + AVOID_MS);
   }
 
@@ -262,6 +285,17 @@ export class Transport {
     const choice = [healthy, free].find((urls) => urls.length > 0) ?? this.#urls;
     return choice[this.#turn++ % choice.length] as string;
   }
+}
+
+/** A gateway's error may look much like Tidemark's, but says nothing of the call's outcome. */
+function ownRefusal(status: number, json: unknown): Schemas["Error"]["error"] | undefined {
+  const error = (json as Partial<Schemas["Error"]> | null | undefined)?.error;
+  return typeof error?.code === "string" &&
+    typeof error.message === "string" &&
+    error.retryable === (status === 429 || status === 503) &&
+    (status < 500 || error.retryable || error.code === "internal")
+    ? error
+    : undefined;
 }
 
 function parse(text: string): unknown {

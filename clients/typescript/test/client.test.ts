@@ -153,3 +153,64 @@ test("what JSON or a URL would change is refused before it is sent", async (t) =
   await assert.rejects(client.drop(".."), { code: "bad_request" });
   assert.equal(node.requests.length, 0);
 });
+
+/** A node of whichever cluster `owner.cluster` names, which saves what is meant for that one. */
+async function member(t: TestContext) {
+  const owner = { cluster: "ours", saved: 0 };
+  const node = await scripted(t, (response) => {
+    const named = response.req.headers["tidemark-cluster"] ?? owner.cluster;
+    response.setHeader("tidemark-cluster", owner.cluster);
+    if (named !== owner.cluster) return refuse(421, "wrong_cluster")(response);
+    reply(200, { change: ++owner.saved })(response);
+  });
+  return Object.assign(owner, node);
+}
+
+test("nothing is written to another cluster at a reused address", async (t) => {
+  const [ours, ...reused] = [await member(t), await member(t), await member(t)];
+  const client = new Tidemark({ urls: [ours, ...reused].map((node) => node.url) });
+  await client.write("a", [{ id: "x" }]);
+  for (const node of reused) node.cluster = "theirs";
+  for (let i = 0; i < 20; i++) await client.write("a", [{ id: "x" }]);
+  assert.equal(ours.saved, 21);
+});
+
+test("a cluster that has taken over all its addresses is followed", async (t) => {
+  const nodes = [await member(t), await member(t), await member(t)];
+  const client = new Tidemark({ urls: nodes.map((node) => node.url) });
+  await client.write("a", [{ id: "x" }]);
+  for (const node of nodes) node.cluster = "restored";
+  assert.ok((await client.write("a", [{ id: "x" }])) > 0);
+});
+
+test("a gateway's error is retried whatever its body", async (t) => {
+  for (const gateway of [
+    reply(504, { error: { code: "GatewayTimeout", message: "late" } }),
+    reply(503, { error: { code: 503, message: "down", retryable: false } }),
+    refuse(502, "BadGateway"),
+    reply(429, { error: "slow down" }),
+  ]) {
+    const node = await scripted(t, gateway, reply(200, { change: 7 }));
+    assert.equal(await new Tidemark({ urls: [node.url] }).write("a", [{ id: "x" }]), 7);
+  }
+});
+
+test("a call that a gateway has failed is fenced", async (t) => {
+  const steps = [stale("stale_token", "1.1"), refuse(500, "GatewayError"), reply(200, {})];
+  const node = await scripted(t, ...steps);
+  await assert.rejects(new Tidemark({ urls: [node.url] }).write("a", [{ id: "x" }], "k"));
+  assert.equal(node.requests.at(-1)?.body, '{"keys":["k"]}');
+});
+
+test("a create does not make the client forget its version", async (t) => {
+  const node = await scripted(t, page(9), page(9), page(7), page(9));
+  const client = new Tidemark({ urls: [node.url], hedgeAfterMs: 60_000 });
+  await client.search("a");
+  await client.create("a", { fields: {} });
+  await client.search("a", { pin: true, cursor: "more" });
+  await client.search("a", { min_version: 2 });
+  await client.search("a");
+  await client.search("a");
+  const carried = node.requests.slice(3).map((request) => JSON.parse(request.body).min_version);
+  assert.deepEqual(carried, [9, undefined, 9]);
+});

@@ -45,9 +45,10 @@ public final class Connection {
   }
 
   TidemarkClient open(Duration defaultTimeout) throws IOException {
-    return builder()
-        .timeout(timeoutSeconds == null ? defaultTimeout : Duration.ofSeconds(timeoutSeconds))
-        .build();
+    return WayOut.fencing(
+        builder()
+            .timeout(timeoutSeconds == null ? defaultTimeout : Duration.ofSeconds(timeoutSeconds))
+            .build());
   }
 
   public TidemarkClient.Builder builder() throws IOException {

@@ -108,8 +108,8 @@ final class ImportCommand implements Callable<Integer> {
             String saved = job.halt().describe();
             return replacement == null ? saved : replacement.abandon();
           };
-      var onSignal = new Thread(() -> output.note("\nStopped. " + stop.get()));
-      Runtime.getRuntime().addShutdownHook(onSignal);
+      Runnable onSignal = () -> output.note("\nStopped. " + stop.get());
+      WayOut.add(onSignal);
       Consumer<String> note =
           text -> {
             bar.clear();
@@ -125,7 +125,7 @@ final class ImportCommand implements Callable<Integer> {
             replacement == null ? job.halt() : new Saved(0, 0, List.of(), List.of()), stop);
         return 1;
       } finally {
-        Runtime.getRuntime().removeShutdownHook(onSignal);
+        WayOut.remove(onSignal);
       }
     }
   }

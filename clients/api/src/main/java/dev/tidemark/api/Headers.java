@@ -20,5 +20,8 @@ public final class Headers {
   /** A write's position in its source. */
   public static final String SOURCE = "Tidemark-Source";
 
+  /** In a reply, the node's cluster. In a request, the only cluster that may answer. */
+  public static final String CLUSTER = "Tidemark-Cluster";
+
   private Headers() {}
 }

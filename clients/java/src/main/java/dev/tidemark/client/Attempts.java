@@ -51,6 +51,9 @@ final class Attempts {
      */
     boolean metSilence;
 
+    /** Whether its address has passed to something else, which has done nothing with it. */
+    boolean metStranger;
+
     Attempt(Node node, WriteToken borne, Consumer<Attempt> exchange) {
       this.node = node;
       this.borne = borne;
@@ -125,6 +128,9 @@ final class Attempts {
       Outcome outcome = outcomes.poll(Math.min(wait, left), TimeUnit.NANOSECONDS);
       if (outcome instanceof Failed failed && running.contains(failed.attempt())) {
         note(failed.attempt(), failed.failure());
+        if (failed.attempt().metStranger && request.token() != null) {
+          request.token().missed(failed.attempt().borne);
+        }
       }
       switch (outcome) {
         case Answered(Attempt attempt, Reply reply) -> {
@@ -159,7 +165,8 @@ final class Attempts {
           }
           lastFailure = failure;
           retryDue = true;
-          wait = pause(failure);
+          // A learnt address that has been forgotten is not tried again, so it needs no pause.
+          wait = attempt.metStranger && attempt.node.learnt ? 0 : pause(failure);
         }
         case null -> {
           if (wait < left && (retryDue || running.isEmpty())) {
@@ -311,6 +318,9 @@ final class Attempts {
 
   private void send(Node node) {
     CallToken token = request.token();
+    if (token != null && token.isGivenUp()) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, Calls.ABORTED);
+    }
     WriteToken borne = token == null ? WriteToken.NONE : token.forAttempt();
     lastStart = System.nanoTime();
     var attempt = new Attempt(node, borne, it -> outcomes.add(exchange(it)));
@@ -322,8 +332,13 @@ final class Attempts {
     Node node = attempt.node;
     try {
       Reply reply =
-          node.exchange(
-              request.token() == null ? request : request.bearing(attempt.borne), deadline);
+          nodes.exchange(
+              node, request.token() == null ? request : request.bearing(attempt.borne), deadline);
+      if (reply.isFromStranger()) {
+        attempt.metStranger = true;
+        throw new TidemarkException(
+            ErrorCode.UNAVAILABLE, node.url() + " has passed to another cluster");
+      }
       return reply.ok() ? new Answered(attempt, reply) : new Failed(attempt, reply.refusal());
     } catch (TidemarkException e) {
       return new Failed(attempt, e);

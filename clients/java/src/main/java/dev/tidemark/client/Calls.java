@@ -35,12 +35,18 @@ final class Calls implements AutoCloseable {
   /** How long a call that is given up waits for its fence. The next call waits for the rest. */
   private static final Duration FENCE_AT_ONCE = Duration.ofSeconds(1);
 
+  private static final Duration FENCE_AT_ABORT = Duration.ofSeconds(3);
+
+  static final String ABORTED = "the client was stopped";
+
   private static final Pattern COLLECTION = Pattern.compile("/v1/collections/[^/]+");
 
   /** What the changing calls about one collection have in common. */
   private record Changes(GivenUp givenUp, RetryBudget retries) {}
 
   private final Map<String, Changes> byCollection = new ConcurrentHashMap<>();
+  private final Map<Request, Changes> underWay = new ConcurrentHashMap<>();
+  private volatile boolean aborted;
   private final Nodes nodes;
   private final HedgeBudget hedges = new HedgeBudget();
 
@@ -98,7 +104,11 @@ final class Calls implements AutoCloseable {
     long deadline = System.nanoTime() + timeout.toNanos();
     Changes changes = byCollection.computeIfAbsent(collection.group(), this::changesOf);
     changes.givenUp().fence(deadline);
+    underWay.put(request, changes);
     try {
+      if (aborted) {
+        token.giveUp();
+      }
       Duration left = Duration.ofNanos(deadline - System.nanoTime());
       return sendChange(request, preferred, changes.retries(), left);
     } catch (TidemarkException e) {
@@ -106,7 +116,25 @@ final class Calls implements AutoCloseable {
         giveUp(changes.givenUp(), request, e);
       }
       throw e;
+    } finally {
+      underWay.remove(request);
     }
+  }
+
+  /** See {@link TidemarkClient#abort}. */
+  void abort() {
+    aborted = true;
+    underWay.forEach(
+        (request, changes) -> {
+          Objects.requireNonNull(request.token()).giveUp();
+          changes.givenUp().add(keyOf(request));
+        });
+    long deadline = System.nanoTime() + FENCE_AT_ABORT.toNanos();
+    byCollection.values().forEach(changes -> changes.givenUp().fence(deadline));
+  }
+
+  private static String keyOf(Request request) {
+    return Objects.requireNonNull(request.headers().get(Headers.IDEMPOTENCY_KEY));
   }
 
   private Changes changesOf(String path) {
@@ -129,7 +157,7 @@ final class Calls implements AutoCloseable {
   }
 
   private void giveUp(GivenUp calls, Request request, TidemarkException failure) {
-    calls.add(Objects.requireNonNull(request.headers().get(Headers.IDEMPOTENCY_KEY)));
+    calls.add(keyOf(request));
     try {
       calls.fence(System.nanoTime() + Math.min(timeout.toNanos(), FENCE_AT_ONCE.toNanos()));
     } catch (TidemarkException notYet) {

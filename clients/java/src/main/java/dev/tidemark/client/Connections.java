@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Deque;
+import java.util.Map;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -46,9 +47,14 @@ final class Connections implements AutoCloseable {
   private final @Nullable SSLContext tls;
   private final Deque<Idle> idle = new ConcurrentLinkedDeque<>();
   private final Semaphore turns = new Semaphore(MAX_IN_USE, true);
+  private final boolean learnt;
   private volatile boolean closed;
 
-  Connections(URI url, @Nullable SSLContext tls) {
+  /**
+   * @param learnt whether the address came from a reply, and not from the user
+   */
+  Connections(URI url, @Nullable SSLContext tls, boolean learnt) {
+    this.learnt = learnt;
     this.url = url;
     this.tls = tls;
   }
@@ -82,10 +88,38 @@ final class Connections implements AutoCloseable {
         closeIdle();
       }
     }
-    return exchange(connect(), request);
+    DefaultBHttpClientConnection fresh = connect();
+    Reply stranger = learnt ? strangerAt(fresh, request) : null;
+    return stranger != null ? stranger : exchange(fresh, request);
+  }
+
+  /**
+   * Anything may listen at an address that was learnt long ago. It is sent no token and no rows
+   * until it has said, on this connection, that it is of the request's cluster.
+   */
+  private @Nullable Reply strangerAt(DefaultBHttpClientConnection connection, Request request)
+      throws IOException {
+    var greeting = new Request("GET", "/healthz", Map.of(), new byte[0], request.patience());
+    Reply reply = roundTrip(connection, greeting.meantFor(request.headers().get(Headers.CLUSTER)));
+    if (reply.ok() && reply.cluster() != null) {
+      return null;
+    }
+    connection.close(CloseMode.IMMEDIATE);
+    return new Reply(
+        ErrorCode.WRONG_CLUSTER.httpStatus(), new byte[0], null, null, reply.cluster());
   }
 
   private Reply exchange(DefaultBHttpClientConnection connection, Request request)
+      throws IOException {
+    Reply reply = roundTrip(connection, request);
+    if (connection.isOpen()) {
+      release(connection);
+    }
+    return reply;
+  }
+
+  /** Closes the connection unless it can be used again. */
+  private Reply roundTrip(DefaultBHttpClientConnection connection, Request request)
       throws IOException {
     var message = new BasicClassicHttpRequest(request.method(), request.path());
     message.addHeader("Host", url.getRawAuthority());
@@ -102,17 +136,18 @@ final class Connections implements AutoCloseable {
       byte[] body =
           response.getEntity() == null ? null : EntityUtils.toByteArray(response.getEntity());
       reusable = !"close".equalsIgnoreCase(header(response, "Connection"));
+      // Entries of a cluster that is not named could not be told from strangers.
+      String cluster = header(response, Headers.CLUSTER);
       return new Reply(
           response.getCode(),
           body == null ? new byte[0] : body,
-          header(response, Headers.ENTRIES),
-          header(response, Headers.WRITE_TOKEN));
+          cluster == null ? null : header(response, Headers.ENTRIES),
+          header(response, Headers.WRITE_TOKEN),
+          cluster);
     } catch (HttpException e) {
       throw new IOException(e.getMessage(), e);
     } finally {
-      if (reusable) {
-        release(connection);
-      } else {
+      if (!reusable) {
         connection.close(CloseMode.IMMEDIATE);
       }
     }

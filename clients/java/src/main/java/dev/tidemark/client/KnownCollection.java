@@ -3,7 +3,6 @@ package dev.tidemark.client;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** What a client remembers of one collection: the newest version seen, its entries and a token. */
@@ -19,8 +18,8 @@ final class KnownCollection {
   private record Given(WriteToken token, long atNanos) {}
 
   final Window window = new Window();
+  final SeenVersion seen = new SeenVersion();
   private final String searchPath;
-  private final AtomicLong seen = new AtomicLong();
   private volatile List<Node> entries = List.of();
   private volatile @Nullable Given given;
   private volatile boolean inOneOfSeveralCells;
@@ -42,12 +41,12 @@ final class KnownCollection {
     return searchPath;
   }
 
-  long seen() {
-    return seen.get();
-  }
-
-  void saw(long version) {
-    seen.accumulateAndGet(version, Math::max);
+  /** It has been created or dropped, so its entries and token may be a predecessor's. */
+  void redefined() {
+    seen.redefined();
+    given = null;
+    setEntries(List.of());
+    refreshedAt = System.nanoTime() - REFRESH_NANOS;
   }
 
   WriteToken writeToken() {

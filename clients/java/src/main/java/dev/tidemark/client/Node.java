@@ -2,6 +2,8 @@ package dev.tidemark.client;
 
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -15,12 +17,20 @@ final class Node implements AutoCloseable {
   private final URI url;
   private final Connections connections;
   private final AtomicInteger inFlight = new AtomicInteger();
+  private volatile boolean forgotten;
   private volatile long lastReply = System.nanoTime();
   private volatile long avoidedUntil = lastReply;
 
-  Node(URI url, @Nullable SSLContext tls) {
+  /** Whether its address came from a reply, and not from the user. */
+  final boolean learnt;
+
+  /** Null unless it failed last. Then the names of the other cluster that it is of, if any. */
+  private volatile @Nullable List<String> lostTo;
+
+  Node(URI url, @Nullable SSLContext tls, boolean learnt) {
+    this.learnt = learnt;
     this.url = url;
-    this.connections = new Connections(url, tls);
+    this.connections = new Connections(url, tls, learnt);
   }
 
   URI url() {
@@ -31,8 +41,14 @@ final class Node implements AutoCloseable {
     inFlight.incrementAndGet();
     try {
       Reply reply = connections.exchange(request, deadline);
-      lastReply = System.nanoTime();
-      avoidedUntil = lastReply;
+      if (reply.isFromStranger()) {
+        avoid();
+        lostTo = reply.cluster() == null ? List.of() : List.of(reply.cluster().split(" ", -1));
+      } else {
+        lastReply = System.nanoTime();
+        avoidedUntil = lastReply;
+        lostTo = null;
+      }
       return reply;
     } finally {
       inFlight.decrementAndGet();
@@ -46,13 +62,24 @@ final class Node implements AutoCloseable {
 
   /** Sends calls elsewhere for as long again as it has been silent, within bounds. */
   void avoid() {
+    lostTo = Objects.requireNonNullElse(lostTo, List.of());
     long now = System.nanoTime();
     avoidedUntil =
         now + Math.clamp(now - lastReply, FIRST_AVOIDANCE_NANOS, LONGEST_AVOIDANCE_NANOS);
   }
 
   boolean avoided(long now) {
-    return avoidedUntil - now > 0;
+    return forgotten || avoidedUntil - now > 0;
+  }
+
+  @Nullable List<String> lostTo() {
+    return lostTo;
+  }
+
+  /** Whoever still has it on a list never chooses it again. */
+  void forget() {
+    forgotten = true;
+    close();
   }
 
   int inFlight() {

@@ -1,43 +1,86 @@
 package dev.tidemark.client;
 
+import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes that a client was given or has learnt of, and the choice among them. */
+/**
+ * The nodes that a client was given or has learnt of, and the choice among them.
+ *
+ * <p>An address may pass to another cluster, so each request names the cluster that answered first.
+ * The client moves to another, as after a restore, only when most of the given addresses have
+ * passed to that one and no other address answers.
+ */
 final class Nodes implements AutoCloseable {
   private final Map<String, Node> byUrl = new ConcurrentHashMap<>();
   private final List<Node> all = new CopyOnWriteArrayList<>();
   private final @Nullable SSLContext tls;
   private final String scheme;
+  private final AtomicReference<@Nullable String> cluster = new AtomicReference<>();
 
   Nodes(List<URI> seeds, @Nullable SSLContext tls) {
     this.tls = tls;
     this.scheme = tls == null ? "http://" : "https://";
-    seeds.forEach(seed -> node(scheme + seed.getRawAuthority()));
+    seeds.forEach(seed -> node(scheme + seed.getRawAuthority(), false));
+  }
+
+  Reply exchange(Node node, Request request, long deadline)
+      throws IOException, InterruptedException {
+    String named = cluster.get();
+    Reply reply = node.exchange(request.meantFor(named), deadline);
+    if (reply.isFromStranger()) {
+      if (node.learnt && byUrl.values().remove(node)) {
+        all.remove(node);
+        node.forget();
+      }
+      successor().ifPresent(name -> cluster.compareAndSet(named, name));
+    } else if (reply.cluster() != null && !reply.cluster().equals(named)) {
+      cluster.compareAndSet(named, reply.cluster());
+    }
+    return reply;
+  }
+
+  private Optional<String> successor() {
+    var votes = new ArrayList<String>();
+    int given = 0;
+    for (Node node : all) {
+      List<String> names = node.lostTo();
+      if (names == null) {
+        return Optional.empty();
+      }
+      given += node.learnt ? 0 : 1;
+      votes.addAll(node.learnt ? List.of() : names);
+    }
+    int half = given / 2;
+    return votes.stream().filter(name -> Collections.frequency(votes, name) > half).findFirst();
   }
 
   /** The nodes of an entries header. A client on TLS is never talked into leaving it. */
   List<Node> learn(String entries) {
     return Arrays.stream(entries.split(" "))
         .filter(url -> url.startsWith(scheme))
-        .map(this::node)
+        .map(url -> node(url, true))
         .toList();
   }
 
-  private Node node(String url) {
+  private Node node(String url, boolean learnt) {
     return byUrl.computeIfAbsent(
         url,
         _ -> {
-          var node = new Node(URI.create(url), tls);
+          var node = new Node(URI.create(url), tls, learnt);
           all.add(node);
           return node;
         });

@@ -7,15 +7,23 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.BooleanNode;
 
 /**
  * One HTTP response.
  *
  * @param entries the {@link Headers#ENTRIES} header
  * @param writeToken the {@link Headers#WRITE_TOKEN} header
+ * @param cluster the {@link Headers#CLUSTER} header
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Reply(int status, byte[] body, @Nullable String entries, @Nullable String writeToken) {
+record Reply(
+    int status,
+    byte[] body,
+    @Nullable String entries,
+    @Nullable String writeToken,
+    @Nullable String cluster) {
   boolean ok() {
     return status / 100 == 2;
   }
@@ -28,20 +36,35 @@ record Reply(int status, byte[] body, @Nullable String entries, @Nullable String
     }
   }
 
+  boolean isFromStranger() {
+    return status == ErrorCode.WRONG_CLUSTER.httpStatus();
+  }
+
   TidemarkException refusal() {
-    ErrorBody refusal = errorBody();
-    if (refusal != null && refusal.error() != null) {
-      return refusal.toException();
+    ErrorBody own = ownRefusal();
+    if (own != null) {
+      return own.toException();
     }
     // A proxy answered in the node's place.
-    boolean passing = status == 429 || (status >= 502 && status <= 504);
+    boolean passing = status == 408 || status == 429 || (status >= 502 && status <= 504);
     return new TidemarkException(
         passing ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL, "HTTP status " + status);
   }
 
-  private @Nullable ErrorBody errorBody() {
+  /** A gateway's error may look much like Tidemark's, but says nothing of the call's outcome. */
+  private @Nullable ErrorBody ownRefusal() {
     try {
-      return Json.REPLIES.readValue(body, ErrorBody.class);
+      JsonNode json = Json.REPLIES.readTree(body);
+      JsonNode error = json.path("error");
+      boolean retryable = status == 429 || status == 503;
+      boolean own =
+          error.path("code").isString()
+              && error.path("message").isString()
+              && error.path("retryable").equals(BooleanNode.valueOf(retryable))
+              && (status < 500
+                  || retryable
+                  || error.path("code").asString().equals(ErrorCode.INTERNAL.code()));
+      return own ? Json.REPLIES.treeToValue(json, ErrorBody.class) : null;
     } catch (JacksonException e) {
       return null;
     }

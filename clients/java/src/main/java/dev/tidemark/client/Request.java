@@ -27,8 +27,16 @@ record Request(
   }
 
   Request bearing(WriteToken borne) {
+    return with(Headers.WRITE_TOKEN, borne.toString());
+  }
+
+  Request meantFor(@Nullable String cluster) {
+    return cluster == null ? this : with(Headers.CLUSTER, cluster);
+  }
+
+  private Request with(String header, String value) {
     var all = new HashMap<>(headers);
-    all.put(Headers.WRITE_TOKEN, borne.toString());
+    all.put(header, value);
     return new Request(method, path, all, body, patience, token);
   }
 }

@@ -15,6 +15,7 @@ import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.WriteResponse;
+import dev.tidemark.client.SeenVersion.Carries;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
@@ -24,10 +25,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -68,31 +71,40 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   public Admin admin() {
-    return new Admin(calls, collections::remove);
+    return new Admin(
+        calls,
+        name -> Optional.ofNullable(collections.get(name)).ifPresent(KnownCollection::redefined));
   }
 
   /** Searches, for about as long as the request's own timeout in all. */
   public SearchResponse search(String collection, SearchRequest search) {
-    KnownCollection known = known(collection);
-    SearchResponse response = search(known, search).read(SearchResponse.class);
-    known.saw(response.version());
-    return response;
+    return read(collection, search, SearchResponse.class, SearchResponse::version);
   }
 
   /** Several searches in one request, all answered from one version. */
   public MultiSearchResponse searches(String collection, MultiSearchRequest searches) {
-    KnownCollection known = known(collection);
-    MultiSearchResponse response = search(known, searches).read(MultiSearchResponse.class);
-    known.saw(response.version());
-    return response;
+    return read(collection, searches, MultiSearchResponse.class, MultiSearchResponse::version);
   }
 
   /** Asks the engine of an opaque collection. */
   public EngineAnswer query(String collection, EngineQuery query) {
+    return read(collection, query, EngineAnswer.class, EngineAnswer::version);
+  }
+
+  private <T> T read(
+      String collection, SearchCall search, Class<T> type, ToLongFunction<T> versionOf) {
     KnownCollection known = known(collection);
-    EngineAnswer answer = search(known, query).read(EngineAnswer.class);
-    known.saw(answer.version());
-    return answer;
+    Carries carries = carryVersions ? Carries.NEWEST : Carries.ASKED;
+    if (search instanceof SearchRequest one && one.pin() && one.cursor() != null) {
+      carries = Carries.LATER_PINNED_PAGE;
+    }
+    return known.seen.search(
+        search.minVersion(),
+        carries,
+        floor ->
+            search(known, floor == search.minVersion() ? search : search.withMinVersion(floor))
+                .read(type),
+        versionOf);
   }
 
   private Reply search(KnownCollection known, SearchCall search) {
@@ -111,13 +123,6 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   private Reply send(KnownCollection known, SearchCall search, Duration limit) {
-    boolean laterPinnedPage =
-        search instanceof SearchRequest one && one.pin() && one.cursor() != null;
-    long seen = known.seen();
-    SearchCall sent =
-        carryVersions && !laterPinnedPage && seen > search.minVersion()
-            ? search.withMinVersion(seen)
-            : search;
     boolean askForEntries = routeToEntries && known.wantsEntries();
     var request =
         new Request(
@@ -128,7 +133,7 @@ public final class TidemarkClient implements AutoCloseable {
               case EngineQuery _ -> known.queryPath();
             },
             askForEntries ? calls.headersWith(Headers.WANT_ENTRIES, "1") : calls.headers(),
-            Json.write(sent),
+            Json.write(search),
             hedgeAfter);
     Reply reply = calls.send(request, known::entries, limit);
     if (askForEntries && reply.entries() != null) {
@@ -235,12 +240,22 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** The newest version of a collection that this client has seen, or 0. */
   public long seenVersion(String collection) {
-    return known(collection).seen();
+    return known(collection).seen.newest();
   }
 
   private KnownCollection known(String collection) {
     KnownCollection known = collections.get(collection);
     return known != null ? known : collections.computeIfAbsent(collection, KnownCollection::new);
+  }
+
+  /**
+   * For a program that is being stopped: gives up the calls that are changing a collection, fences
+   * them, and refuses any more. Each has then taken effect already, or never will.
+   *
+   * @throws TidemarkException if they could not be fenced within 3 s
+   */
+  public void abort() {
+    calls.abort();
   }
 
   @Override

@@ -36,6 +36,11 @@ final class ScriptedNode implements AutoCloseable {
   static final Step CUT = HttpExchange::close;
 
   final List<Received> received = new CopyOnWriteArrayList<>();
+  final List<String> tokensSeen = new CopyOnWriteArrayList<>();
+
+  /** With null, it is some other program, which answers everything. */
+  volatile String cluster = "ours";
+
   private final HttpServer server;
 
   ScriptedNode(Step... steps) throws IOException {
@@ -47,6 +52,18 @@ final class ScriptedNode implements AutoCloseable {
           var headers = exchange.getRequestHeaders();
           String body =
               new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+          tokensSeen.addAll(headers.getOrDefault("Authorization", List.of()));
+          if (cluster != null) {
+            exchange.getResponseHeaders().add(Headers.CLUSTER, cluster);
+            if (!headers.getOrDefault(Headers.CLUSTER, List.of(cluster)).contains(cluster)) {
+              refuse(ErrorCode.WRONG_CLUSTER).take(exchange);
+              return;
+            }
+          }
+          if (exchange.getRequestURI().getPath().equals("/healthz")) {
+            reply(200, Map.of()).take(exchange);
+            return;
+          }
           received.add(
               new Received(
                   headers.getFirst(Headers.IDEMPOTENCY_KEY),

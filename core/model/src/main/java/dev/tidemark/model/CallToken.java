@@ -7,6 +7,8 @@ public final class CallToken {
   /** How many attempts have borne {@link #token}. */
   private int attempts;
 
+  private volatile boolean givenUp;
+
   /**
    * @param known from any earlier reply about the collection, or {@link WriteToken#NONE}
    */
@@ -18,6 +20,20 @@ public final class CallToken {
   public WriteToken forAttempt() {
     attempts++;
     return token;
+  }
+
+  /** An attempt that bore {@code borne} has reached no node of the cluster. */
+  public void missed(WriteToken borne) {
+    attempts -= borne.equals(token) ? 1 : 0;
+  }
+
+  /** Any thread may. A fence then stops every attempt, as none can bear a later token. */
+  public void giveUp() {
+    givenUp = true;
+  }
+
+  public boolean isGivenUp() {
+    return givenUp;
   }
 
   /** Whether a later token has replaced {@code borne}, so that its attempt no longer counts. */

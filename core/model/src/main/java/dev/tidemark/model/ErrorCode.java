@@ -22,6 +22,8 @@ public enum ErrorCode {
   /** A {@link #STALE_TOKEN} whose cause is a fence. A node tells clients only that it is stale. */
   FENCED(412),
   TOO_LARGE(413),
+  /** The request names another cluster than the node's. */
+  WRONG_CLUSTER(421),
   /** A queue is full. */
   OVERLOADED(429),
   /** Too many of the collection's seals are waiting to be served. */

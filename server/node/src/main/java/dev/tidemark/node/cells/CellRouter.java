@@ -12,6 +12,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.node.cells.CellProtocol.Home;
+import dev.tidemark.node.http.ClusterName;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.http.Vitals;
 import dev.tidemark.node.relay.BodyRelay;
@@ -44,9 +45,15 @@ public final class CellRouter implements HttpService {
   private final Directory directory;
   private final OtherCells others;
   private final HomeFinder homes;
+  private final Wire wire;
+
+  private record Named(long cluster, @Nullable Cells cells, ClusterName name) {}
+
+  private volatile Named named = new Named(Wire.NO_CLUSTER, null, ClusterName.UNKNOWN);
 
   public CellRouter(HttpService local, Wire wire, CoordinatorLink link, Directory directory) {
     this.local = local;
+    this.wire = wire;
     this.link = link;
     this.directory = directory;
     this.others = new OtherCells(wire, link);
@@ -317,6 +324,18 @@ public final class CellRouter implements HttpService {
   @Override
   public Optional<String> whyShutOut() {
     return local.whyShutOut();
+  }
+
+  @Override
+  public ClusterName cluster() {
+    Named last = named;
+    long cluster = wire.cluster();
+    Cells cells = link.cells();
+    if (last.cluster() != cluster || !Objects.equals(last.cells(), cells)) {
+      last = new Named(cluster, cells, ClusterName.of(cluster, cells));
+      named = last;
+    }
+    return last.name();
   }
 
   @Override

@@ -206,7 +206,9 @@ final class Endpoints {
 
   /** A collection that does not exist may have a create on its way, and is fenced all the same. */
   private CompletableFuture<Reply> fence(Request request) {
-    List<String> keys = request.json(FenceRequest.class).keys();
+    // HTTP takes the spaces off the ends of the key that an attempt bears.
+    List<String> keys =
+        request.json(FenceRequest.class).keys().stream().map(String::strip).toList();
     return service
         .call(new Call.Fence(request.collection(), keys))
         .exceptionallyCompose(

@@ -1,6 +1,7 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Headers;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
@@ -58,6 +59,7 @@ final class HttpAdmission {
     }
     RequestTarget.normalize(head);
     browserGuard.check(head.headers());
+    service.cluster().require(head.headers().get(Headers.CLUSTER));
     String[] segments = segments(head);
     Endpoint endpoint = find(head.method(), segments);
     Grant grant =

@@ -377,7 +377,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.answered = true;
     releaseBody(current);
     context
-        .writeAndFlush(reply.toHttp(current.head.protocolVersion(), current.keepAlive))
+        .writeAndFlush(
+            reply.toHttp(current.head.protocolVersion(), current.keepAlive, service.cluster()))
         .addListener(
             written -> {
               share.release();

@@ -100,5 +100,9 @@ public interface HttpService {
     return Optional.empty();
   }
 
+  default ClusterName cluster() {
+    return ClusterName.UNKNOWN;
+  }
+
   Vitals vitals();
 }

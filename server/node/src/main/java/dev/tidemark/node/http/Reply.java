@@ -1,6 +1,7 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.ErrorBody;
+import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -37,7 +38,7 @@ record Reply(int status, String contentType, byte[] body, Map<String, String> he
     return e.code().retryable() ? reply.with("retry-after", "1") : reply;
   }
 
-  FullHttpResponse toHttp(HttpVersion clientSpeaks, boolean keepAlive) {
+  FullHttpResponse toHttp(HttpVersion clientSpeaks, boolean keepAlive, ClusterName cluster) {
     var response =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
@@ -48,6 +49,9 @@ record Reply(int status, String contentType, byte[] body, Map<String, String> he
         .add(HttpHeaderNames.DATE, HttpDate.now())
         .add("x-content-type-options", "nosniff");
     headers.forEach(response.headers()::add);
+    if (!cluster.equals(ClusterName.UNKNOWN)) {
+      response.headers().add(Headers.CLUSTER, cluster.header());
+    }
     if (!keepAlive) {
       response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!clientSpeaks.isKeepAliveDefault()) {

@@ -1,0 +1,13 @@
+# One bad key stopped all of Python's later writes
+
+**Found by** a model that tested clients, the command line and engines.
+
+**How it showed.** After a write with a Cyrillic key, a line end or a `UUID`, every later write to that collection failed.
+
+**Cause.** The key could not go in a header. The call counted as given up, and its fence was refused for ever.
+
+**Fix.** The key is checked first, as the other clients do. While looking for the same mistake we saw that HTTP strips the spaces from the ends of a key, and that a fence did not, so it would miss. The node now strips them too.
+
+**Test.** `test_a_key_that_cannot_be_sent_stops_only_its_own_write` raised `UnicodeEncodeError` without the fix.
+
+**Cost.** None.

@@ -1,0 +1,55 @@
+package dev.tidemark.node.http;
+
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Wire;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node tells clients that its cluster is called, so that an address which has passed to
+ * another cluster takes none of their calls.
+ *
+ * <p>Each cell of a service has a number of its own, and all know the later cells' origins. So a
+ * name is a list of those, and two names mean the same service if they have one in common.
+ *
+ * @param header empty until the node has learnt its cluster
+ */
+public record ClusterName(String header) {
+  public static final ClusterName UNKNOWN = new ClusterName("");
+
+  public static ClusterName of(long cluster, @Nullable Cells cells) {
+    if (cluster == Wire.NO_CLUSTER) {
+      return UNKNOWN;
+    }
+    Stream<CellId> known =
+        cells == null
+            ? Stream.empty()
+            : Stream.concat(Stream.of(cells.self()), cells.all().stream().map(Cells.Member::id));
+    return new ClusterName(
+        Stream.concat(Stream.of(cluster), known.filter(id -> !id.isFirst()).map(CellId::origin))
+            .distinct()
+            .map(Long::toHexString)
+            .collect(Collectors.joining(" ")));
+  }
+
+  /** Refuses a request that names another cluster. */
+  void require(@Nullable String named) {
+    if (named == null || named.equals(header)) {
+      return;
+    }
+    if (equals(UNKNOWN)) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "this node has yet to join its cluster");
+    }
+    List<String> own = List.of(header.split(" ", -1));
+    if (Arrays.stream(named.split(" ", -1)).noneMatch(own::contains)) {
+      throw new TidemarkException(
+          ErrorCode.WRONG_CLUSTER, "this node is not of the cluster that the request names");
+    }
+  }
+}

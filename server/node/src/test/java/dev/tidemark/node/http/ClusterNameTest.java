@@ -1,0 +1,64 @@
+package dev.tidemark.node.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ClusterNameTest {
+  private volatile ClusterName own = ClusterName.of(1, null);
+
+  @AutoClose
+  private final TestServer server =
+      new TestServer(
+          new SampleService() {
+            @Override
+            public ClusterName cluster() {
+              return own;
+            }
+          });
+
+  @Test
+  void everyReplyNamesTheClusterAndACallForAnotherIsRefused() {
+    assertThat(server.send("GET /healthz", "").head()).containsIgnoringCase("Tidemark-Cluster: 1");
+    assertThat(writeFor(own).status()).isEqualTo(200);
+
+    TestServer.Response refused = writeFor(ClusterName.of(2, null));
+    assertThat(refused.status()).isEqualTo(421);
+    assertThat(refused.head()).containsIgnoringCase("Tidemark-Cluster: 1");
+  }
+
+  @Test
+  void aNodeThatHasYetToJoinTakesNoCallThatNamesACluster() {
+    own = ClusterName.UNKNOWN;
+    assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(503);
+  }
+
+  @Test
+  void theCellsOfOneServiceTakeEachOthersCallsAndNoOtherServices() {
+    var east = new CellId("east", 77, 0);
+    own = ClusterName.of(1, cells(CellId.FIRST, east));
+
+    assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(200);
+    assertThat(writeFor(ClusterName.of(2, cells(east, east))).status()).isEqualTo(200);
+    ClusterName other = ClusterName.of(3, cells(CellId.FIRST, new CellId("east", 78, 0)));
+    assertThat(writeFor(other).status()).isEqualTo(421);
+  }
+
+  private static Cells cells(CellId self, CellId later) {
+    return new Cells(
+        self,
+        1,
+        List.of(
+            new Cells.Member(CellId.FIRST, List.of(), false),
+            new Cells.Member(later, List.of(), false)));
+  }
+
+  private TestServer.Response writeFor(ClusterName named) {
+    return server.send(
+        "POST /v1/collections/shop/rows", "x", "Tidemark-Cluster: " + named.header());
+  }
+}
