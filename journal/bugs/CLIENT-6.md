@@ -6,7 +6,7 @@
 
 **Cause.** The key could not go in a header. The call counted as given up, and its fence was refused for ever.
 
-**Fix.** The key is checked first, as the other clients do. While looking for the same mistake we saw that HTTP strips the spaces from the ends of a key, and that a fence did not, so it would miss. The node now strips them too.
+**Fix.** The key is checked first, as the other clients do.
 
 **Test.** `test_a_key_that_cannot_be_sent_stops_only_its_own_write` raised `UnicodeEncodeError` without the fix.
 

@@ -209,3 +209,15 @@ class TransportTest(unittest.TestCase):
         node = self.node(in_turn((200, {"version": 1, "cursor": "more"}), (200, {"version": 1})))
         list(self.client(node).pages("a", {"offset": 5}))
         self.assertEqual([each.body.get("offset") for each in node.requests], [5, None])
+
+    def test_a_refusal_of_one_attempt_does_not_speak_for_an_earlier_one(self) -> None:
+        stale, unknown = refusal(412, "stale_token", write_token="1.1"), refusal(
+            401, "unauthenticated"
+        )
+        node = self.node(in_turn(stale, (504, {}), unknown, (200, {}), stale, unknown))
+        client = self.client(node)
+        for code in "unavailable", "unauthenticated":
+            with self.assertRaises(TidemarkError) as caught:
+                client.write("a", [{"id": "x"}], key="k")
+            self.assertEqual(caught.exception.code, code)
+        self.assertEqual(node.requests[3].body, {"keys": ["k"]})

@@ -16,6 +16,7 @@ from .types import Json
 WRITE_TOKEN = "Tidemark-Write-Token"
 _LONGEST_PAUSE_S = 1.0
 _PROMPT_RETRIES = 2
+_FOR_ALL_ATTEMPTS = ("bad_request", "conflict", "too_large", "not_found", "internal")
 
 
 @dataclass
@@ -72,7 +73,7 @@ class Attempts:
                 self._renew(reply)
                 continue
             if not reply.retryable:
-                raise reply
+                raise self._conclude(reply)
             failure = reply
             time.sleep(min(0.005 * 2**failures, _LONGEST_PAUSE_S) * random.uniform(0.5, 1))
             failures = min(failures + 1, 20)
@@ -127,6 +128,13 @@ class Attempts:
         if outcome.status < 300 and WRITE_TOKEN in self._call.headers:
             self._call.headers[WRITE_TOKEN] = outcome.headers.get(WRITE_TOKEN, "none")
         return read_reply(url, outcome.status, outcome.body)
+
+    def _conclude(self, last: TidemarkError) -> TidemarkError:
+        """One node may lack the bearer token while another has the write in hand."""
+        alone = len(self._borne) <= 1 or self._call.headers.get(WRITE_TOKEN, "none") == "none"
+        if alone or last.code in _FOR_ALL_ATTEMPTS:
+            return last
+        return TidemarkError("unavailable", f"{last}; an earlier attempt has had no answer", True)
 
     def _renew(self, refusal: TokenRefusal) -> None:
         if refusal.code == "expired_token" and len(self._borne) > 1:

@@ -323,9 +323,10 @@ function pathOf(collection: string, ...rest: string[]): string {
   return `/v1/collections/${names.map(encodeURIComponent).join("/")}`;
 }
 
-/** JSON has no NaN or Infinity, and `stringify` would quietly send null in their place. */
+/** JSON has no NaN, Infinity or invalid date, and `stringify` would quietly send null in their place. */
 function json(value: unknown): string {
-  return JSON.stringify(value, (key, each: unknown) => {
+  return JSON.stringify(value, function (this: Record<string, unknown>, key, each: unknown) {
+    if (each === null && this[key] instanceof Date) throw badRequest(`${key} is an invalid date`);
     if (typeof each === "number" && !Number.isFinite(each)) throw badRequest(`${key} is ${each}`);
     return each;
   });

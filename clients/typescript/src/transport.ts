@@ -60,6 +60,13 @@ export class CallToken {
     return this.#attempts > 0 && this.value !== "none";
   }
 
+  /** One node may lack the bearer token while another has the write in hand. */
+  conclude(last: TidemarkError): TidemarkError {
+    if (!this.inDoubt || this.#attempts === 1 || FOR_ALL_ATTEMPTS.includes(last.code)) return last;
+    const message = `${last.message}; an earlier attempt has had no answer`;
+    return new TidemarkError("unavailable", message, true);
+  }
+
   /** Takes the fresh token, unless an earlier attempt with an expired one may have taken effect. */
   renew(borne: string, refusal: TokenRefusal): boolean {
     if (borne !== this.value) return true;
@@ -83,6 +90,7 @@ class TokenRefusal extends TidemarkError {
 const WRITE_TOKEN = "tidemark-write-token";
 const CLUSTER = "tidemark-cluster";
 const WRONG_CLUSTER = 421;
+const FOR_ALL_ATTEMPTS = ["bad_request", "conflict", "too_large", "not_found", "internal"];
 const IN_DOUBT =
   "the cluster can no longer tell whether an earlier attempt of this call took effect";
 
@@ -205,7 +213,7 @@ export class Transport {
             if (running.size > 0) next(attempt, patienceMs);
             return;
           }
-          if (!error.retryable) return reject(error);
+          if (!error.retryable) return reject(call.token?.conclude(error) ?? error);
           failure = error;
           const pauseMs = Math.min(5 * 2 ** failures++, LONGEST_PAUSE_MS);
           const full = ["overloaded", "backlog", "over_quota"].includes(error.code);

@@ -214,3 +214,20 @@ test("a create does not make the client forget its version", async (t) => {
   const carried = node.requests.slice(3).map((request) => JSON.parse(request.body).min_version);
   assert.deepEqual(carried, [9, undefined, 9]);
 });
+
+test("a refusal of one attempt does not speak for an earlier one", async (t) => {
+  const [fresh, unknown] = [stale("stale_token", "1.1"), refuse(401, "unauthenticated")];
+  const node = await scripted(t, fresh, reply(504, {}), unknown, reply(200, {}), fresh, unknown);
+  const client = new Tidemark({ urls: [node.url] });
+  await assert.rejects(client.write("a", [{ id: "x" }], "k"), { code: "unavailable" });
+  assert.equal(node.requests.at(-1)?.body, '{"keys":["k"]}');
+  await assert.rejects(client.write("a", [{ id: "x" }], "k"), { code: "unauthenticated" });
+});
+
+test("an invalid date is not sent as null", async (t) => {
+  const node = await scripted(t, reply(200, { change: 1 }));
+  const rows = [{ id: "x", added: new Date("31.05.2025") }];
+  await assert.rejects(new Tidemark({ urls: [node.url] }).write<{ added: Date }>("a", rows), {
+    code: "bad_request",
+  });
+});

@@ -3,6 +3,8 @@ package dev.tidemark.api;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -10,11 +12,13 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamWriteCapability;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A JSON value kept as its UTF-8 bytes, which nobody may change. A row travels this way from its
@@ -40,9 +44,20 @@ public final class RawJson {
     return Json.REPLIES.readTree(bytes);
   }
 
-  /** The value as one's own record or class, whose camelCase names match snake_case fields. */
+  /** The value as one's own record or class, whose camelCase names also match snake_case fields. */
   public <T> T as(Class<T> type) {
-    return Json.REPLIES.readValue(bytes, type);
+    boolean keepsNames =
+        type == Object.class
+            || Map.class.isAssignableFrom(type)
+            || JsonNode.class.isAssignableFrom(type);
+    if (keepsNames || !(tree() instanceof ObjectNode fields)) {
+      return Json.REPLIES.readValue(bytes, type);
+    }
+    for (String name : List.copyOf(fields.propertyNames())) {
+      String sought = PropertyNamingStrategies.SNAKE_CASE.nameForField(null, null, name);
+      fields.putIfAbsent(sought, fields.get(name));
+    }
+    return Json.REPLIES.treeToValue(fields, type);
   }
 
   @Override

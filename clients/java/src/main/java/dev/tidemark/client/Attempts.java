@@ -9,7 +9,9 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -82,6 +84,8 @@ final class Attempts {
 
   /** The nodes that are running an attempt or have failed one in this round. */
   private final List<Node> tried = new ArrayList<>(2);
+
+  private final Set<Node> untrusted = new HashSet<>();
 
   private long lastStart;
   private int failures;
@@ -160,8 +164,8 @@ final class Attempts {
         }
         case Failed(Attempt attempt, TidemarkException failure) -> {
           running.remove(attempt);
-          if (!failure.code().retryable()) {
-            throw failure;
+          if (!failure.code().retryable() && !mayDoBetterElsewhere(attempt, failure)) {
+            throw request.token() == null ? failure : request.token().conclude(failure);
           }
           lastFailure = failure;
           retryDue = true;
@@ -183,10 +187,23 @@ final class Attempts {
         }
       }
     }
-    throw lastFailure != null
-        ? lastFailure
-        : new TidemarkException(
-            ErrorCode.TIMEOUT, "no node answered within " + timeout.toMillis() + " ms");
+    if (lastFailure != null && lastFailure.code().retryable()) {
+      throw lastFailure;
+    }
+    throw new TidemarkException(
+        ErrorCode.TIMEOUT,
+        "no node answered within %d ms%s"
+            .formatted(
+                timeout.toMillis(), lastFailure == null ? "" : "; " + lastFailure.getMessage()));
+  }
+
+  /** One node's certificate may have expired. Only if all are untrusted is the client at fault. */
+  private boolean mayDoBetterElsewhere(Attempt attempt, TidemarkException failure) {
+    if (!(failure.getCause() instanceof IOException)) {
+      return false;
+    }
+    untrusted.add(attempt.node);
+    return choose(untrusted) != null;
   }
 
   private void callOff(Attempt attempt) {

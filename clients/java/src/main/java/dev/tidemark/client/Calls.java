@@ -198,18 +198,7 @@ final class Calls implements AutoCloseable {
           new TidemarkException(
               ErrorCode.OVERLOADED, "this client has " + MAX_ASYNC + " calls under way"));
     }
-    var result = new CompletableFuture<T>();
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            result.complete(call.get());
-          } catch (RuntimeException e) {
-            result.completeExceptionally(e);
-          } finally {
-            asyncRoom.release();
-          }
-        });
-    return result;
+    return AsyncCall.start(call, asyncRoom::release);
   }
 
   @Override

@@ -3,14 +3,18 @@ package dev.tidemark.client;
 import static dev.tidemark.client.ScriptedNode.at;
 import static dev.tidemark.client.ScriptedNode.naming;
 import static dev.tidemark.client.ScriptedNode.reply;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.ErrorBody;
 import dev.tidemark.api.Json;
+import dev.tidemark.api.RawJson;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.WriteResponse;
+import dev.tidemark.client.ScriptedNode.Received;
 import dev.tidemark.client.ScriptedNode.Step;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
@@ -23,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -166,5 +172,41 @@ class ChecksWhatItHearsTest {
             .build();
     open.add(client);
     return client;
+  }
+
+  @Test
+  void aRefusalOfOneAttemptDoesNotSpeakForAnEarlierOne() throws IOException {
+    Step unknownToken = ScriptedNode.refuse(ErrorCode.UNAUTHENTICATED);
+    ScriptedNode node = node(FRESH_TOKEN, reply(504, "late"), unknownToken, SAVED);
+
+    assertThatThrownBy(() -> client(node).write("a", new byte[0], "k"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThat(node.received.getLast().body()).isEqualTo("{\"keys\":[\"k\"]}");
+
+    assertThatThrownBy(() -> write(client(node(FRESH_TOKEN, unknownToken))))
+        .as("the only attempt")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+  }
+
+  @Test
+  void aCancelledWriteIsFencedBeforeTheNext() throws IOException {
+    var held = new Semaphore(0);
+    ScriptedNode node = node(FRESH_TOKEN, _ -> held.release(), SAVED);
+    TidemarkClient client = client(node);
+    CompletableFuture<Long> write = client.writeAsync("a", new byte[0], "k");
+    held.acquireUninterruptibly();
+
+    assumeTrue(write.cancel(true), "a hedge has not ended it");
+    write(client);
+
+    assertThat(node.received).extracting(Received::body).contains("{\"keys\":[\"k\"]}");
+  }
+
+  @Test
+  void aRowsFieldsReachARecordInEitherCase() {
+    record Product(double salePrice, boolean inStock) {}
+    var row = new RawJson("{\"salePrice\": 12.5, \"in_stock\": true}".getBytes(UTF_8));
+
+    assertThat(row.as(Product.class)).isEqualTo(new Product(12.5, true));
   }
 }

@@ -47,6 +47,17 @@ public final class CallToken {
   }
 
   /**
+   * What a call's last refusal says of the call. Only some speak for every attempt: one node may
+   * lack the bearer token while another has the write in hand.
+   */
+  public TidemarkException conclude(TidemarkException last) {
+    return switch (last.code()) {
+      case BAD_REQUEST, CONFLICT, TOO_LARGE, NOT_FOUND, INTERNAL -> last;
+      default -> !last.code().retryable() && isInDoubt() && attempts > 1 ? last.inDoubt() : last;
+    };
+  }
+
+  /**
    * Takes in the refusal of an attempt that bore {@code borne}.
    *
    * @return whether only its token was at fault, so that the call should be sent again now

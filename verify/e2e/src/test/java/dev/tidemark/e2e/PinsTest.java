@@ -12,6 +12,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -77,5 +78,42 @@ class PinsTest {
                 .isInstanceOfSatisfying(
                     TidemarkException.class,
                     e -> assertThat(e.code()).isIn(ErrorCode.CURSOR_EXPIRED, ErrorCode.NOT_FOUND)));
+  }
+
+  @Test
+  void theLastPageCanBeFetchedAgainUntilTheDrop() throws InterruptedException {
+    SearchRequest last = secondOfTwoPages("pinned-last");
+    SearchResponse page = client.search("pinned-last", last);
+    assertThat(page.cursor()).isNull();
+
+    Thread.sleep(2_500); // The pin ends a second after its last page.
+    assertThat(client.search("pinned-last", last)).isEqualTo(page);
+
+    cli.ok("drop", "pinned-last");
+    assertThatThrownBy(() -> client.search("pinned-last", last))
+        .isInstanceOfSatisfying(
+            TidemarkException.class,
+            e -> assertThat(e.code()).isIn(ErrorCode.CURSOR_EXPIRED, ErrorCode.NOT_FOUND));
+  }
+
+  @Test
+  void aCursorOfANodeThatIsGoneHasExpired() {
+    SearchRequest next = secondOfTwoPages("pinned-gone");
+    String[] parts = next.cursor().split("\\.", -1);
+    parts[1] = Base64.getUrlEncoder().withoutPadding().encodeToString("gone".getBytes(UTF_8));
+    SearchRequest orphan = next.toBuilder().cursor(String.join(".", parts)).build();
+
+    assertThatThrownBy(() -> client.search("pinned-gone", orphan))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CURSOR_EXPIRED);
+    cli.ok("drop", "pinned-gone");
+  }
+
+  private SearchRequest secondOfTwoPages(String name) {
+    cli.ok("create", name, "--field=price:long", "--shards=1");
+    byte[] rows = "{\"id\":\"a\"}\n{\"id\":\"b\"}\n{\"id\":\"c\"}".getBytes(UTF_8);
+    SearchRequest.Builder search =
+        SearchRequest.builder().pin(true).limit(2).minChange(client.write(name, rows, "rows"));
+    search.timeoutMs(30_000);
+    return search.cursor(client.search(name, search.build()).cursor()).build();
   }
 }

@@ -3,6 +3,7 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.Ports;
@@ -31,6 +32,7 @@ class SecureClusterTest {
 
   private static String adminToken;
   private static String searchToken;
+  private static String writeToken;
   private static TidemarkClient admin;
   private static Shop shop;
 
@@ -40,6 +42,7 @@ class SecureClusterTest {
     adminToken = Cli.OFFLINE.ok("token", "issue", TOKENS, "ops", "--role=admin");
     searchToken =
         Cli.OFFLINE.ok("token", "issue", TOKENS, "site", "--role=search", "--collections=shop");
+    writeToken = Cli.OFFLINE.ok("token", "issue", TOKENS, "feed", "--role=write");
     String coordinator = "127.0.0.1:" + freePort();
     String store = "--store=" + DIR.resolve("store");
     String joins = "--coordinators=" + coordinator;
@@ -135,5 +138,28 @@ class SecureClusterTest {
             new Cli(List.of("--url=" + URL, "--ca=" + AUTHORITY, "--token-file=" + token))
                 .ok("status"))
         .contains("shop");
+  }
+
+  @Test
+  void oneAddressWithABadCertificateFailsNoCall() {
+    for (int i = 0; i < 20; i++) {
+      var urls = List.of("https://localhost:" + PORT, URL);
+      try (TidemarkClient client =
+          TidemarkClient.builder(urls).trust(AUTHORITY).token(adminToken).build()) {
+        assertThat(client.admin().status("shop").name()).isEqualTo("shop");
+      }
+    }
+  }
+
+  @Test
+  void aWriteTokenDiscardsOnlyDraftsThatItCouldHaveMade() {
+    admin.admin().createDraft("shop", "same", DraftRequest.EMPTY);
+    admin.admin().createDraft("shop", "resharded", DraftRequest.EMPTY.withShards(3));
+    try (TidemarkClient feed = client(URL, writeToken).build()) {
+      feed.admin().drop("shop/same");
+      assertThatThrownBy(() -> feed.admin().drop("shop/resharded"))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+    }
+    admin.admin().drop("shop/resharded");
   }
 }

@@ -153,7 +153,12 @@ public final class CallRules {
       case Call.CompactAll compact -> new Subjects(existence(compact.collection()), List.of());
       case Call.CreateDraft create ->
           new Subjects(
-              List.of(existence(create.collection()), settings(create.draft())),
+              List.of(
+                  // A node may have refused a twin's layout, unfenced (DraftAgainTest).
+                  create.layout() == null
+                      ? existence(create.collection())
+                      : settings(create.collection()),
+                  settings(create.draft())),
               catalog.collection(create.draft()).isPresent() ? List.of() : both(create.draft()));
       case Call.Publish publish ->
           new Subjects(

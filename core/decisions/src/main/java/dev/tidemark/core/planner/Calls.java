@@ -89,6 +89,7 @@ final class Calls {
         answerRepeat(guarded.call(), reply, afterEffect);
       } else {
         if (guarded.call() instanceof Call.Drop drop) {
+          drafts.requireRightToDiscard(drop);
           requireNoWriteSince(guarded.token(), drop.collection());
         }
         CatalogRecord.Called receipt = CallRules.receipt(planner.catalog(), guarded);

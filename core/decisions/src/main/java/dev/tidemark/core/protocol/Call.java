@@ -124,8 +124,16 @@ public sealed interface Call<R> {
   /** Has every segment saved so far rewritten. */
   record CompactAll(String collection) implements OnCollection, About {}
 
-  /** Answers with the collection's last status, and a repeat with an empty one. */
-  record Drop(String collection) implements OnCollection, About {}
+  /**
+   * Answers with the collection's last status, and a repeat with an empty one.
+   *
+   * @param mayRedefine whether the caller may discard a draft with other shards, fields or indexes
+   */
+  record Drop(String collection, boolean mayRedefine) implements OnCollection, About {
+    public Drop(String collection) {
+      this(collection, true);
+    }
+  }
 
   record Status(String collection) implements OnCollection, About {}
 

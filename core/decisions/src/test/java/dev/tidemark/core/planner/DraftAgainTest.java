@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.status.CollectionStatus;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,5 +52,17 @@ class DraftAgainTest {
   private Call<CollectionStatus> request(String key, boolean copy) {
     var create = new Call.CreateDraft("shop", DRAFT, null, copy, false);
     return new Call.Guarded<>(create, key, rig.log.token());
+  }
+
+  /** A node refuses a layout that does not suit the definition, and fences no twin. */
+  @Test
+  void aLayoutFromBeforeTheDefinitionChangedIsStale() {
+    var create = new Call.CreateDraft("shop", DRAFT, DraftLayout.ofShards(2), false, false);
+    var twin = new Call.Guarded<>(create, "refused", rig.log.token());
+    var add = new Call.AddField("shop", Field.of("price", FieldType.LONG), null);
+    rig.call(new Call.Guarded<>(add, "later", rig.log.token()));
+
+    assertThatThrownBy(() -> rig.call(twin))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.STALE_TOKEN);
   }
 }

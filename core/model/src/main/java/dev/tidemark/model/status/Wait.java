@@ -21,6 +21,9 @@ public record Wait(
     @Nullable String object,
     long bytes,
     long waitingMs) {
+  /** In a message, comes before words that may quote a row. */
+  public static final String UNCONVERTED = "rows cannot be converted for the draft: ";
+
   public enum Cause {
     /** A step does not fit on a node. */
     MEMORY,

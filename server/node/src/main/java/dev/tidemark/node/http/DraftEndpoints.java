@@ -59,7 +59,10 @@ record DraftEndpoints(HttpService service) {
                     "discard_draft",
                     "DELETE " + DRAFT,
                     Access.WRITE,
-                    r -> change(r, new Call.Drop(r.collection()))),
+                    r ->
+                        change(
+                            r,
+                            new Call.Drop(r.collection(), r.grant().role().allows(Access.MANAGE)))),
                 Endpoint.of("publish", "POST " + DRAFT + "/publish", Access.WRITE, this::publish),
                 Endpoint.of(
                     "checkpoints",

@@ -326,6 +326,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Reply> outcome;
     try {
       outcome = admitted.endpoint().handler().apply(request);
+      if (!admitted.grant().role().allows(Access.SEARCH) && current.head.uri().startsWith("/v1/")) {
+        outcome = outcome.thenApplyAsync(Reply::withoutRows, Thread::startVirtualThread);
+      }
     } catch (RuntimeException e) {
       outcome = CompletableFuture.failedFuture(e);
     }

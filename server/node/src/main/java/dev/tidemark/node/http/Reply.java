@@ -5,6 +5,7 @@ import dev.tidemark.api.Headers;
 import dev.tidemark.api.Json;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Wait;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -12,12 +13,18 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** A whole response. */
 @SuppressWarnings("ArrayRecordComponent")
 record Reply(int status, String contentType, byte[] body, Map<String, String> headers) {
+  /** From {@link Wait#UNCONVERTED} to the end of its JSON string. */
+  private static final Pattern QUOTED_ROW =
+      Pattern.compile(Pattern.quote(Wait.UNCONVERTED) + "(?:[^\"\\\\]++|\\\\.)*+");
+
   static Reply json(Object value) {
     return json(200, value);
   }
@@ -58,6 +65,15 @@ record Reply(int status, String contentType, byte[] body, Map<String, String> he
       response.headers().add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
     return response;
+  }
+
+  /** For a caller that may read no rows. Any status, list or problem may repeat a wait. */
+  Reply withoutRows() {
+    String text =
+        QUOTED_ROW
+            .matcher(new String(body, StandardCharsets.UTF_8))
+            .replaceAll(Wait.UNCONVERTED + "a token that may search is told why");
+    return new Reply(status, contentType, text.getBytes(StandardCharsets.UTF_8), headers);
   }
 
   Reply with(String header, String value) {

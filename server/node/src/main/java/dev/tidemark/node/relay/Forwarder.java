@@ -126,7 +126,33 @@ public final class Forwarder {
 
   /** Sends a pinned cursor's page to the entry that holds its pin. */
   public CompletableFuture<byte[]> toPin(String node, String collection, SearchCall search) {
-    return call(node, new Request(collection, search, 0), wire.nowMs() + search.timeoutMs());
+    long deadlineMs = wire.nowMs() + search.timeoutMs();
+    return call(node, new Request(collection, search, 0), deadlineMs)
+        .exceptionallyCompose(
+            failure ->
+                Failures.refusal(failure).code() == ErrorCode.UNAVAILABLE && link.isConnected()
+                    ? link.call(new Call.ListNodes(), leftMs(deadlineMs))
+                        .thenApply(all -> isUp(node, all))
+                        .thenCompose(
+                            up -> CompletableFuture.failedFuture(up ? failure : pinIsGone()))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private static boolean isUp(String node, Call.Nodes all) {
+    return all.nodes().stream().anyMatch(each -> each.id().equals(node) && each.up());
+  }
+
+  /** Its node may never come back to say so itself, and a reader would retry for ever. */
+  private static TidemarkException pinIsGone() {
+    return new TidemarkException(
+        ErrorCode.CURSOR_EXPIRED,
+        "the pinned cursor's node has stopped; start from the first page");
+  }
+
+  /** The id of the collection that has this name now, or 0. */
+  public CompletableFuture<Long> idOf(String collection, long timeoutMs) {
+    return link.call(new Call.Confirm(List.of(collection)), timeoutMs)
+        .thenApply(confirmed -> confirmed.ids().getFirst());
   }
 
   private CompletableFuture<byte[]> locateAndAsk(Request request, long deadlineMs) {

@@ -39,6 +39,7 @@ public final class SearchService {
   private final Map<Long, AtomicBoolean> waiters = new ConcurrentHashMap<>();
   private final SearchThreads threads;
   private final ReplyMemory replies = new ReplyMemory();
+  private final LastPages lastPages = new LastPages();
   private final Wire wire;
   private final QueryRouter entry;
   private final Directory directory;
@@ -144,12 +145,14 @@ public final class SearchService {
   private final class Admitted implements Caller<ShardResult> {
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final String collection;
+    private final SearchCall given;
     private final SearchCall request;
     private final Read read;
     private final boolean mayForward;
     private final BooleanSupplier hungUp;
     private final long deadlineNanos;
     private @Nullable EngineSearch query;
+    private long collectionId;
 
     Admitted(
         String collection,
@@ -157,6 +160,7 @@ public final class SearchService {
         @Nullable PinnedCursor pinned,
         boolean mayForward,
         BooleanSupplier hungUp) {
+      this.given = given;
       this.hungUp = hungUp;
       this.collection = collection;
       this.mayForward = mayForward;
@@ -178,7 +182,21 @@ public final class SearchService {
       if (!result.isDone()) {
         watch.run();
       }
-      return result;
+      return read instanceof Read.NextPage ? result.exceptionallyCompose(this::pageAgain) : result;
+    }
+
+    private CompletableFuture<byte[]> pageAgain(Throwable failure) {
+      LastPages.Page last = lastPages.find(collection, given, wire.nowMs()).orElse(null);
+      if (last == null || Failures.refusal(failure).code() != ErrorCode.CURSOR_EXPIRED) {
+        return result;
+      }
+      return forwarder
+          .idOf(collection, given.timeoutMs())
+          .thenCompose(
+              id ->
+                  id == last.collectionId()
+                      ? CompletableFuture.completedFuture(last.json())
+                      : result);
     }
 
     @Override
@@ -188,6 +206,7 @@ public final class SearchService {
 
     @Override
     public ShardSet prepare(CollectionSpec spec) {
+      collectionId = spec.id();
       query = shards.compile(spec, request);
       return query.shards();
     }
@@ -280,6 +299,10 @@ public final class SearchService {
     private SearchResponse pinned(SearchResponse page, long cursor) {
       if (page.cursor() == null) {
         entry.finishCursor(cursor);
+        if (read instanceof Read.NextPage) {
+          var last = new LastPages.Page(collectionId, Json.write(page), wire.nowMs());
+          lastPages.keep(collection, given, last);
+        }
         return page;
       }
       return page.withCursor(

@@ -283,4 +283,28 @@ class HttpServerTest {
     }
     TestServer.await(() -> server.send("GET /metrics", "").body().contains(NOTHING_HELD));
   }
+
+  @Test
+  void aFenceNamesAKeyAsItsHeaderDid() {
+    var keys = new CopyOnWriteArrayList<String>();
+    var noting =
+        new SampleService() {
+          @Override
+          public CompletableFuture<Long> write(String collection, Lines rows, Arrival arrival) {
+            keys.add(arrival.key());
+            return CompletableFuture.completedFuture(1L);
+          }
+
+          @Override
+          public <R> CompletableFuture<R> call(Call<R> call) {
+            keys.addAll(((Call.Fence) call).keys());
+            return super.call(call);
+          }
+        };
+    try (var own = new TestServer(noting)) {
+      own.send("POST /v1/collections/shop/rows", "x", "Idempotency-Key:  order 7 ");
+      own.send("POST /v1/collections/shop/fence", "{\"keys\": [\" order 7 \"]}");
+    }
+    assertThat(keys).containsExactly("order 7", "order 7");
+  }
 }

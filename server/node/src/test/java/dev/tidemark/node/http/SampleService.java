@@ -235,7 +235,7 @@ class SampleService implements HttpService {
     return new WriteToken(5, 7);
   }
 
-  private static CollectionSummary summary(String name, Wait blocked) {
+  static CollectionSummary summary(String name, Wait blocked) {
     return new CollectionSummary(
         name,
         2,

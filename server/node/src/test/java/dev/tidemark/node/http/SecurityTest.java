@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.status.Wait;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -178,5 +180,28 @@ class SecurityTest {
         .hasMessageContaining("without TLS");
     assertThatThrownBy(() -> open.address(tls)).hasMessageContaining("without tokens");
     assertThat(guarded.address(tls)).isEqualTo(open.address(new WireOptions(null, true, null)));
+  }
+
+  @Test
+  void aMonitorTokenReadsNoRowInWhyADraftIsBlocked() throws IOException {
+    String monitor = issue("a", Role.MONITOR, "*", 0);
+    String search = issue("b", Role.SEARCH, "*", 0);
+    String why = Wait.UNCONVERTED + "row \"ann\" has \"+44 20\\\" 7946\"";
+    var wait = new Wait(Wait.Cause.BUILDING, why, "mend it", null, null, null, 0, 0);
+    var blocked =
+        new SampleService() {
+          @Override
+          public <R> CompletableFuture<R> call(Call<R> call) {
+            var drafts = new Call.Summaries(List.of(summary("shop/typed", wait)));
+            return CompletableFuture.completedFuture(call.replyType().cast(drafts));
+          }
+        };
+    try (var server = new TestServer(blocked, dir.resolve("tokens.json"), WireOptions.DEFAULT)) {
+      String drafts = "GET /v1/collections/shop/drafts";
+      assertThat(server.send(drafts, "", search).body()).contains("7946");
+      assertThat(server.send(drafts, "", monitor).json().toString())
+          .contains("cannot be converted", "mend it")
+          .doesNotContain("\"ann", "7946");
+    }
   }
 }

@@ -88,6 +88,26 @@ public final class Drafts {
         .map(runtimes::get);
   }
 
+  /** Who may not make or publish a draft with another layout may not discard one either. */
+  public void requireRightToDiscard(Call.Drop call) {
+    CollectionState state = runtimes.get(call.collection()).state();
+    Draft draft = state.draft();
+    if (draft == null || call.mayRedefine()) {
+      return;
+    }
+    // The collection's own layout may have changed since, which makes the draft no less its
+    // maker's.
+    CollectionSpec given =
+        draft.trail() != null
+            ? draft.trail().source()
+            : runtimes.get(DraftName.owner(call.collection())).state().newestSpec();
+    if (!state.newestSpec().hasLayoutOf(given)) {
+      throw new TidemarkException(
+          ErrorCode.FORBIDDEN,
+          "the draft has other shards, fields or indexes, so discarding it needs an admin token");
+    }
+  }
+
   /** Takes a guarded {@link Call.Steer}. */
   public void handle(Call.Guarded<?> call, Outcome<Object> outcome) {
     if (pending.size() >= MAX_PENDING) {

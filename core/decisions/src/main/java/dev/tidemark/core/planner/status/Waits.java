@@ -18,6 +18,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.status.Wait;
 import dev.tidemark.model.status.Wait.Cause;
 import java.util.List;
 import java.util.stream.Stream;
@@ -55,7 +56,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
                 findings.add(
                     Weight.BLOCKING,
                     Cause.BUILDING,
-                    "rows cannot be converted for the draft: " + why,
+                    Wait.UNCONVERTED + why,
                     "if a row does not fit, mend it in the collection and make the draft again"));
   }
 
