@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.CollectionSpec;
+import java.util.Optional;
 
 /**
  * A break in a catalog's history: a restore, a forgotten cell, or a group of coordinators that was
@@ -23,6 +24,21 @@ public final class Breaks {
     return catalog.floor() < LOWEST_BASE
         ? spec
         : spec.withLost(new CollectionSpec.Gap(0, catalog.floor()));
+  }
+
+  /**
+   * What each planner of a catalog with a break records first, so that all members count one age.
+   * The snapshots of release 0.2.0 do not say how many epochs a restore jumped over. A member that
+   * loaded one took every deleted row's revision for ancient, and let a late write bring the row
+   * back ({@code AgeTest}). If the planner's own age is of that kind it starts again from 0, which
+   * only keeps revisions for longer.
+   */
+  public static Optional<CatalogRecord> age(Catalog catalog) {
+    long epoch = catalog.uploadEpoch();
+    long skipped = epoch - catalog.skippedEpochs() < LOWEST_BASE ? catalog.skippedEpochs() : epoch;
+    return epoch < LOWEST_BASE
+        ? Optional.empty()
+        : Optional.of(new CatalogRecord.EpochsSkipped(skipped));
   }
 
   /**

@@ -33,7 +33,7 @@ public final class Catalog {
   private long position;
   private long term;
   private long uploadEpoch;
-  private final long skippedEpochs;
+  private long skippedEpochs;
   private long floor;
   private long lastCollectionId;
   private long revision;
@@ -130,6 +130,7 @@ public final class Catalog {
       case CatalogRecord.TermStarted _ -> term++;
       case CatalogRecord.VersionsSkipped _ ->
           collections.replaceAll((_, state) -> new CollectionEdit(state).skipVersion().result());
+      case CatalogRecord.EpochsSkipped(long total) -> skippedEpochs = total;
       case CatalogRecord.EpochStarted _ -> {
         uploadEpoch++;
         receipts.startEpoch();

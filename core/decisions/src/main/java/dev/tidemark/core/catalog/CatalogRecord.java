@@ -26,6 +26,9 @@ public sealed interface CatalogRecord {
   /** Begins an upload epoch, and so ends the oldest one that could still be committed. */
   record EpochStarted() implements CatalogRecord {}
 
+  /** Says how many of the upload epochs so far were jumped over. See {@link Breaks#age}. */
+  record EpochsSkipped(long total) implements CatalogRecord {}
+
   record NodeSet(Registration registration) implements CatalogRecord {}
 
   record NodeForgotten(String node) implements CatalogRecord {}

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.output.OutputBuffer;
@@ -79,6 +80,7 @@ public final class Planner {
             new Catalog(committed.image()), settings, new OutputBuffer(io, committed), io);
     state.record(new CatalogRecord.TermStarted());
     state.record(new CatalogRecord.VersionsSkipped());
+    Breaks.age(committed).ifPresent(state::record);
     var ledgers = new Ledgers(state);
     var workers = new Workers(state);
     runtimes = new Runtimes(state, ledgers, workers);
