@@ -143,6 +143,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Checking answers without holding the rows](answer-checker.md): each row is a function of its batch.
 - [The independent check](chaos.md) †: faults on real processes, and every finding.
 - [The independent check of 0.4.0](independent-check-0.4.0.md): a model with its own client and checker, what it found, and what it left out.
+- [Real groups under seeded faults](real-groups-under-faults.md): which of the log's bugs it finds in 0.4.0, and upgrades from their states.
 - [Chaos gives commands, and meets strangers](chaos-commands.md): drops, SIGTERM, long pauses and reused addresses.
 - [Fault tests that changed after they were written](changed-fault-tests.md): an audit of each change.
 - [Three hangs before 0.3.0](three-hangs.md) †: a stream, a queue and a class initialiser. See [Making a step cost what it changes](what-a-step-costs.md).

@@ -8,6 +8,6 @@
 
 **Fix.** [Opening a directory](../opening-a-directory.md) syncs all that it keeps. The folder is synced before the first entry in each new file is confirmed.
 
-**Test.** `OpeningTest.entriesAndNewNamesAreSyncedBeforeAnyIsConfirmed`, which watches the syncs with the JDK's flight recorder.
+**Test.** `OpeningTest.entriesAndNewNamesAreSyncedBeforeAnyIsConfirmed`, which watches the syncs with the JDK's flight recorder. Without the fix, the log file was not among those synced at the start.
 
 **Cost.** One more sync for each log file of 4 MiB, and two look-ups of a name for each sync of the log.
