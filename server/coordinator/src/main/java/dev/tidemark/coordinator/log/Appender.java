@@ -52,6 +52,7 @@ final class Appender extends LogAppenderBase {
   private final Transport transport;
   private final ReplicaMachine machine;
   private final Semaphore news = new Semaphore(0);
+  private final long startedNanos = System.nanoTime();
   private boolean failing;
   private boolean entriesUnreadable;
   private volatile boolean followsLog = true;
@@ -75,7 +76,7 @@ final class Appender extends LogAppenderBase {
       try {
         boolean present = transport.isPresent(getFollowerId());
         boolean needsSnapshot = entriesUnreadable || shouldInstallSnapshot() != null;
-        followsLog = present && !needsSnapshot && !failing;
+        followsLog = present && !needsSnapshot && (!failing || mayBeAtItsGate());
         if (!present) {
           var _ = transport.append(bareHeartbeat());
           Thread.sleep(KEEP_ALIVE_MS);
@@ -113,6 +114,16 @@ final class Appender extends LogAppenderBase {
   /** Whether, for all that is known, the follower can catch up without a snapshot. */
   boolean followsLog() {
     return followsLog;
+  }
+
+  /**
+   * At the first start with digests, two members can elect a leader before the third has passed its
+   * gate. That one may be the only witness against the leader ({@code DivergenceTest}).
+   */
+  private boolean mayBeAtItsGate() {
+    return machine.digests().latest() == Digests.NONE
+        && System.nanoTime() - startedNanos
+            < TimeUnit.MILLISECONDS.toNanos(Transport.WRITE_TIMEOUT_MS);
   }
 
   /** A stream that has yet to begin does so with a heartbeat. */

@@ -61,6 +61,7 @@ final class Auditor {
   private final Semaphore news = new Semaphore(0);
   private CompletableFuture<Boolean> beginning = CompletableFuture.completedFuture(true);
   private volatile long agreedInTerm;
+  private volatile boolean agreed;
   private volatile Optional<String> dispute = Optional.empty();
 
   Auditor(Subject subject, Digests digests, Roster roster, Network network) {
@@ -74,6 +75,11 @@ final class Auditor {
   long servingTerm() {
     long term = subject.electedTerm();
     return term == agreedInTerm || roster.isAlone() ? term : 0;
+  }
+
+  /** Whether a majority has agreed with this member since it started, and has not ceased to. */
+  boolean isAgreed() {
+    return agreed || roster.isAlone();
   }
 
   /** In words for an operator, while members differ and none is known to be right. */
@@ -135,6 +141,7 @@ final class Auditor {
     boolean changed = term != agreedInTerm;
     agreedInTerm = term;
     dispute = now;
+    agreed = now.isEmpty();
     if (changed) {
       subject.verdictChanged();
     }

@@ -262,12 +262,13 @@ public final class ReplicatedLog implements Closeable {
 
   /**
    * Whether another member may now be restarted: this one has passed the gate, knows of a leader,
-   * and can vouch for the absences that the other's gate will ask about.
+   * has been found to agree with a majority, and can vouch for the absences that the other's gate
+   * will ask about.
    */
   public boolean isReady() {
     return gate.isOpen()
         && !roster.isBlank()
-        && auditor.dispute().isEmpty()
+        && auditor.isAgreed()
         && division.getInfo().getLeaderId() != null
         && attendance.vouchesForAll();
   }

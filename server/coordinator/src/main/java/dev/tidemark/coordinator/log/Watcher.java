@@ -68,7 +68,8 @@ final class Watcher {
   Optional<String> warning() {
     return hasSetAside
         ? Optional.of(
-            "its log was cut or damaged. Check its disk, and then delete " + directory.setAside())
+            "it set a part of its log aside. Check its disk, and then delete "
+                + directory.setAside())
         : machine
             .unreadable()
             .map(what -> what + " could not be read. Check its disk, and restart it");

@@ -26,10 +26,11 @@ class DivergenceTest {
           "it stops",
           () -> {
             assertThat(odd.log.leadingTerm()).as("the term in which it serves").isZero();
+            assertThat(odd.log.isReady()).isFalse();
             return odd.failure.isDone();
           });
       assertThat(odd.failure.join()).hasMessageContaining("differs from that of c2 and c3");
-      assertThat(group.get("c2").log.status().forcedAtMs()).isPositive();
+      TestGroup.until("a break", () -> group.get("c2").log.status().forcedAtMs() > 0);
 
       group.onlyCandidate = null;
       group.stop("c1");

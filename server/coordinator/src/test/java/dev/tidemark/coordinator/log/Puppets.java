@@ -41,10 +41,12 @@ final class Puppets {
     this.group = group;
     group.assertNothingLost();
     first = group.leader();
+    group.onlyCandidate = first;
     second = group.others(first).getLast();
     follower = group.get(group.others(first).getFirst());
     group.stop(second);
     group.stop(first);
+    group.onlyCandidate = null;
     start = follower.log.status().logEnd();
   }
 
