@@ -28,6 +28,16 @@ record Cell(String text, boolean semicolons) {
     return point != null ? point : DecimalMark.COMMA.read(text);
   }
 
+  /** The decimal mark that it shows, if it is a number with a mark, and is not ambiguous. */
+  @Nullable DecimalMark mark() {
+    if (text.indexOf(',') < 0 && text.indexOf('.') < 0) {
+      return null;
+    } else if (DecimalMark.POINT.read(text) != null) {
+      return DecimalMark.POINT;
+    }
+    return DecimalMark.COMMA.read(text) != null ? DecimalMark.COMMA : null;
+  }
+
   /** Whether each decimal mark makes another number of it, as of 1,234. */
   boolean isAmbiguous() {
     int mark = text.length() - ".234".length();

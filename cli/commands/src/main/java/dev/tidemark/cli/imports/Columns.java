@@ -1,16 +1,22 @@
 package dev.tidemark.cli.imports;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
+
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -18,11 +24,12 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
-/** Says which column goes where. Names match whatever their case, spaces and punctuation. */
+/** Says which column goes where. Names match by their {@link Closeness}. */
 final class Columns {
   static final String DELETE = "_delete";
   static final String PATCH = "_patch";
   static final String REVISION = "_revision";
+  private static final List<String> KEYS = List.of(DELETE, PATCH, REVISION);
 
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final Pattern EDGES = Pattern.compile("^_|_$");
@@ -30,9 +37,6 @@ final class Columns {
 
   /** WooCommerce puts a backslash before a comma that is part of a value. */
   private static final Pattern COMMA = Pattern.compile("(?<!\\\\),");
-
-  /** Not the one that ends an entity. */
-  private static final Pattern SEMICOLON = Pattern.compile("(?<!&#?\\w{1,8});");
 
   private static final Pattern BEFORE_ADDRESS =
       Pattern.compile(",(?=\\s|https?:)|;(?=\\s*https?:)");
@@ -79,7 +83,16 @@ final class Columns {
   private final ReadOptions options;
   private final List<String> declared;
   private final Map<String, FieldType> types = new HashMap<>();
-  private final Map<String, Use> uses = new HashMap<>();
+
+  /** The {@link #key} of each column so far, and whether two share one. */
+  private final Map<String, String> keys = new HashMap<>();
+
+  private boolean hasNamesakes;
+  private final Map<String, Use> alone = new HashMap<>();
+  private final Map<List<String>, Map<String, Use>> together = new HashMap<>();
+
+  /** For each field, the column with a symbol that fills it. Another currency must not. */
+  private final Map<String, String> symbolic = new HashMap<>();
 
   /** For a collection that has, or will have, at least the {@code declared} fields. */
   Columns(ReadOptions options, List<Field> declared) {
@@ -98,10 +111,12 @@ final class Columns {
     if (text.startsWith("[")) {
       return cell;
     }
-    Pattern betweenWords = text.contains(",") ? COMMA : SEMICOLON;
-    Pattern separator =
-        text.contains("|") ? BAR : text.contains("://") ? BEFORE_ADDRESS : betweenWords;
-    return cells(cell, separator.splitAsStream(text).map(part -> part.replace("\\,", ",")));
+    Pattern separator = text.contains("|") ? BAR : text.contains("://") ? BEFORE_ADDRESS : COMMA;
+    Stream<String> parts =
+        separator.equals(COMMA) && !text.contains(",")
+            ? Markup.betweenSemicolons(text).stream()
+            : separator.splitAsStream(text);
+    return cells(cell, parts.map(part -> part.replace("\\,", ",")));
   }
 
   private static List<Cell> cells(Cell whole, Stream<String> parts) {
@@ -145,48 +160,148 @@ final class Columns {
             names.stream().limit(20).map(Checks::quote).collect(Collectors.joining(", ")));
   }
 
-  Use use(String column) {
-    return uses.computeIfAbsent(column, this::decide);
+  /** What each of a row's columns is for. The result may have other columns too. */
+  Map<String, Use> in(RawRow row) {
+    Set<String> names = row.values().keySet();
+    try {
+      for (String column : names) {
+        if (!keys.containsKey(column)) {
+          String key = key(column);
+          hasNamesakes |= keys.containsValue(key);
+          keys.put(column, key);
+        }
+      }
+      if (hasNamesakes) {
+        return amongNamesakes(names);
+      }
+      names.forEach(column -> alone.computeIfAbsent(column, _ -> decide(column, List.of(column))));
+      return alone;
+    } catch (TidemarkException e) {
+      throw new ImportException(row.line(), String.valueOf(e.getMessage()), e);
+    }
   }
 
-  private Use decide(String column) {
-    boolean isId = key(column).equals(key(options.id));
-    String field = fieldOf(column, isId);
+  private Map<String, Use> amongNamesakes(Set<String> names) {
+    var uses = new HashMap<String, Use>();
+    for (List<String> namesakes : names.stream().collect(groupingBy(keys::get)).values()) {
+      uses.putAll(
+          together.computeIfAbsent(
+              namesakes,
+              _ ->
+                  namesakes.stream()
+                      .collect(toMap(each -> each, each -> decide(each, namesakes)))));
+    }
+    return uses;
+  }
+
+  /** The fields that the keys of a nested object fill. */
+  List<String> fieldsWithin(String object) {
+    String start = PLAIN.matcher(object).matches() ? composed(object) + "." : key(object) + "_";
+    return Stream.concat(
+            declared.stream()
+                .filter(field -> field.regionMatches(true, 0, start, 0, start.length()))
+                .filter(field -> !isIgnored(field, List.of(field))),
+            options.renamed.entrySet().stream()
+                .filter(renamed -> isParent(object, List.of(renamed.getKey())))
+                .map(Map.Entry::getValue)
+                .filter(declared::contains))
+        .toList();
+  }
+
+  /**
+   * @param namesakes the columns of its row that have its {@link #key}, itself included
+   */
+  private Use decide(String column, List<String> namesakes) {
+    boolean isId = names(options.id, column, namesakes);
+    String field = fieldOf(column, isId, namesakes);
     FieldType type = types.get(field);
     boolean list = field != null && type != FieldType.TEXT && Meaning.LIST.fits(column);
     Matcher unit = UNIT.matcher(column);
     boolean measures = type != FieldType.TEXT && type != FieldType.KEYWORD && unit.find();
-    return new Use(
-        isId, field, settingOf(column, options.split), list, measures ? unit.group(1) : null);
+    String separator = settingOf(column, options.split, namesakes);
+    return new Use(isId, field, separator, list, measures ? unit.group(1) : null);
   }
 
-  private @Nullable String fieldOf(String column, boolean isId) {
-    String key = key(column);
-    if (List.of(DELETE, PATCH, REVISION).contains(column)
-        || options.ignored.stream()
-            .anyMatch(c -> key(c).equals(key) || isParent(c, List.of(column)))) {
+  private @Nullable String fieldOf(String column, boolean isId, List<String> namesakes) {
+    if (KEYS.contains(column) || isIgnored(column, namesakes)) {
       return null;
     }
-    String renamed = settingOf(column, options.renamed);
+    String renamed = settingOf(column, options.renamed, namesakes);
     if (renamed != null) {
       return renamed;
-    } else if (declared.contains(column)) {
-      return column;
+    } else if (KEYS.contains(column.toLowerCase(Locale.ROOT))) {
+      throw Checks.bad(
+          "column %s counts only in small letters: write it so, or use --ignore or --rename"
+              .formatted(Checks.quote(column)));
     }
-    for (String field : declared) {
-      if (key(field).equals(key)) {
-        return field;
+    List<String> rivals =
+        namesakes.stream()
+            .filter(other -> !other.equals(column) && wantsField(other, namesakes))
+            .toList();
+    if (isId && !rivals.isEmpty()) {
+      return declared.contains(column) ? column : null;
+    }
+    String field = declaredFor(column, rivals);
+    if (field == null && !isId) {
+      field = nameOf(rivals.isEmpty() ? column : Closeness.spelledOut(column));
+    }
+    if (field != null && Closeness.hasSymbols(column)) {
+      String other = symbolic.computeIfAbsent(field, _ -> column);
+      if (Closeness.of(other, column) == Closeness.NONE) {
+        throw twoColumnsFill(field);
       }
     }
-    return isId ? null : nameOf(column);
+    return field;
   }
 
-  private static @Nullable String settingOf(String column, Map<String, String> settings) {
-    return settings.entrySet().stream()
-        .filter(setting -> key(setting.getKey()).equals(key(column)))
-        .map(Map.Entry::getValue)
-        .findFirst()
+  static TidemarkException twoColumnsFill(String field) {
+    return Checks.bad("two columns fill field \"" + field + "\": use --ignore or --rename");
+  }
+
+  /** {@code Discount %} leaves the field {@code discount} to a column {@code Discount}. */
+  private @Nullable String declaredFor(String column, List<String> rivals) {
+    Closeness tooFar =
+        rivals.stream().allMatch(Closeness::hasSymbols)
+            ? Closeness.NONE
+            : Closeness.BUT_FOR_SYMBOLS;
+    return declared.stream()
+        .filter(field -> Closeness.of(field, column).compareTo(tooFar) < 0)
+        .min(Comparator.comparing(field -> Closeness.of(field, column)))
         .orElse(null);
+  }
+
+  private boolean wantsField(String column, List<String> namesakes) {
+    return !KEYS.contains(column)
+        && !names(options.id, column, namesakes)
+        && !isIgnored(column, namesakes)
+        && settingOf(column, options.renamed, namesakes) == null;
+  }
+
+  private boolean isIgnored(String column, List<String> namesakes) {
+    return options.ignored.stream()
+        .anyMatch(name -> names(name, column, namesakes) || isParent(name, List.of(column)));
+  }
+
+  private static @Nullable String settingOf(
+      String column, Map<String, String> settings, List<String> namesakes) {
+    return settings.entrySet().stream()
+        .filter(setting -> names(setting.getKey(), column, namesakes))
+        .min(Comparator.comparing(setting -> Closeness.of(setting.getKey(), column)))
+        .map(Map.Entry::getValue)
+        .orElse(null);
+  }
+
+  /** Whether a name in a flag stands for this column. */
+  private static boolean names(String name, String column, List<String> namesakes) {
+    List<String> best = Closeness.best(name, namesakes);
+    if (best.size() > 1) {
+      throw Checks.bad(
+          "%s could be %s: name the column exactly"
+              .formatted(
+                  Checks.quote(name),
+                  best.stream().map(Checks::quote).collect(Collectors.joining(" or "))));
+    }
+    return best.contains(column);
   }
 
   private static String composed(String name) {

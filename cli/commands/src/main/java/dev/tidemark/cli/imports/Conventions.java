@@ -2,6 +2,8 @@ package dev.tidemark.cli.imports;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +19,32 @@ final class Conventions {
   Conventions(Map<String, Evidence> columns) {
     columns.forEach(
         (field, seen) -> {
-          marks.put(field, seen.marks());
-          orders.put(field, seen.orders());
+          seen.marks().forEach(mark -> add(field, mark));
+          seen.orders().forEach(order -> add(field, order));
         });
+  }
+
+  /** Says whether that is news. */
+  boolean add(String field, DecimalMark mark) {
+    return marks.computeIfAbsent(field, _ -> new HashSet<>()).add(mark);
+  }
+
+  /** Says whether that is news. */
+  boolean add(String field, Dates.Order order) {
+    return orders.computeIfAbsent(field, _ -> new HashSet<>()).add(order);
+  }
+
+  Conventions and(Conventions other) {
+    var both = new Conventions(Map.of());
+    for (Conventions each : List.of(this, other)) {
+      each.marks.forEach((field, its) -> its.forEach(mark -> both.add(field, mark)));
+      each.orders.forEach((field, its) -> its.forEach(order -> both.add(field, order)));
+    }
+    return both;
+  }
+
+  boolean hasBothMarks(String field) {
+    return marks.getOrDefault(field, Set.of()).size() > 1;
   }
 
   @Nullable DecimalMark markOf(String field) {

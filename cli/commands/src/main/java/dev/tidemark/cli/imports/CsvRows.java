@@ -40,11 +40,16 @@ final class CsvRows implements RowReader {
   private List<String> previous = List.of();
   private boolean doubtedQuote;
 
+  /** The first row's line, and how many cells it has. */
+  private long firstLine;
+
+  private int width;
+
   CsvRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
     this.options = options;
     this.doubts = doubts;
     this.header = readHeader(text, options);
-    this.names = distinct(header.names(), doubts);
+    this.names = distinct(header.names(), idAt(header.names(), options), doubts);
     boolean edits =
         options.patch || names.contains(Columns.PATCH) || names.contains(Columns.DELETE);
     this.idAt = edits ? -1 : idAt(names, options);
@@ -60,13 +65,17 @@ final class CsvRows implements RowReader {
   }
 
   /** Numbers the columns that would fill one field, as in Image and Image 2. */
-  private static List<String> distinct(List<String> written, Consumer<String> doubts) {
+  private static List<String> distinct(List<String> written, int idAt, Consumer<String> doubts) {
     Set<String> keys = written.stream().map(Columns::key).collect(Collectors.toSet());
     var fields = new HashSet<String>();
     var names = new ArrayList<String>();
     for (String column : written) {
       String name = column;
-      if (!column.isEmpty() && !fields.add(Columns.nameOf(column))) {
+      boolean repeats =
+          names.contains(column)
+              || (names.size() != idAt
+                  && !fields.add(Columns.nameOf(Closeness.spelledOut(column))));
+      if (repeats && !column.isEmpty()) {
         int number = 2;
         do {
           name = column + " " + number++;
@@ -139,9 +148,13 @@ final class CsvRows implements RowReader {
         .allMatch(
             one -> one.chars().filter(c -> c == header.separator()).count() == cells.size() - 1)) {
       doubtedQuote = true;
-      doubts.accept(
-          "A quote joins lines %d to %d into one row, although each looks like a row of its own."
-              .formatted(line, line + lines.size() - 1));
+      String joins =
+          "quote joins lines %d to %d into one row, although each looks like a row of its own."
+              .formatted(line, line + lines.size() - 1);
+      if (options.format == null) {
+        throw new ImportException(line, "a " + joins + " If that is meant, pass --format csv");
+      }
+      doubts.accept("A " + joins);
     }
   }
 
@@ -159,7 +172,29 @@ final class CsvRows implements RowReader {
         values.put("column " + (i + 1), cell(cells.get(i)));
       }
     }
+    requireUsualWidth(line, Math.max(names.size(), cells.size()));
     return new RawRow(line, values);
+  }
+
+  /**
+   * Some programs end every row with a separator. In only some rows, an empty cell too many means
+   * that a separator inside a value, as in 1,299, has shifted the others ({@code MisreadsTest}).
+   */
+  private void requireUsualWidth(long line, int cells) {
+    if (firstLine == 0) {
+      firstLine = line;
+      width = cells;
+      if (cells > names.size()) {
+        doubts.accept(
+            "Line %d has %d cells, and the header has %d. The last are empty, and are left out."
+                .formatted(line, cells, names.size()));
+      }
+    } else if (cells != width) {
+      throw new ImportException(
+          line,
+          "this row has %d cells, and line %d has %d. Put quotes around a value that has a separator"
+              .formatted(cells, firstLine, width));
+    }
   }
 
   private @Nullable Cell cell(String text) {
@@ -193,7 +228,8 @@ final class CsvRows implements RowReader {
   }
 
   private static int idAt(List<String> names, ReadOptions options) {
-    int at = names.stream().map(Columns::key).toList().indexOf(Columns.key(options.id));
+    List<String> best = Closeness.best(options.id, names);
+    int at = best.isEmpty() ? -1 : names.indexOf(best.getFirst());
     String handle =
         at < 0 && options.id.equals(ReadOptions.DEFAULT_ID) ? ShopifyRows.handleOf(names) : null;
     return handle == null ? at : names.indexOf(handle);

@@ -144,6 +144,11 @@ final class Evidence {
     }
   }
 
+  /** Whether a number is written as only a code is. In an amount, an exponent is no sign of one. */
+  static boolean isCode(String number, boolean isAmount) {
+    return CODE.matcher(number).matches() || (!isAmount && BARE_EXPONENT.matcher(number).matches());
+  }
+
   /** Counts the cell if it is written as a number. */
   private boolean addNumber(Cell cell) {
     String text = cell.text();
@@ -172,9 +177,8 @@ final class Evidence {
     if (amount.isAmbiguous()) {
       fractionIf.add(comma ? DecimalMark.COMMA : DecimalMark.POINT);
       return true;
-    } else if (comma || amount.text().indexOf('.') >= 0) {
-      marks.add(
-          DecimalMark.POINT.read(amount.text()) != null ? DecimalMark.POINT : DecimalMark.COMMA);
+    } else if (amount.mark() instanceof DecimalMark mark) {
+      marks.add(mark);
     }
     if (number.scale() != 0) {
       BigDecimal shortest = number.stripTrailingZeros();

@@ -8,14 +8,16 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the values of one column the type of its field. */
 final class FieldValues {
+  /** A double holds every whole number of so many digits. */
+  private static final int DOUBLE_DIGITS = 15;
+
   private final Field field;
   private final ReadOptions options;
-  private final Supplier<Conventions> conventions;
+  private final Guesses guesses;
   private final Consumer<String> doubts;
   private final boolean page;
   private final boolean amount;
@@ -23,15 +25,10 @@ final class FieldValues {
   private boolean toldOfMarkup;
   private boolean toldOfDigits;
 
-  /** {@code conventions} may read the whole file, so it is asked only about an unclear value. */
-  FieldValues(
-      Field field,
-      ReadOptions options,
-      Supplier<Conventions> conventions,
-      Consumer<String> doubts) {
+  FieldValues(Field field, ReadOptions options, Guesses guesses, Consumer<String> doubts) {
     this.field = field;
     this.options = options;
-    this.conventions = conventions;
+    this.guesses = guesses;
     this.doubts = doubts;
     page = Meaning.PAGE.fits(field.name());
     amount = Meaning.AMOUNT.fits(field.name());
@@ -50,6 +47,8 @@ final class FieldValues {
       case Boolean _, Integer _, Long _, BigInteger _ when holdsText -> value.toString();
       case Double number when field.type() == FieldType.LONG && number != Math.rint(number) ->
           throw notWhole(number.toString());
+      case Long _, BigInteger _ when field.type() == FieldType.DOUBLE ->
+          typed(new Cell(value.toString(), false), false);
       default -> value;
     };
   }
@@ -102,14 +101,18 @@ final class FieldValues {
     }
     Dates.Order order = options.dates;
     if (order == null && reading.isAmbiguous()) {
-      order = conventions.get().orderOf(field.name());
+      order = guesses.guess(field.name(), "date", text, all -> all.orderOf(field.name()));
       if (order == null) {
         throw Checks.bad(
             "%s has its day or its month first, and the other dates do not tell which: pass --dates dmy or --dates mdy, or --field %s:keyword if it is no date"
                 .formatted(Checks.quote(text), field.name()));
       }
     } else if (order == null) {
-      order = Objects.requireNonNullElse(reading.proof(), Dates.Order.DMY);
+      Dates.Order proof = reading.proof();
+      if (proof != null) {
+        guesses.proved(field.name(), proof, text);
+      }
+      order = Objects.requireNonNullElse(proof, Dates.Order.DMY);
     }
     return Objects.requireNonNullElse(reading.in(order), text);
   }
@@ -117,6 +120,9 @@ final class FieldValues {
   private BigDecimal number(Cell cell) {
     doubtDigits(cell);
     BigDecimal number = read(cell);
+    if (number != null && !options.declared.contains(field.name())) {
+      requireAsWritten(cell.text(), number);
+    }
     Money money = number == null ? Money.read(cell.text(), amount) : null;
     if (money != null && !money.currency().isEmpty()) {
       currency = Objects.requireNonNullElse(currency, money.currency());
@@ -138,15 +144,37 @@ final class FieldValues {
     return number;
   }
 
+  /** Inference makes a keyword of a column with codes, but it sees only the first file or rows. */
+  private void requireAsWritten(String text, BigDecimal number) {
+    boolean isDouble = field.type() == FieldType.DOUBLE;
+    boolean rounds =
+        isDouble
+            && number.scale() == 0
+            && number.precision() > DOUBLE_DIGITS
+            && new BigDecimal(number.doubleValue()).compareTo(number) != 0;
+    if (rounds || Evidence.isCode(text, amount)) {
+      throw Checks.bad(
+          ("field \"%1$s\" holds numbers, so %2$s would not come back as it is written. For codes,"
+                  + " import with --replace --field %1$s:keyword. If it is a number, pass --field %1$s:%3$s")
+              .formatted(field.name(), Checks.quote(text), isDouble ? "double" : "long"));
+    }
+  }
+
   /** A number that could be two is refused, unless the file's other numbers settle it. */
   private @Nullable BigDecimal read(Cell cell) {
     if (options.decimal != null) {
       return options.decimal.read(cell.text());
     } else if (!cell.isAmbiguous()) {
+      DecimalMark proof = cell.mark();
+      if (proof != null) {
+        guesses.proved(field.name(), proof, cell.text());
+      }
       return cell.number();
     }
-    DecimalMark mark = conventions.get().markOf(field.name());
-    if (mark == null && (cell.semicolons() || cell.text().indexOf(',') >= 0)) {
+    boolean needsProof = cell.semicolons() || cell.text().indexOf(',') >= 0;
+    DecimalMark mark =
+        guesses.guess(field.name(), needsProof, cell.text(), all -> markBy(all, needsProof));
+    if (mark == null) {
       throw Checks.bad(
           "%s is %s with --decimal point and %s with --decimal comma: say which"
               .formatted(
@@ -154,7 +182,12 @@ final class FieldValues {
                   DecimalMark.POINT.read(cell.text()),
                   DecimalMark.COMMA.read(cell.text())));
     }
-    return Objects.requireNonNullElse(mark, DecimalMark.POINT).read(cell.text());
+    return mark.read(cell.text());
+  }
+
+  private @Nullable DecimalMark markBy(Conventions all, boolean needsProof) {
+    DecimalMark mark = all.markOf(field.name());
+    return mark != null || needsProof || all.hasBothMarks(field.name()) ? mark : DecimalMark.POINT;
   }
 
   private Misfit notWhole(String text) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Works out, from some rows, the fields that they need and how they write numbers and dates. */
@@ -28,10 +29,11 @@ final class Inference {
   }
 
   void observe(RawRow row) {
+    Map<String, Columns.Use> uses = columns.in(row);
     row.values()
         .forEach(
             (column, value) -> {
-              Columns.Use use = columns.use(column);
+              Columns.Use use = Objects.requireNonNull(uses.get(column));
               String field = use.field();
               if (field != null) {
                 Evidence seen = evidence.computeIfAbsent(field, _ -> begin(column, field));

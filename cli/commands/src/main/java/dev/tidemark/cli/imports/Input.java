@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a file or a stream: unzipped, decoded and split into rows. */
@@ -36,16 +36,26 @@ final class Input implements RowReader, Closeable {
   private final Charset encoding;
   private long lastLine;
 
-  Input(InputStream stream, ReadOptions options, Consumer<String> doubts) throws IOException {
+  Input(InputStream stream, boolean isPipe, ReadOptions options, Consumer<String> doubts) {
     bytes = new Counted(stream);
     encoding = options.encoding;
+    try {
+      rows = open(isPipe, options, doubts);
+    } catch (IOException e) {
+      throw cutShort(e);
+    }
+  }
+
+  private RowReader open(boolean isPipe, ReadOptions options, Consumer<String> doubts)
+      throws IOException {
     var decoder =
         encoding
             .newDecoder()
             .onMalformedInput(CodingErrorAction.REPLACE)
             .onUnmappableCharacter(CodingErrorAction.REPLACE)
             .replaceWith(UNDECODABLE);
-    var text = new BufferedReader(new InputStreamReader(unzip(bytes), decoder), HEAD_CHARS);
+    var lines = new WholeLines(new InputStreamReader(unzip(bytes), decoder));
+    var text = new BufferedReader(lines, HEAD_CHARS);
     String head = headOf(text);
     if (head.isBlank()) {
       throw new ImportException("the input is empty");
@@ -56,12 +66,15 @@ final class Input implements RowReader, Closeable {
     if (head.strip().startsWith("```") || head.strip().startsWith("//")) {
       throw new ImportException("the input starts with a Markdown fence or a comment: remove it");
     }
-    rows =
-        switch (Objects.requireNonNullElse(options.format, formatOf(head.strip()))) {
-          case JSON -> new JsonRows(text, options, doubts);
-          case XML -> new XmlRows(text, options);
-          case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options, doubts);
-        };
+    ReadOptions.Format format = Objects.requireNonNullElse(options.format, formatOf(head.strip()));
+    if (isPipe && format == ReadOptions.Format.CSV) {
+      lines.require();
+    }
+    return switch (format) {
+      case JSON -> new JsonRows(text, options, doubts);
+      case XML -> new XmlRows(text, options);
+      case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options, doubts);
+    };
   }
 
   private static ReadOptions.Format formatOf(String head) {
@@ -77,8 +90,7 @@ final class Input implements RowReader, Closeable {
     try {
       row = rows.next();
     } catch (IOException e) {
-      throw new ImportException(
-          "the input is cut short or damaged after line " + lastLine + ": " + e.getMessage(), e);
+      throw cutShort(e);
     }
     if (row != null) {
       lastLine = row.line();
@@ -89,6 +101,12 @@ final class Input implements RowReader, Closeable {
       }
     }
     return row;
+  }
+
+  private ImportException cutShort(IOException e) {
+    String why = Objects.requireNonNullElse(e.getMessage(), "it ends too soon");
+    return new ImportException(
+        "the input is cut short or damaged after line " + lastLine + ": " + why, e);
   }
 
   /** How many bytes have been taken from the stream. */
@@ -127,7 +145,15 @@ final class Input implements RowReader, Closeable {
     if (startsWith(buffered, ZIP)) {
       throw new ImportException("this is a workbook or a zip archive: save the sheet as CSV");
     }
-    return startsWith(buffered, GZIP) ? new GZIPInputStream(buffered, 64 << 10) : buffered;
+    return startsWith(buffered, GZIP) ? gunzip(buffered) : buffered;
+  }
+
+  /** The JDK's reader takes a later member's damaged header for the end. */
+  private static InputStream gunzip(InputStream stream) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(stream)
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   private static boolean startsWith(BufferedInputStream stream, byte[] magic) throws IOException {

@@ -6,7 +6,9 @@ import dev.tidemark.api.JsonErrors;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class JsonRows implements RowReader {
   /** The key of the array that holds the rows, if they are wrapped. */
   private final @Nullable String wrapped;
 
+  private final @Nullable RowPlace place;
   private final @Nullable KeyedObject keyed;
 
   JsonRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
@@ -41,6 +44,7 @@ final class JsonRows implements RowReader {
     if (keyed != null) {
       doubts.accept(keyed.describe());
     }
+    place = wrapped == null ? null : new RowPlace(wrapped, options);
     in = Json.MAPPER.createParser(text);
   }
 
@@ -105,7 +109,9 @@ final class JsonRows implements RowReader {
                 .formatted(Checks.quote(options.id), array));
       } else if (outer != null && outer.inArray()) {
         String name = outer.getParent().currentName();
-        if (array.equals(name)) {
+        if (name != null
+            && Objects.requireNonNull(place)
+                .holdsRows(pathOf(outer), in.currentTokenLocation().getLineNr())) {
           return token;
         } else if (name != null && options.rows == null) {
           doubts.accept(
@@ -114,6 +120,16 @@ final class JsonRows implements RowReader {
       }
     }
     return null;
+  }
+
+  private static List<String> pathOf(TokenStreamContext array) {
+    var path = new ArrayList<String>();
+    for (TokenStreamContext at = array; !at.inRoot(); at = at.getParent()) {
+      if (at.inObject()) {
+        path.addFirst(at.currentName());
+      }
+    }
+    return path;
   }
 
   private @Nullable JsonToken nextValueOf(KeyedObject object) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -25,6 +26,8 @@ import tools.jackson.core.TokenStreamContext;
 record KeyedObject(List<String> path, boolean keysAreIds) {
   /** What {@code --rows} calls the whole document. */
   private static final String TOP = ".";
+
+  private static final Pattern COLUMN = Pattern.compile("id|sku|price|description");
 
   /** An object, as far as the start of the document shows it. */
   private static final class Shape {
@@ -86,6 +89,11 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
               .anyMatch(row -> row.plain.stream().anyMatch(field -> arrays.isId(field.getKey())));
       // Keys that count from 0 are positions, which would name other rows tomorrow.
       boolean positions = !named && shape.objects.keySet().iterator().next().equals("0");
+      if (!named && !ownIds && shape.objects.keySet().stream().anyMatch(KeyedObject::namesColumn)) {
+        throw new ImportException(
+            "the keys of %s look like columns, not ids. Export one object for each row, or pass --rows %s"
+                .formatted(path.isEmpty() ? "the object" : Checks.quote(name), name));
+      }
       found.add(new KeyedObject(path, !ownIds && !positions));
       return;
     }
@@ -123,6 +131,12 @@ record KeyedObject(List<String> path, boolean keysAreIds) {
               .toList());
     }
     return first;
+  }
+
+  private static boolean namesColumn(String key) {
+    return COLUMN.matcher(Columns.key(key)).matches()
+        || Meaning.PROSE.fits(key)
+        || Meaning.LABEL.fits(key);
   }
 
   private static String nameOf(List<String> path) {

@@ -1,8 +1,11 @@
 package dev.tidemark.cli.imports;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jsoup.Jsoup;
+import org.jsoup.nodes.Entities;
 import org.jsoup.parser.Parser;
 
 /** Turns the HTML of a shop's export into the words that its page would show. */
@@ -19,6 +22,8 @@ final class Markup {
   private static final Pattern BLOCK_FIRST =
       Pattern.compile("(?i)<(p|div|ul|ol|h[1-6]|table)[\\s>]");
   private static final Pattern ENTITY = Pattern.compile("&(#\\d+|#[xX]\\p{XDigit}+|[a-zA-Z]\\w+);");
+
+  private static final Pattern SEMICOLON = Pattern.compile("(?:&(#?\\w{1,32}))?;");
 
   private Markup() {}
 
@@ -54,5 +59,20 @@ final class Markup {
             .matcher(text)
             .replaceAll(
                 one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
+  }
+
+  /** Cuts at each semicolon that ends no entity. That of {@code H&M;} ends none. */
+  static List<String> betweenSemicolons(String text) {
+    var parts = new ArrayList<String>();
+    int from = 0;
+    for (Matcher end = SEMICOLON.matcher(text); end.find(); ) {
+      String name = end.group(1);
+      if (name == null || !(name.startsWith("#") || Entities.isNamedEntity(name))) {
+        parts.add(text.substring(from, end.end() - 1));
+        from = end.end();
+      }
+    }
+    parts.add(text.substring(from));
+    return parts;
   }
 }

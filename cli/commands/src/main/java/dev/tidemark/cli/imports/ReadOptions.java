@@ -2,11 +2,14 @@ package dev.tidemark.cli.imports;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.model.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -92,6 +95,13 @@ public final class ReadOptions {
       paramLabel = "TEXT",
       description = "A value that means no value, such as n/a. An empty cell always does.")
   List<String> nulls = new ArrayList<>();
+
+  /** The fields whose types the user has named, in this very command. */
+  Set<String> declared = Set.of();
+
+  public void declare(List<Field> fields) {
+    declared = fields.stream().map(Field::name).collect(Collectors.toSet());
+  }
 
   /** The cell that holds {@code text}, unless that means no value. */
   @Nullable Cell cell(String text, boolean semicolons) {

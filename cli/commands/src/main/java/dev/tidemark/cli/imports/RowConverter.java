@@ -9,7 +9,6 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.TidemarkException;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,7 +27,7 @@ final class RowConverter {
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("\\d+\\.0");
 
   private final ReadOptions options;
-  private final Supplier<Conventions> conventions;
+  private final Guesses guesses;
   private final Consumer<String> doubts;
   private final Map<String, FieldValues> fields = new LinkedHashMap<>();
   private final Set<String> unfilled = new LinkedHashSet<>();
@@ -44,7 +43,7 @@ final class RowConverter {
       Supplier<Conventions> conventions,
       Consumer<String> doubts) {
     this.options = options;
-    this.conventions = conventions;
+    this.guesses = new Guesses(conventions);
     this.doubts = doubts;
     use(spec);
   }
@@ -54,17 +53,26 @@ final class RowConverter {
     columns = new Columns(options, spec.fields());
     parser = new RowParser(spec);
     for (Field field : spec.fields()) {
-      if (fields.putIfAbsent(field.name(), new FieldValues(field, options, conventions, doubts))
+      if (fields.putIfAbsent(field.name(), new FieldValues(field, options, guesses, doubts))
           == null) {
         unfilled.add(field.name());
       }
     }
   }
 
+  /** Takes in what a look at more of a stream has shown. */
+  void learn(Conventions more) {
+    guesses.learn(more);
+  }
+
   /** Whether a row has a value for which there is no field. */
   boolean lacksField(RawRow raw) {
+    Map<String, Columns.Use> uses = columns.in(raw);
     for (var value : raw.values().entrySet()) {
-      String field = value.getValue() == null ? null : columns.use(value.getKey()).field();
+      String field =
+          value.getValue() == null
+              ? null
+              : Objects.requireNonNull(uses.get(value.getKey())).field();
       if (field != null && !fields.containsKey(field)) {
         return true;
       }
@@ -74,7 +82,8 @@ final class RowConverter {
 
   Line convert(RawRow raw) {
     try {
-      String id = idOf(raw);
+      Map<String, Columns.Use> uses = columns.in(raw);
+      String id = idOf(raw, uses);
       if (isTotal(id)) {
         totalLine = raw.line();
       }
@@ -93,12 +102,11 @@ final class RowConverter {
       } else {
         ids.add(id);
       }
-      var emptied = new ArrayList<String>();
-      Row row = parser.row(id, valuesOf(raw, emptied));
+      Row row = parser.row(id, valuesOf(raw, uses));
       var edit =
           new Edit(
               patch,
-              patch && raw.nullsAreWritten() ? emptied : List.of(),
+              patch && raw.nullsAreWritten() ? emptiedBy(raw, uses) : List.of(),
               revisionOf(raw),
               List.of());
       Line line = Line.of(raw.line(), (delete ? Row.deleteOf(id) : row).with(edit));
@@ -133,8 +141,8 @@ final class RowConverter {
     ids.doubt().ifPresent(doubts);
   }
 
-  private String idOf(RawRow raw) {
-    String column = idColumnOf(raw);
+  private String idOf(RawRow raw, Map<String, Columns.Use> uses) {
+    String column = idColumnOf(raw, uses);
     Object id = raw.values().get(column);
     return switch (id) {
       case null -> throw Checks.bad("it has no id: " + Checks.quote(column) + " is empty");
@@ -147,12 +155,12 @@ final class RowConverter {
     };
   }
 
-  private String idColumnOf(RawRow raw) {
+  private String idColumnOf(RawRow raw, Map<String, Columns.Use> uses) {
     if (raw.values().containsKey(options.id)) {
       return options.id;
     }
     for (String column : raw.values().keySet()) {
-      if (columns.use(column).isId()) {
+      if (Objects.requireNonNull(uses.get(column)).isId()) {
         return column;
       }
     }
@@ -177,13 +185,33 @@ final class RowConverter {
     return revision == null ? Edit.NO_REVISION : Long.parseLong(text);
   }
 
-  private Map<String, Object> valuesOf(RawRow raw, List<String> emptied) {
+  /** The fields that a patch's nulls remove. A null in place of an object removes all its keys. */
+  private List<String> emptiedBy(RawRow raw, Map<String, Columns.Use> uses) {
+    var emptied = new LinkedHashSet<String>();
+    var filled = new HashSet<String>();
+    raw.values()
+        .forEach(
+            (column, value) -> {
+              String field = Objects.requireNonNull(uses.get(column)).field();
+              if (field != null && value != null) {
+                filled.add(field);
+              } else if (field != null) {
+                emptied.add(field);
+                emptied.addAll(columns.fieldsWithin(column));
+              }
+            });
+    emptied.retainAll(fields.keySet());
+    emptied.removeAll(filled);
+    return List.copyOf(emptied);
+  }
+
+  private Map<String, Object> valuesOf(RawRow raw, Map<String, Columns.Use> uses) {
     var values = new LinkedHashMap<String, Object>();
     var filled = new HashSet<String>();
     raw.values()
         .forEach(
             (column, value) -> {
-              Columns.Use use = columns.use(column);
+              Columns.Use use = Objects.requireNonNull(uses.get(column));
               String name = use.field();
               FieldValues field = fields.get(name);
               if (name == null || (field == null && value == null)) {
@@ -193,15 +221,12 @@ final class RowConverter {
                     "column %s is none of the fields %s: use --ignore or --rename, or add it with --field %s:TYPE"
                         .formatted(Checks.quote(column), fields.keySet(), name));
               } else if (!filled.add(name)) {
-                throw Checks.bad(
-                    "two columns fill field \"" + name + "\": use --ignore or --rename");
+                throw Columns.twoColumnsFill(name);
               }
               unfilled.remove(name);
               Object some = use.split(value);
               if (some != null) {
                 values.put(name, field.typed(some));
-              } else {
-                emptied.add(name);
               }
             });
     return values;

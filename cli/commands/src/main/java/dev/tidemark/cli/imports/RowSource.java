@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,7 +46,6 @@ public final class RowSource implements Closeable {
   private final List<RawRow> preview = new ArrayList<>();
   private final @Nullable Stream stream;
   private @Nullable Inference survey;
-  private @Nullable Conventions conventions;
   private @Nullable CheckedLines checked;
   private boolean isNew;
 
@@ -83,7 +83,7 @@ public final class RowSource implements Closeable {
       stream = null;
       return;
     }
-    var input = new Input(bytes, options, this.doubts);
+    var input = new Input(bytes, true, options, this.doubts);
     stream = new Stream(input, new StreamRows(input));
     stream.rows().readRun(preview::add, () -> hasRoom(preview, input.position()));
   }
@@ -132,6 +132,24 @@ public final class RowSource implements Closeable {
     var fitting = new ArrayList<>(mayWiden ? seen.widened() : fields);
     fitting.addAll(mayAdd(fields) ? seen.newFields(doubts) : List.of());
     return check(define.apply(fitting));
+  }
+
+  /** Goes on from {@link #fit} to the end of a stream, which is then used up. */
+  public Checked checkToEnd(Checked start, Function<List<Field>, CollectionSpec> define) {
+    if (stream == null) {
+      return start;
+    }
+    var fields = new ArrayList<>(start.fields());
+    var bytes = new LongSummaryStatistics();
+    forEach(
+        define.apply(start.fields()),
+        line -> bytes.accept(line.json().length),
+        () -> {},
+        field -> {
+          fields.add(field);
+          return define.apply(List.copyOf(fields));
+        });
+    return new Checked(fields, bytes.getCount(), bytes.getSum());
   }
 
   /**
@@ -215,8 +233,7 @@ public final class RowSource implements Closeable {
                 () -> held.isEmpty() || hasRoom(held, stream.input().position() - start));
       } finally {
         if (!held.isEmpty() && mayAdd(spec.fields())) {
-          now = grow(now, held, addField);
-          converter.use(now);
+          now = grow(now, held, converter, addField);
         }
         held.forEach(save);
       }
@@ -225,15 +242,19 @@ public final class RowSource implements Closeable {
   }
 
   private CollectionSpec grow(
-      CollectionSpec spec, List<RawRow> rows, Function<Field, CollectionSpec> addField) {
+      CollectionSpec spec,
+      List<RawRow> rows,
+      RowConverter converter,
+      Function<Field, CollectionSpec> addField) {
     var inference = new Inference(options, spec.fields());
     preview.forEach(inference::observe);
     rows.forEach(inference::observe);
-    conventions = inference.conventions();
     CollectionSpec grown = spec;
     for (Field field : inference.newFields(doubts)) {
       grown = addField.apply(field);
     }
+    converter.use(grown);
+    converter.learn(inference.conventions());
     return grown;
   }
 
@@ -242,14 +263,7 @@ public final class RowSource implements Closeable {
   }
 
   private RowConverter converter(CollectionSpec spec) {
-    return new RowConverter(spec, options, () -> conventions(spec.fields()), doubts);
-  }
-
-  private Conventions conventions(List<Field> fields) {
-    if (conventions == null) {
-      conventions = survey(fields).conventions();
-    }
-    return conventions;
+    return new RowConverter(spec, options, () -> survey(spec.fields()).conventions(), doubts);
   }
 
   /** Reads the rows for it at most once, and only when asked. */
@@ -275,7 +289,7 @@ public final class RowSource implements Closeable {
       return preview.size();
     }
     try (InputStream bytes = Files.newInputStream(file)) {
-      var input = new Input(bytes, options, doubts);
+      var input = new Input(bytes, false, options, doubts);
       double size = (double) Files.size(file);
       long rows = 0;
       try (var ahead = new ReadAhead(input)) {

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -20,13 +22,15 @@ final class ShopifyRows implements RowReader {
   private static final Pattern HANDLE = Pattern.compile("(url_)?handle");
   private static final Pattern OF_VARIANT =
       Pattern.compile(
-          "variant_.*|option\\d_value|sku|barcode|price|compare_at_price|cost_per_item|inventory_.*|weight_.*");
+          "variant_.*|option\\d_value|sku|barcode|(compare_at_)?price(_.*)?|cost_per_item|inventory_.*|weight_.*");
+  private static final Pattern OF_IMAGE = Pattern.compile("(product_)?image_.*");
   private static final int MAX_LINES = 10_000;
 
   private final RowReader lines;
   private final Consumer<String> doubts;
   private final @Nullable String title;
   private final List<String> ofVariant;
+  private final List<String> ofImage;
   private final String handle;
   private final String id;
   private final boolean hasId;
@@ -42,11 +46,8 @@ final class ShopifyRows implements RowReader {
     this.handle = handle;
     this.title =
         columns.stream().filter(c -> Columns.key(c).equals("title")).findFirst().orElse(null);
-    String named =
-        columns.stream()
-            .filter(c -> Columns.key(c).equals(Columns.key(id)))
-            .findFirst()
-            .orElse(null);
+    this.ofImage = columns.stream().filter(is(OF_IMAGE)).toList();
+    String named = Closeness.best(id, columns).stream().findFirst().orElse(null);
     this.hasId = named != null;
     this.id = Objects.requireNonNullElse(named, id);
   }
@@ -75,9 +76,10 @@ final class ShopifyRows implements RowReader {
               .filter(line -> ofVariant.stream().anyMatch(c -> line.values().get(c) != null))
               .toList();
       if (ofVariant.contains(id) && !variants.isEmpty()) {
-        variants.forEach(variant -> ready.add(join(product, List.of(variant))));
+        Set<String> own = ownColumns(variants);
+        variants.forEach(variant -> ready.add(join(product, List.of(variant), own)));
       } else if (!product.isEmpty()) {
-        ready.add(join(product, product));
+        ready.add(join(product, product, Set.of()));
       }
     }
     return ready.poll();
@@ -105,13 +107,27 @@ final class ShopifyRows implements RowReader {
     return product;
   }
 
-  private RawRow join(List<RawRow> product, List<RawRow> variants) {
+  /**
+   * The columns in which each variant has its own value. What a product says is on its first line,
+   * so that is any column that a later variant fills, but for the images.
+   */
+  private Set<String> ownColumns(List<RawRow> variants) {
+    var own = new HashSet<>(ofVariant);
+    for (RawRow later : variants.subList(1, variants.size())) {
+      later.values().keySet().stream()
+          .filter(column -> later.values().get(column) != null && !ofImage.contains(column))
+          .forEach(own::add);
+    }
+    return own;
+  }
+
+  private RawRow join(List<RawRow> product, List<RawRow> variants, Set<String> own) {
     var row = new RowBuilder();
     if (!hasId) {
       row.add(id, product.getFirst().values().get(handle));
     }
     for (String column : product.getFirst().values().keySet()) {
-      (ofVariant.contains(column) ? variants : product)
+      (own.contains(column) ? variants : product)
           .stream()
               .map(line -> line.values().get(column))
               .distinct()

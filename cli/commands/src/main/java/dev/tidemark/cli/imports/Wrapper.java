@@ -58,7 +58,7 @@ final class Wrapper {
   }
 
   boolean isId(String name) {
-    return Columns.key(name).equals(Columns.key(options.id));
+    return Closeness.of(options.id, name) != Closeness.NONE;
   }
 
   void sawOne(List<String> path) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.jsoup.parser.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A feed or an export in XML. The repeated element is a row, and {@code <g:price>} its price. */
@@ -22,15 +23,22 @@ final class XmlRows implements RowReader {
   /** The elements below the root that hold nothing else that could be a row. */
   private static final Set<List<String>> FEEDS = Set.of(List.of("channel"), List.of("products"));
 
+  private record Value(String column, String text) {}
+
   private final ReadOptions options;
-  private final @Nullable String element;
+  private final @Nullable RowPlace place;
+
+  /** The elements that are open, from the root down. */
+  private final List<String> path = new ArrayList<>();
+
   private final XMLStreamReader in;
 
   XmlRows(BufferedReader text, ReadOptions options) throws IOException {
     this.options = options;
     var wrapper = new Wrapper(options);
     Wrapper.peek(text, start -> lookAtElements(start, wrapper));
-    element = wrapper.rows();
+    String element = wrapper.rows();
+    place = element == null ? null : new RowPlace(element, options);
     try {
       in = open(text);
     } catch (XMLStreamException e) {
@@ -93,11 +101,20 @@ final class XmlRows implements RowReader {
   public @Nullable RawRow next() {
     try {
       while (in.hasNext()) {
-        if (in.next() == START_ELEMENT && in.getLocalName().equals(element)) {
+        int event = in.next();
+        if (event == END_ELEMENT) {
+          path.removeLast();
+        } else if (event == START_ELEMENT) {
           long line = in.getLocation().getLineNumber();
-          var row = new RowBuilder();
-          read("", 0, row);
-          return row.build(line);
+          path.add(in.getLocalName());
+          if (place != null && place.holdsRows(path, line)) {
+            path.removeLast();
+            var values = new ArrayList<Value>();
+            read("", 0, values);
+            var row = new RowBuilder();
+            values.forEach(value -> row.add(value.column(), options.cell(value.text(), false)));
+            return row.build(line);
+          }
         }
       }
       return null;
@@ -106,25 +123,42 @@ final class XmlRows implements RowReader {
     }
   }
 
-  /** Reads the element that has just started. Its attributes are columns below it. */
-  private void read(String column, int depth, RowBuilder row) throws XMLStreamException {
+  /**
+   * Reads the element that has just started, and returns all the text in it. Its attributes and
+   * elements are columns below it, but for HTML's tags amid its text, which are part of that.
+   */
+  private String read(String column, int depth, List<Value> values) throws XMLStreamException {
     String prefix = column.isEmpty() ? "" : column + ".";
     for (int i = 0; i < in.getAttributeCount(); i++) {
-      row.add(prefix + in.getAttributeLocalName(i), options.cell(in.getAttributeValue(i), false));
+      values.add(new Value(prefix + in.getAttributeLocalName(i), in.getAttributeValue(i)));
     }
-    var text = new StringBuilder();
+    int firstInner = values.size();
+    boolean onlyMarkup = !column.isEmpty();
+    var own = new StringBuilder();
+    var all = new StringBuilder();
     for (int event = in.next(); event != END_ELEMENT; event = in.next()) {
-      if (depth > Limits.MAX_NESTING || text.length() > Limits.MAX_ROW_BYTES) {
+      if (depth > Limits.MAX_NESTING || own.length() > Limits.MAX_ROW_BYTES) {
         throw new XMLStreamException("the item is too long or too deep", in.getLocation());
       } else if (event == START_ELEMENT) {
-        read(prefix + in.getLocalName(), depth + 1, row);
+        String name = in.getLocalName();
+        String inner = read(prefix + name, depth + 1, values);
+        onlyMarkup &= Tag.isKnownTag(name);
+        if (!column.isEmpty()) {
+          all.append(name.equals("br") || Tag.valueOf(name).isBlock() ? " " + inner + " " : inner);
+        }
       } else if (event == CHARACTERS || event == CDATA) {
-        text.append(in.getText());
+        own.append(in.getText());
+        all.append(in.getText());
       }
     }
-    if (!text.toString().isBlank()) {
-      row.add(column.isEmpty() ? "text" : column, options.cell(text.toString().strip(), false));
+    if (!own.toString().isBlank()) {
+      if (onlyMarkup) {
+        values.subList(firstInner, values.size()).clear();
+      }
+      String text = (onlyMarkup ? all : own).toString().strip();
+      values.add(new Value(column.isEmpty() ? "text" : column, text));
     }
+    return all.toString();
   }
 
   private static ImportException bad(XMLStreamException e) {

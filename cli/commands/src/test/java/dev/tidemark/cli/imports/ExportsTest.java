@@ -54,7 +54,7 @@ class ExportsTest extends FilesTest {
             "id,Photo,Photo,Photo 2\n1,a,b,c\n", "1 {'Photo':'a','photo_3':'b','photo_2':'c'}"),
         arguments(
             "id,Preis (€),Preis ($),3D view\n1,5,6,x\n",
-            "1 {'preis':5.0,'preis_2':6.0,'column_3d_view':'x'}"));
+            "1 {'preis_euro':5.0,'preis_dollar':6.0,'column_3d_view':'x'}"));
   }
 
   static Stream<Arguments> prices() {

@@ -107,8 +107,7 @@ class OrdinaryFilesTest extends FilesTest {
         arguments("id,n\n11.0,1\n12.0,2\n", "The id on line 2 ends in .0"),
         arguments("Handle,Title,Variant SKU\ncap,Cap,1\nCap,,2\n", "Line 3 has no title"),
         arguments("id,n\n1,12 kg\n2,9 kg\n", "its numbers have units"),
-        arguments("id,kind\n1,MILK\n2,MILK\n", "will not see the keywords kind"),
-        arguments("id,t,n\n1,'Big,1\n2,Lamp,2\n3,27',3\n", "A quote joins lines 2 to 4"));
+        arguments("id,kind\n1,MILK\n2,MILK\n", "will not see the keywords kind"));
   }
 
   @ParameterizedTest(name = "{1}")

@@ -1,0 +1,284 @@
+package dev.tidemark.cli.imports;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every value is saved as it was written, or refused by name, wherever in the input it comes. */
+class MisreadsTest extends FilesTest {
+  /** More rows than a look at a stream sees. */
+  private static final int MANY = 10_100;
+
+  private final List<String> saved = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id,n\n1,1299\n2,12", "id\tn\r\n1\t1299\r\n2\t12", "id;n\r1;1299\r2;'12'"})
+  void aStreamsLastLineNeedsItsLineEnd(String text) throws IOException {
+    assertThat(read(text)).as("in a file").hasSize(2);
+    assertThatThrownBy(() -> pipe(text)).hasMessageContaining("no line end");
+    assertThat(saved).isEmpty();
+  }
+
+  @Test
+  void theWholeLinesBeforeItAreSaved() {
+    assertThatThrownBy(() -> pipe("id,n\n" + "1,1299\n".repeat(MANY) + "2,12"))
+        .hasMessageContaining("no line end");
+    assertThat(saved).hasSize(MANY).containsOnly("1 {'n':1299.0}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{'id':1,'n':2}", "id,n\n1,2\n ", "<r><item><id>1</id><n>2</n></item></r>"})
+  void aStreamThatShowsItsOwnEndNeedsNone(String text) throws IOException {
+    assertThat(pipe(text)).containsExactly("1 {'n':2.0}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6, 12})
+  void anArchiveThatIsCutInALaterMemberIsRefused(int bytesOfIt) throws IOException {
+    byte[] first = gzip("id,n\n1,1\n");
+    var both = new ByteArrayOutputStream();
+    both.write(first);
+    both.write(gzip("2,2\n"));
+    assertThat(readBytes(both.toByteArray())).hasSize(2);
+    assertThatThrownBy(() -> readBytes(Arrays.copyOf(both.toByteArray(), first.length + bytesOfIt)))
+        .hasMessageContaining("cut short or damaged");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "Item #,Item/7,Oak                  | --id=Item #         | 7 {'Item':'Oak'}",
+        "Item,Item #/Oak,7                  | --id=item #         | 7 {'Item':'Oak'}",
+        "{'Item #':7,'Item':'Oak'}          | --id=Item #         | 7 {'Item':'Oak'}",
+        "_id,id/x,7                         | --id=id             | 7 {'column_id':'x'}",
+        "{'_id':'x','ID':7}                 | --id=id             | 7 {'column_id':'x'}",
+        "id,Off,Off %/7,12,10               | --ignore=Off %      | 7 {'Off':12.0}",
+        "id,Off %,Off/7,10,12               | --ignore=off        | 7 {'off':10.0}",
+        "id,Off,Off %/7,12,10               | --rename=Off %=part | 7 {'Off':12.0,'part':10.0}",
+        "id,Off %,Off/7,10,12               | --id=id             | 7 {'off_percent':10.0,'Off':12.0}",
+        "id,Price (€),Price ($)/7,5,6       | --id=id             | 7 {'price_euro':5.0,'price_dollar':6.0}",
+        "Item #,Unit Price ($)/7,5          | --id=item           | 7 {'unit_price':5.0}"
+      })
+  void aNameStandsForTheClosestColumnAlone(String file, String flag, String row)
+      throws IOException {
+    assertThat(read(file.replace('/', '\n'), flag)).containsExactly(row);
+  }
+
+  @Test
+  void aNameThatFitsTwoColumnsAlikeIsRefused() {
+    assertThatThrownBy(() -> read("id,Off %,Off $\n7,1,2\n", "--ignore=off"))
+        .hasMessageContaining("\"off\" could be \"Off %\" or \"Off $\"");
+  }
+
+  @Test
+  void aColumnFindsItsFieldWithoutItsNamesake() throws IOException {
+    assertThat(readInto(doubles("price_euro", "price_dollar"), "id,Price ($)\n7,6\n", "--patch"))
+        .containsExactly("7 {'price_dollar':6.0}");
+  }
+
+  @Test
+  void twoCurrenciesDoNotShareAField() {
+    String file = "{'id':1,'Price ($)':6}\n{'id':2,'Price (€)':5}\n";
+    assertThatThrownBy(() -> readInto(doubles("price"), file))
+        .hasMessageContaining("two columns fill field \"price\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_PATCH", "_Delete", "_Revision"})
+  void aMiswrittenKeyIsNotTakenForAField(String column) throws IOException {
+    String file = "id,n," + column + "\n7,1,1\n";
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("in small letters");
+    assertThat(read(file, "--ignore=" + column)).containsExactly("7 {'n':1.0}");
+  }
+
+  @Test
+  void onlyAnEntitysSemicolonSeparatesNothing() throws IOException {
+    assertThat(read("id,tags\n7,H&M;Black &amp; white;caf&#233;\n"))
+        .containsExactly("7 {'tags':['H&M','Black & white','café']}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"007", "+44", "2E3", "12345678901234567890123", "9007199254740993"})
+  void aCodeIsNeverTakenForANumber(String code) {
+    assertThatThrownBy(() -> pipe("id,model\n" + "1,100\n".repeat(MANY) + "2," + code + "\n"))
+        .hasMessageContainingAll("line " + (MANY + 2), code, "--field model:double");
+    assertThatThrownBy(() -> readInto(doubles("model"), "{'id':2,'model':'" + code + "'}"))
+        .hasMessageContaining(code);
+  }
+
+  @Test
+  void norIsAJsonNumberRounded() {
+    assertThatThrownBy(() -> readInto(doubles("n"), "{'id':2,'n':9007199254740993}"))
+        .hasMessageContaining("9007199254740993");
+  }
+
+  @Test
+  void unlessTheUserSaysThatItIsOne() throws IOException {
+    ReadOptions options = new ReadOptions();
+    options.declare(doubles("n"));
+    Path file = Files.writeString(dir.resolve("rows"), "id,n\n1,007\n");
+    try (var source = new RowSource(file, options, (_, _, _) -> {}, doubts::add)) {
+      assertThat(rowsOf(source, define(doubles("n")))).containsExactly("1 {'n':7.0}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a,TV,1,299,\nb,Radio,45,\n", "b,Radio,45,\na,TV,1,299,\n"})
+  void aRowThatASeparatorHasShiftedIsRefused(String rows) {
+    assertThatThrownBy(() -> read("id,title,price,sale_price\n" + rows))
+        .hasMessageContainingAll("line 3", "line 2");
+  }
+
+  @Test
+  void aSeparatorAtTheEndOfEveryRowGetsARemark() throws IOException {
+    assertThat(read("id,n\n1,1,\n2,2,\n")).hasSize(2);
+    assertThat(doubts).anyMatch(doubt -> doubt.startsWith("Line 2 has 3 cells"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"offer, offer.amount", "Offer, offer.tax.rate", "best offer, best_offer_amount"})
+  void aPatchsNullRemovesAllOfAnObject(String key, String field) throws IOException {
+    var removed = new ArrayList<String>();
+    try (RowSource source = open("{'id':1,'" + key + "':null}", "--patch")) {
+      source.forEach(
+          define(doubles(field, "offer_count", "offers")),
+          (row, _) -> removed.addAll(row.edit().removed()),
+          () -> {});
+    }
+    assertThat(removed).containsExactly(field);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'data':{'items':[{'id':1,'n':1}]},'deleted':{'items':[{'id':2,'n':2}]}}",
+        "<r><data><items><id>1</id><n>1</n></items></data>"
+            + "<deleted><items><id>2</id><n>2</n></items></deleted></r>"
+      })
+  void rowsInTwoPlacesNeedTheUsersWord(String file) throws IOException {
+    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("data.items", "deleted.items");
+    assertThat(read(file, "--rows=data.items")).containsExactly("1 {'n':1.0}");
+    assertThat(read(file, "--rows=items")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Price / Abroad, 12, 24", "Price / Abroad, 12, ", "Bin, 12, 24", "Bin, , 24"})
+  void aVariantHasOnlyItsOwnLinesValues(String column, Double first, Double second)
+      throws IOException {
+    String file =
+        "Handle,Variant SKU,%s\nshirt,a,%s\nshirt,b,%s\n"
+            .formatted(column, first == null ? "" : first, second == null ? "" : second);
+    List<String> rows = read(file, "--id=Variant SKU");
+    assertThat(rows.getFirst()).doesNotContain("24").matches(first == null ? ".*" : ".*:12.0.*");
+    assertThat(rows.getLast()).doesNotContain("12").matches(second == null ? ".*" : ".*:24.0.*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\t12,50\t1\nb\t1.250\t1\n", "a\t1\t12,50\nb\t1.250\t1\n"})
+  void aLateDecimalCommaCountsInAStreamAsInAFile(String rows) throws IOException {
+    String text = "id\tprice\tcost\n" + "f\t1\t1\n".repeat(MANY) + rows;
+    assertThat(pipe(text)).endsWith("b {'price':1250.0,'cost':1.0}").isEqualTo(read(text));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1          | 1.250    | 12,50      | --decimal",
+        "1.5        | 12,50    | 1.250      | --decimal",
+        "31/12/2025 | 1/2/2025 | 12/31/2025 | --dates"
+      })
+  void aValueThatShowsAnEarlierGuessWrongStopsAStream(
+      String usual, String first, String second, String flag) {
+    String text =
+        "id\tx\n" + ("f\t" + usual + "\n").repeat(MANY) + "a\t%s\nb\t%s\n".formatted(first, second);
+    assertThatThrownBy(() -> pipe(text)).hasMessageContainingAll("line " + (MANY + 3), flag);
+  }
+
+  @Test
+  void aDryRunChecksAllOfAStream() throws IOException {
+    String text = "id,price\n" + "1,5\n".repeat(MANY) + "2,free\n";
+    var bytes = new ByteArrayInputStream(text.getBytes(UTF_8));
+    try (var source =
+        new RowSource(Path.of("-"), bytes, new ReadOptions(), (_, _, _) -> {}, doubts::add)) {
+      RowSource.Checked start = source.fit(doubles("price"), false, FilesTest::define);
+      assertThatThrownBy(() -> source.checkToEnd(start, FilesTest::define))
+          .hasMessageContaining("line " + (MANY + 2));
+    }
+  }
+
+  @Test
+  void anElementWithInlineTagsKeepsAllItsWords() throws IOException {
+    assertThat(read("<r><item><id>1</id><title>A <b>solid <i>oak</i></b> table</title></item></r>"))
+        .containsExactly("1 {'title':'A solid oak table'}");
+  }
+
+  @Test
+  void columnsThatLookLikeKeyedRowsAreRefused() {
+    assertThatThrownBy(() -> read("{'title':{'a':'Oak','b':'Elm'},'brand':{'a':'X','b':'Y'}}"))
+        .hasMessageContaining("--rows");
+  }
+
+  @Test
+  void aQuoteThatSwallowsRowsIsRefusedUnlessTheFormatIsNamed() throws IOException {
+    String file = "id,t,n\n1,'Big,1\n2,Lamp,2\n3,27',3\n";
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("joins lines 2 to 4");
+    assertThat(read(file, "--format=CSV")).hasSize(1);
+    assertThat(doubts).filteredOn(doubt -> doubt.startsWith("A quote joins")).hasSize(1);
+  }
+
+  private static List<Field> doubles(String... names) {
+    return Arrays.stream(names).map(name -> Field.of(name, FieldType.DOUBLE)).toList();
+  }
+
+  private List<String> readInto(List<Field> fields, String file, String... flags)
+      throws IOException {
+    try (RowSource source = open(file, flags)) {
+      return rowsOf(source, define(source.fit(fields, false, FilesTest::define).fields()));
+    }
+  }
+
+  private List<String> readBytes(byte[] bytes) throws IOException {
+    Path file = Files.write(dir.resolve("rows"), bytes);
+    try (var source = new RowSource(file, new ReadOptions(), (_, _, _) -> {}, doubts::add)) {
+      return rowsOf(source, specOf(source));
+    }
+  }
+
+  private List<String> pipe(String text) throws IOException {
+    var bytes = new ByteArrayInputStream(text.replace('\'', '"').getBytes(UTF_8));
+    try (var source =
+        new RowSource(Path.of("-"), bytes, new ReadOptions(), (_, _, _) -> {}, doubts::add)) {
+      source.forEach(specOf(source), (row, _) -> saved.add(shown(row)), () -> {});
+    }
+    return saved;
+  }
+
+  private static byte[] gzip(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var zipped = new GZIPOutputStream(bytes)) {
+      zipped.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
+  }
+}
