@@ -14,14 +14,18 @@ import java.util.stream.Stream;
  * Reads a filter as typed on a command line, such as {@code price>=10} or {@code brand=Elm|Oak}.
  */
 final class FilterText {
-  private static final Pattern FORM = Pattern.compile("\\s*([^<>=\\s]+)\\s*(>=|<=|=|<|>)\\s*(.*)");
+  /** An operator that we lack, such as {@code <>}, must not lend its end to the value. */
+  private static final Pattern FORM =
+      Pattern.compile("\\s*([^<>=!\\s]+)\\s*([<>]=?+|=)(?![<>=])\\s*(.*)");
 
   private FilterText() {}
 
   static Filter parse(String text, List<Field> fields) {
     Matcher filter = FORM.matcher(text);
     if (!filter.matches()) {
-      throw Checks.bad(Checks.quote(text) + " is not a filter such as brand=Elm or 'price<=90'");
+      throw Checks.bad(
+          Checks.quote(text)
+              + " is not a filter such as brand=Elm or 'price<=90'. Put a space before a value that starts with <, > or =");
     }
     String name = filter.group(1);
     Function<String, Object> typed = value -> value(name, value, fields);

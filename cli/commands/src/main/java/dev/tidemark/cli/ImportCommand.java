@@ -3,7 +3,6 @@ package dev.tidemark.cli;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.cli.imports.Import;
-import dev.tidemark.cli.imports.ImportException;
 import dev.tidemark.cli.imports.ReadOptions;
 import dev.tidemark.cli.imports.RowSource;
 import dev.tidemark.cli.imports.Saved;
@@ -93,13 +92,16 @@ final class ImportCommand implements Callable<Integer> {
           output.spec.commandLine(),
           "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
+    read.declare(definition.fields);
     var bar =
         new ProgressBar(
             output.err(), Objects.requireNonNullElse(showProgress, Output.isTerminal()));
     try (TidemarkClient control = connection.open();
         TidemarkClient writer = connection.open(BATCH_TIMEOUT);
         Replacement replacement =
-            replace ? new Replacement(writer.admin(), collection, publishing) : null) {
+            replace
+                ? new Replacement(writer.admin(), control.admin(), collection, publishing)
+                : null) {
       var job =
           new Import(
               writer, replacement == null ? collection : replacement.draft(), batchRows, parallel);
@@ -118,9 +120,9 @@ final class ImportCommand implements Callable<Integer> {
       try (var source = new RowSource(file, read, bar, note)) {
         run(control, source, job, replacement, bar, note);
         return job.unknownIds().areAll() ? 1 : 0;
-      } catch (ImportException e) {
+      } catch (IOException | RuntimeException e) {
         bar.clear();
-        output.note("tidemark: " + e.getMessage());
+        Main.explainFailure(e, output.err());
         output.result(
             replacement == null ? job.halt() : new Saved(0, 0, List.of(), List.of()), stop);
         return 1;
@@ -147,7 +149,8 @@ final class ImportCommand implements Callable<Integer> {
       // A publish keeps the writes since its draft began, and checking a file may take minutes.
       replacement.begin(known, definition.shards);
     }
-    RowSource.Checked checked = source.fit(known, replace, this::specOf);
+    RowSource.Checked start = source.fit(known, replace, this::specOf);
+    RowSource.Checked checked = dryRun ? source.checkToEnd(start, this::specOf) : start;
     List<Field> fields = checked.fields();
     bar.clear();
     String flags = Definition.format(fields);

@@ -6,6 +6,8 @@ import dev.tidemark.cli.imports.ImportException;
 import dev.tidemark.local.LocalClusterException;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Health;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -75,7 +77,8 @@ public final class Main {
   public static void main(String[] args) {
     System.exit(
         run(
-            new PrintWriter(System.out, true, UTF_8),
+            // Not System.out, which keeps a failed write to itself.
+            new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
             args));
   }
@@ -84,13 +87,17 @@ public final class Main {
   public static int run(PrintWriter out, PrintWriter err, String... args) {
     var root = new CommandLine(new Main());
     commandsFor(args).forEach(root::addSubcommand);
-    return root.setOut(out)
-        .setErr(err)
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler((e, _) -> explainUsage(e))
-        .setExecutionExceptionHandler((e, command, _) -> explainFailure(e, command.getErr()))
-        .execute(args);
+    int exitCode =
+        root.setOut(out)
+            .setErr(err)
+            .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setParameterExceptionHandler((e, _) -> explainUsage(e))
+            .setExecutionExceptionHandler((e, command, _) -> explainFailure(e, command.getErr()))
+            .execute(args);
+    return exitCode == CommandLine.ExitCode.OK && out.checkError()
+        ? explainFailure(Output.cutOff(), err)
+        : exitCode;
   }
 
   /** Modelling a command takes milliseconds, so only the one that is asked for is, if any. */
@@ -117,8 +124,8 @@ public final class Main {
     return CommandLine.ExitCode.USAGE;
   }
 
-  private static int explainFailure(Exception e, PrintWriter err) {
-    err.println("tidemark: " + describe(e));
+  static int explainFailure(Exception e, PrintWriter err) {
+    err.println("tidemark: " + Output.masked(describe(e)));
     if (isBug(e)) {
       e.printStackTrace(err);
     } else {

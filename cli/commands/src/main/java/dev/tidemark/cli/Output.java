@@ -2,7 +2,9 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.Json;
 import java.io.Console;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -23,7 +25,15 @@ public final class Output {
   public void result(Object value, Supplier<String> text) {
     PrintWriter out = spec.commandLine().getOut();
     out.println(json ? Json.MAPPER.writeValueAsString(value) : masked(text.get()).stripTrailing());
-    out.flush();
+    if (out.checkError()) {
+      throw cutOff();
+    }
+  }
+
+  static UncheckedIOException cutOff() {
+    return new UncheckedIOException(
+        new IOException(
+            "the output could not be written whole: is its disk full, or its pipe closed?"));
   }
 
   /** Prints a remark, where it does not mix with the result. */
@@ -40,7 +50,7 @@ public final class Output {
   }
 
   /** Rows hold anybody's text, which must not drive the terminal. */
-  private static String masked(String text) {
+  static String masked(String text) {
     return CONTROL.matcher(text).replaceAll("?");
   }
 }

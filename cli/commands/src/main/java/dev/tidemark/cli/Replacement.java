@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.PublishResponse;
+import dev.tidemark.cli.imports.ImportException;
 import dev.tidemark.cli.imports.Saved;
 import dev.tidemark.client.Admin;
 import dev.tidemark.model.DraftName;
@@ -10,11 +11,15 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** The draft that {@code import --replace} fills. It is published whole, or discarded. */
@@ -22,26 +27,55 @@ final class Replacement implements AutoCloseable {
   private enum Stage {
     NONE,
     FILLING,
-    PUBLISHING
+    PUBLISHING,
+    ENDED
   }
 
-  private static final Pattern NAME = Pattern.compile("import-[0-9a-f]{8}");
+  private static final Pattern NAME = Pattern.compile("(import-[0-9a-f]{16})-[0-9a-f]{8}");
 
   private final Admin admin;
+  private final Admin brief;
   private final String collection;
   private final PublishOptions options;
 
   /** Its own, so that two imports at once cannot mix their rows. */
-  private final String name = "import-" + UUID.randomUUID().toString().substring(0, 8);
+  private final String name =
+      signed("import-%016x".formatted(UUID.randomUUID().getLeastSignificantBits()));
 
-  private volatile Stage stage = Stage.NONE;
+  private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.NONE);
   private long savedAtStart;
-  private @Nullable PublishResponse published;
+  private volatile @Nullable PublishResponse published;
+  private @Nullable String outcome;
 
-  Replacement(Admin admin, String collection, PublishOptions options) {
+  /**
+   * @param brief gives up sooner than {@code admin}, for discarding the draft on the way out
+   */
+  Replacement(Admin admin, Admin brief, String collection, PublishOptions options) {
     this.admin = admin;
+    this.brief = brief;
     this.collection = collection;
     this.options = options;
+  }
+
+  /**
+   * Ends a name with its own checksum, which no user's draft has by chance. By its form alone,
+   * import-20250531 was taken for ours and discarded ({@code CommandOutcomesTest}).
+   */
+  private static String signed(String start) {
+    var crc = new CRC32();
+    crc.update(start.getBytes(StandardCharsets.UTF_8));
+    return "%s-%08x".formatted(start, crc.getValue());
+  }
+
+  private static boolean isOfAnImport(String name) {
+    Matcher form = NAME.matcher(name);
+    return form.matches() && name.equals(signed(form.group(1)));
+  }
+
+  private void enter(Stage next) {
+    if (stage.getAndUpdate(now -> now == Stage.ENDED ? now : next) == Stage.ENDED) {
+      throw new ImportException("the import was stopped");
+    }
   }
 
   String draft() {
@@ -55,7 +89,7 @@ final class Replacement implements AutoCloseable {
     savedAtStart = now.saved();
     DraftRequest request =
         fields.equals(now.fields()) ? DraftRequest.EMPTY : DraftRequest.EMPTY.withFields(fields);
-    stage = Stage.FILLING;
+    enter(Stage.FILLING);
     admin.createDraft(
         collection,
         name,
@@ -68,7 +102,7 @@ final class Replacement implements AutoCloseable {
    */
   void beginAgain(List<Field> fields, @Nullable Integer shards) {
     long before = savedAtStart;
-    boolean overtaken = !discard(draft());
+    boolean overtaken = !discard(admin, draft());
     if (!overtaken) {
       begin(fields, shards);
     }
@@ -86,14 +120,14 @@ final class Replacement implements AutoCloseable {
    */
   private void discardEarlier() {
     for (CollectionSummary other : admin.drafts(collection)) {
-      if (NAME.matcher(DraftName.shortName(other.name())).matches()) {
-        discard(other.name());
+      if (isOfAnImport(DraftName.shortName(other.name()))) {
+        discard(admin, other.name());
       }
     }
   }
 
   /** Returns false if it was gone already. */
-  private boolean discard(String draft) {
+  private static boolean discard(Admin admin, String draft) {
     try {
       admin.drop(draft);
       return true;
@@ -107,12 +141,12 @@ final class Replacement implements AutoCloseable {
 
   /** The same rows, under the change that puts them in service. */
   Saved publish(Saved filled) {
-    stage = Stage.PUBLISHING;
-    published =
+    enter(Stage.PUBLISHING);
+    PublishResponse reply =
         admin.publishAndCount(
             collection, name, options.request(filled.rows() == 0 ? null : filled.change()));
-    stage = Stage.NONE;
-    return new Saved(filled.rows(), published.change(), filled.lines(), filled.unsure());
+    published = reply;
+    return new Saved(filled.rows(), reply.change(), filled.lines(), filled.unsure());
   }
 
   /** Says what {@link #publish} did. */
@@ -123,14 +157,22 @@ final class Replacement implements AutoCloseable {
         Objects.requireNonNull(published));
   }
 
-  /** Discards the draft, and says what that leaves. */
-  String abandon() {
-    Stage reached = stage;
-    stage = Stage.NONE;
+  /** Discards the draft unless it is published, and says what that leaves. Any thread may. */
+  synchronized String abandon() {
+    if (outcome == null) {
+      outcome = end(stage.getAndSet(Stage.ENDED));
+    }
+    return outcome;
+  }
+
+  private String end(Stage reached) {
+    if (published instanceof PublishResponse reply) {
+      return "All rows were replaced, by change " + reply.change() + ".";
+    }
     String unsure =
         "The rows may have been replaced: see 'tidemark checkpoint " + collection + "'.";
     try {
-      if (reached == Stage.NONE || discard(draft())) {
+      if (reached == Stage.NONE || discard(brief, draft())) {
         return "Nothing was replaced.";
       }
       return reached == Stage.PUBLISHING

@@ -15,8 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,15 +52,13 @@ final class SegmentCommand {
             new RowSource(file, read, (_, _, _) -> {}, spec.commandLine().getErr()::println);
         var pipeline =
             new SegmentPipeline(store.location, () -> client.admin().buildRules(collection))) {
-      var rows = new LinkedHashMap<String, Row>();
+      var rows = new ArrayList<Row>();
       source.forEach(
-          client.admin().buildRules(collection).spec(),
-          (row, _) -> rows.put(row.id(), row),
-          () -> {});
+          client.admin().buildRules(collection).spec(), (row, _) -> rows.add(row), () -> {});
       if (rows.isEmpty()) {
         throw Checks.bad("the input has no rows");
       }
-      ChangeRequest seal = pipeline.seal(List.copyOf(rows.values()));
+      ChangeRequest seal = pipeline.seal(rows);
       spec.commandLine().getOut().println(Json.MAPPER.writeValueAsString(seal));
     }
   }

@@ -38,6 +38,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a publish carries over, with the real engine, and the commands that replace and patch. */
 class RebuildTest {
+  /** A draft such as a killed import leaves. */
+  private static final String KILLED_IMPORT = "import-0123456789abcdef-53d0cc24";
+
   private static final String NAME = "rebuilt";
   private static final String DRAFT = "rebuilt/next";
   private static final Field PRICE = Field.of("price", FieldType.LONG);
@@ -254,7 +257,7 @@ class RebuildTest {
   void theCommandsDestroyNothingInSilence() throws IOException {
     cli.ok("import", NAME, file("p", 100));
     assertThat(cli.fails("import", NAME, file("p", 89), "--replace")).contains("89 rows");
-    admin.createDraft(NAME, "import-0123abcd", DraftRequest.EMPTY); // As a killed import leaves.
+    admin.createDraft(NAME, KILLED_IMPORT, DraftRequest.EMPTY);
     assertThat(cli.ok("import", NAME, file("p", 90), "--replace"))
         .contains("There were 100 rows, and there are 90.");
     assertThat(admin.drafts(NAME)).isEmpty();

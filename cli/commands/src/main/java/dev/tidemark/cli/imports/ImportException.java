@@ -4,7 +4,7 @@ package dev.tidemark.cli.imports;
 public final class ImportException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  ImportException(String message) {
+  public ImportException(String message) {
     super(message);
   }
 

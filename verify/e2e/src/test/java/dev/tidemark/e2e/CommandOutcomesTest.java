@@ -1,0 +1,116 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** A command does all that it was told and nothing else, and says truly how far it came. */
+class CommandOutcomesTest {
+  private final Cli cli = Cli.of(Clusters.shared());
+  @TempDir Path dir;
+
+  @Test
+  void segmentBuildKeepsEveryLineOfAnId() throws IOException {
+    Path feed =
+        file(
+            """
+            {"id": "new", "price": 5}
+            {"id": "new", "_patch": true, "stock": 3}
+            {"id": "gone", "_delete": true}
+            {"id": "gone", "_patch": true, "price": 7}
+            {"id": "rev", "_revision": 9, "price": 9}
+            {"id": "rev", "_revision": 3, "price": 3}
+            """);
+    cli.ok("create", "outcome-built", "--field=price:long,stock:long", "--shards=2");
+    cli.ok("import", "outcome-built", file("id,price\ngone,1\n"));
+    Path store = Clusters.shared().dir().resolve("store");
+    Path seal = file(cli.ok("segment", "build", "outcome-built", feed, "--store=" + store));
+    JsonNode change = cli.json("segment", "submit", "outcome-built", seal).path("change");
+
+    var rows = new TreeMap<String, String>();
+    for (JsonNode hit :
+        cli.json("search", "outcome-built", "--min-change=" + change).path("hits")) {
+      rows.put(hit.path("id").asString(), hit.path("row").toString());
+    }
+    assertThat(rows).hasToString("{new={\"price\":5,\"stock\":3}, rev={\"price\":9}}");
+    cli.ok("drop", "outcome-built");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"import-20250531", "import-0123456789abcdef-20250531"})
+  void aReplacementLeavesAUsersDraftAlone(String name) throws IOException {
+    Path rows = file("id,price\na,1\n");
+    cli.ok("import", "outcome-dated", rows, "--shards=1");
+    cli.ok("draft", "outcome-dated/" + name, "--empty");
+
+    cli.ok("import", "outcome-dated", rows, "--replace");
+
+    assertThat(cli.run("status", "outcome-dated/" + name).exitCode()).isZero();
+    cli.ok("drop", "outcome-dated");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void outputThatCannotBeWrittenIsAFailure() throws Exception {
+    Process run = Cli.process(Path.of("/dev/full"), "--version").start();
+    assertThat(run.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void aStreamThatFailsBetweenBatchesSaysWhatItSaved() throws Exception {
+    cli.ok("create", "outcome-feed", "--field=price:long", "--shards=1");
+    Path log = dir.resolve("log");
+    Process run = start(log, "import", "outcome-feed", "-");
+    try (Writer in = run.outputWriter()) {
+      in.append("{\"id\": \"a\", \"price\": 1}\n").flush();
+      Eventually.holds(() -> assertThat(cli.ok("search", "outcome-feed")).startsWith("1 found"));
+      cli.ok("drop", "outcome-feed");
+      in.append("{\"id\": \"b\", \"price\": 1, \"colour\": \"red\"}\n");
+    }
+    assertThat(run.waitFor()).isEqualTo(1);
+    assertThat(log).content().contains("Saved 1 row");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "brand<>Elm",
+        "brand!=Elm",
+        "brand==Elm",
+        "brand=>Elm",
+        "brand=<Elm",
+        "brand>>Elm"
+      })
+  void anOperatorThatFiltersLackIsNotTakenForPartOfTheValue(String filter) throws IOException {
+    cli.ok(
+        "import",
+        "outcome-filter",
+        file("id,brand\na,3M\n"),
+        "--field=brand:keyword",
+        "--shards=1");
+    assertThat(cli.fails("delete", "outcome-filter", "--filter=" + filter))
+        .contains("is not a filter");
+    cli.ok("drop", "outcome-filter");
+  }
+
+  private static Process start(Path log, String... words) throws IOException {
+    ProcessBuilder command = Cli.process(log, (Object[]) words);
+    command.command().add("--url=" + Clusters.shared().url());
+    return command.start();
+  }
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(Files.createTempFile(dir, "rows", ""), text);
+  }
+}
