@@ -146,7 +146,7 @@ final class ImportCommand implements Callable<Integer> {
             ? Definition.overlay(existing.get(), definition.fields)
             : source.inferFields(definition.fields);
     if (replacement != null && existing.isPresent() && !dryRun) {
-      // A publish keeps the writes since its draft began, and checking a file may take minutes.
+      // A publish keeps the writes since its draft began, and the rows may be minutes in coming.
       replacement.begin(known, definition.shards);
     }
     RowSource.Checked start = source.fit(known, replace, this::specOf);

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -70,6 +71,9 @@ public final class Main {
           CertsCommand.class,
           TokenCommand.class);
 
+  /** What Java puts for an argument's bytes that it cannot decode. */
+  private static final String UNDECODED = "\uFFFD";
+
   private static final Logger LOG = LoggerFactory.getLogger(Main.class);
 
   private Main() {}
@@ -85,6 +89,11 @@ public final class Main {
 
   /** Runs one command, and returns its exit code: 0 if done, 1 if it failed, 2 for bad usage. */
   public static int run(PrintWriter out, PrintWriter err, String... args) {
+    if (Stream.of(args).anyMatch(arg -> arg.contains(UNDECODED))) {
+      err.println(
+          "tidemark: an argument is not text in this locale's encoding. Set LC_ALL to the terminal's, such as C.UTF-8");
+      return CommandLine.ExitCode.USAGE;
+    }
     var root = new CommandLine(new Main());
     commandsFor(args).forEach(root::addSubcommand);
     int exitCode =

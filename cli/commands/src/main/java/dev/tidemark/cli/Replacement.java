@@ -166,7 +166,8 @@ final class Replacement implements AutoCloseable {
   }
 
   private String end(Stage reached) {
-    if (published instanceof PublishResponse reply) {
+    PublishResponse reply = published;
+    if (reply != null) {
       return "All rows were replaced, by change " + reply.change() + ".";
     }
     String unsure =

@@ -2,6 +2,7 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -58,6 +59,27 @@ class CommandOutcomesTest {
 
     assertThat(cli.run("status", "outcome-dated/" + name).exitCode()).isZero();
     cli.ok("drop", "outcome-dated");
+  }
+
+  @Test
+  void aReplacementKeepsWhatIsWrittenWhileItAwaitsAStreamsFirstRow() throws Exception {
+    cli.ok("import", "outcome-slow", file("id,price\na,1\n"), "--shards=1");
+    Process run = start(dir.resolve("log"), "import", "outcome-slow", "-", "--replace");
+    try (Writer in = run.outputWriter();
+        TidemarkClient client = Clusters.client(Clusters.shared())) {
+      Eventually.holds(() -> assertThat(client.admin().drafts("outcome-slow")).hasSize(1));
+      cli.ok("import", "outcome-slow", file("id,price\na,777\n"));
+      in.append("id,price\na,1\n");
+    }
+    assertThat(run.waitFor()).isZero();
+    assertThat(cli.ok("search", "outcome-slow")).contains("777");
+    cli.ok("drop", "outcome-slow");
+  }
+
+  @Test
+  void anArgumentThatWasNotDecodedIsRefused() {
+    assertThat(cli.fails("delete", "outcome-none", "--filter=brand=M\uFFFD\uFFFDller"))
+        .contains("locale");
   }
 
   @Test

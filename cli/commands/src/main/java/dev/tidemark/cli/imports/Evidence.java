@@ -177,7 +177,9 @@ final class Evidence {
     if (amount.isAmbiguous()) {
       fractionIf.add(comma ? DecimalMark.COMMA : DecimalMark.POINT);
       return true;
-    } else if (amount.mark() instanceof DecimalMark mark) {
+    }
+    DecimalMark mark = amount.mark();
+    if (mark != null) {
       marks.add(mark);
     }
     if (number.scale() != 0) {

@@ -61,7 +61,7 @@ final class Markup {
                 one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
   }
 
-  /** Cuts at each semicolon that ends no entity. That of {@code H&M;} ends none. */
+  /** Cuts at each semicolon that ends no entity. That after a brand with an ampersand ends none. */
   static List<String> betweenSemicolons(String text) {
     var parts = new ArrayList<String>();
     int from = 0;

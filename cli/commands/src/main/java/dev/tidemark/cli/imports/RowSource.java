@@ -44,7 +44,8 @@ public final class RowSource implements Closeable {
   private final Progress progress;
   private final Consumer<String> doubts;
   private final List<RawRow> preview = new ArrayList<>();
-  private final @Nullable Stream stream;
+  private final @Nullable InputStream pipe;
+  private @Nullable Stream stream;
   private @Nullable Inference survey;
   private @Nullable CheckedLines checked;
   private boolean isNew;
@@ -53,7 +54,7 @@ public final class RowSource implements Closeable {
   long keptBytes = Runtime.getRuntime().maxMemory() / 8;
 
   /**
-   * Opens {@code file}, where {@code -} stands for standard input.
+   * Opens {@code file}, where {@code -} stands for standard input. It reads nothing yet.
    *
    * @param doubts told, once each, what is valid but may not be meant
    */
@@ -67,8 +68,7 @@ public final class RowSource implements Closeable {
       @Nullable InputStream bytes,
       ReadOptions options,
       Progress progress,
-      Consumer<String> doubts)
-      throws IOException {
+      Consumer<String> doubts) {
     this.file = file;
     this.options = options;
     this.progress = progress;
@@ -79,13 +79,17 @@ public final class RowSource implements Closeable {
             doubts.accept(doubt);
           }
         };
-    if (bytes == null) {
-      stream = null;
-      return;
+    this.pipe = bytes;
+  }
+
+  /** Waits for a stream's first rows, unless it has them. It is null for a file. */
+  private @Nullable Stream stream() {
+    if (stream == null && pipe != null) {
+      var input = new Input(pipe, true, options, doubts);
+      stream = new Stream(input, new StreamRows(input));
+      stream.rows().readRun(preview::add, () -> hasRoom(preview, input.position()));
     }
-    var input = new Input(bytes, true, options, this.doubts);
-    stream = new Stream(input, new StreamRows(input));
-    stream.rows().readRun(preview::add, () -> hasRoom(preview, input.position()));
+    return stream;
   }
 
   private static @Nullable InputStream streamOf(Path file) throws IOException {
@@ -136,7 +140,7 @@ public final class RowSource implements Closeable {
 
   /** Goes on from {@link #fit} to the end of a stream, which is then used up. */
   public Checked checkToEnd(Checked start, Function<List<Field>, CollectionSpec> define) {
-    if (stream == null) {
+    if (pipe == null) {
       return start;
     }
     var fields = new ArrayList<>(start.fields());
@@ -167,7 +171,7 @@ public final class RowSource implements Closeable {
       throw new ImportException("the input has no rows");
     }
     converter.finish();
-    checked = stream == null ? lines : null;
+    checked = pipe == null ? lines : null;
     return new Checked(spec.fields(), rows, lines.jsonBytes());
   }
 
@@ -214,6 +218,7 @@ public final class RowSource implements Closeable {
     Consumer<RawRow> save =
         convert.andThen(_ -> progress.update("Saving", rows.incrementAndGet(), Double.NaN));
     CollectionSpec now = spec;
+    Stream stream = stream();
     while (stream != null && !stream.rows().hasEnded()) {
       onPause.run();
       // A column's first value is thin evidence, so the rows from there on are looked at together.
@@ -278,13 +283,13 @@ public final class RowSource implements Closeable {
 
   @Override
   public void close() throws IOException {
-    if (stream != null) {
-      stream.input().close();
+    if (pipe != null) {
+      pipe.close();
     }
   }
 
   private long look(String pass, Consumer<RawRow> action) {
-    if (stream != null) {
+    if (stream() != null) {
       preview.forEach(action);
       return preview.size();
     }

@@ -39,19 +39,19 @@ final class TabbedRecords implements Records {
     }
     long start = line;
     var record = new StringBuilder(first);
-    long quotes = quotesIn(first);
-    for (String more; quotes % 2 == 1 && (more = take()) != null; ) {
+    boolean open = endsInQuotes(first, false);
+    for (String more; open && (more = take()) != null; ) {
       if (record.append('\n').append(more).length() > MAX_CHARS) {
         throw Records.tooLong(start);
       }
-      quotes += quotesIn(more);
+      open = endsInQuotes(more, true);
     }
     return new QuotedRecords(new StringReader(record.toString()), separator, start - 1).next();
   }
 
   /** Whether a line leaves a quote open, and the next line is no row of its own. */
   private boolean goesOn(String whole) throws IOException {
-    if (quotesIn(whole) % 2 == 0) {
+    if (!endsInQuotes(whole, false)) {
       return false;
     }
     ahead = text.readLine();
@@ -80,7 +80,22 @@ final class TabbedRecords implements Records {
     return isQuoted(cell) ? cell.substring(1, cell.length() - 1).replace("\"\"", "\"") : cell;
   }
 
-  private static long quotesIn(String some) {
-    return some.chars().filter(c -> c == '"').count();
+  /**
+   * Only a quote at a cell's start opens one. When all were counted, an inch mark drew the rest of
+   * the file into a row that had ended ({@code MisreadsTest}).
+   */
+  private boolean endsInQuotes(String line, boolean startsInQuotes) {
+    boolean open = startsInQuotes;
+    boolean mayOpen = !startsInQuotes;
+    for (int at = 0; at < line.length(); at++) {
+      char c = line.charAt(at);
+      if (c == '"' && (open || mayOpen)) {
+        open = !open;
+        mayOpen = true; // Two quotes in a row stand for one.
+      } else if (!open) {
+        mayOpen = c == separator || (mayOpen && Character.isWhitespace(c));
+      }
+    }
+    return open;
   }
 }

@@ -215,6 +215,13 @@ class MisreadsTest extends FilesTest {
     assertThatThrownBy(() -> pipe(text)).hasMessageContainingAll("line " + (MANY + 3), flag);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"|", "\t"})
+  void anInchMarkBesideAQuotedCellCostsNoRow(String bar) throws IOException {
+    assertThat(read("id|t|c\n1|Monitor 27'|'black| grey'\n2|Lamp|red\n".replace("|", bar)))
+        .hasSize(2);
+  }
+
   @Test
   void aDryRunChecksAllOfAStream() throws IOException {
     String text = "id,price\n" + "1,5\n".repeat(MANY) + "2,free\n";
