@@ -1,9 +1,11 @@
 package dev.tidemark.node.load;
 
 import dev.tidemark.engine.HeapAllowance;
+import dev.tidemark.model.StoredObject;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -13,7 +15,7 @@ import java.util.Map;
  * The dead rows of a parked slice's segments, as bit sets end to end. Without any, it has no file.
  */
 final class MarksFile {
-  private record Span(long offset, int length) {}
+  private record Span(long offset, int length, int crc32c) {}
 
   private final Path file;
   private final Map<Long, Span> spans = new HashMap<>();
@@ -32,7 +34,8 @@ final class MarksFile {
       try (var out = new RandomAccessFile(file.toFile(), "rw")) {
         for (Map.Entry<Long, BitSet> each : dead.entrySet()) {
           byte[] bytes = each.getValue().toByteArray();
-          marks.spans.put(each.getKey(), new Span(out.getFilePointer(), bytes.length));
+          marks.spans.put(
+              each.getKey(), new Span(out.getFilePointer(), bytes.length, checksum(bytes)));
           out.write(bytes);
         }
       }
@@ -50,10 +53,17 @@ final class MarksFile {
       var bytes = new byte[span.length()];
       in.seek(span.offset());
       in.readFully(bytes);
+      if (checksum(bytes) != span.crc32c()) {
+        throw new IOException(file + " does not match its checksum");
+      }
       return BitSet.valueOf(bytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static int checksum(byte[] bytes) {
+    return StoredObject.checksum(ByteBuffer.wrap(bytes));
   }
 
   void delete() {
