@@ -1,6 +1,7 @@
 package dev.tidemark.engine.process;
 
 import dev.tidemark.api.RawJson;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 
@@ -19,7 +20,14 @@ public sealed interface EngineCall {
    * @param settings the collection's
    * @param charge the memory that its pipeline declared for it
    */
-  record Load(String object, String path, long charge, RawJson settings) implements EngineCall {}
+  record Load(String object, String path, long charge, RawJson settings) implements EngineCall {
+    private static final long BYTES_PER_SECOND = 4 << 20;
+
+    /** How much longer than any other call it may take, and so may those that wait for it. */
+    Duration allowedTime() {
+      return Duration.ofMillis(1_000 * charge / BYTES_PER_SECOND);
+    }
+  }
 
   /** Joins loaded objects into a view, which never changes. No view's name is used twice. */
   record Open(String view, RawJson settings, List<Segment> segments) implements EngineCall {}

@@ -66,8 +66,13 @@ public final class EngineProcess implements AutoCloseable {
 
   private record Failure(int code, @Nullable String message) {}
 
-  /** A call that has no reply yet. */
-  public record Unanswered(EngineCall call, long sinceNanos, CompletableFuture<RawJson> reply) {}
+  /**
+   * A call that has no reply yet.
+   *
+   * @param sinceNanos when it was sent, moved on by the loads that it may have waited for
+   */
+  public record Unanswered(
+      EngineCall call, AtomicLong sinceNanos, CompletableFuture<RawJson> reply) {}
 
   private final Process process;
   private final Consumer<String> log;
@@ -81,7 +86,6 @@ public final class EngineProcess implements AutoCloseable {
   private final Set<ProcessHandle> children = ConcurrentHashMap.newKeySet();
 
   private volatile @Nullable String endedFor;
-  private volatile long lastLoadNanos = System.nanoTime();
 
   /** Starts the command. {@code log} gets every line that it prints but its replies. */
   public EngineProcess(List<String> command, Consumer<String> log) throws IOException {
@@ -109,7 +113,7 @@ public final class EngineProcess implements AutoCloseable {
   public CompletableFuture<RawJson> call(EngineCall call) {
     long id = ids.incrementAndGet();
     var reply = new CompletableFuture<RawJson>();
-    unanswered.put(id, new Unanswered(call, System.nanoTime(), reply));
+    unanswered.put(id, new Unanswered(call, new AtomicLong(System.nanoTime()), reply));
     outbox.add(Json.write(new Request("2.0", id, call.method(), call)));
     String why = endedFor;
     if (why != null) {
@@ -123,11 +127,6 @@ public final class EngineProcess implements AutoCloseable {
   /** Oldest first. */
   public List<Unanswered> unanswered() {
     return List.copyOf(unanswered.values());
-  }
-
-  /** When it last answered a load, behind which other calls may have waited. */
-  long lastLoadNanos() {
-    return lastLoadNanos;
   }
 
   /** Completes with the reason, once the process is gone and its calls have failed. */
@@ -209,14 +208,13 @@ public final class EngineProcess implements AutoCloseable {
 
   private void received(String line) {
     Optional<Reply> parsed = parse(line);
-    Unanswered call = parsed.map(Reply::id).map(unanswered::remove).orElse(null);
+    Unanswered call = parsed.map(Reply::id).map(unanswered::get).orElse(null);
     if (call == null) {
       log.accept(line);
       return;
     }
-    if (call.call() instanceof EngineCall.Load) {
-      lastLoadNanos = System.nanoTime();
-    }
+    excuseOthers(parsed.get().id(), call);
+    unanswered.remove(parsed.get().id());
     Failure failure = parsed.get().error();
     if (failure != null) {
       Kind kind = failure.code() == INVALID_PARAMS ? Kind.BAD_INPUT : Kind.FAILED;
@@ -224,6 +222,27 @@ public final class EngineProcess implements AutoCloseable {
           .completeExceptionally(new EngineException(kind, String.valueOf(failure.message())));
     } else {
       call.reply().complete(parsed.get().result());
+    }
+  }
+
+  /**
+   * The time of a call starts once the loads before it are answered. A later load excuses only the
+   * time that its size allows, or steady writes would hide a call that hangs for good ({@code
+   * SupervisedEngineTest}). Only the oldest call is ever judged, so each passes its start on.
+   */
+  private void excuseOthers(long id, Unanswered answered) {
+    long since = answered.sinceNanos().get();
+    if (answered.call() instanceof EngineCall.Load load) {
+      long now = System.nanoTime();
+      long excused = Math.min(now - since, load.allowedTime().toNanos());
+      Optional.ofNullable(unanswered.firstEntry())
+          .filter(oldest -> oldest.getKey() < id)
+          .ifPresent(oldest -> oldest.getValue().sinceNanos().addAndGet(excused));
+      since = now;
+    }
+    Map.Entry<Long, Unanswered> next = unanswered.higherEntry(id);
+    if (next != null) {
+      next.getValue().sinceNanos().accumulateAndGet(since, Math::max);
     }
   }
 

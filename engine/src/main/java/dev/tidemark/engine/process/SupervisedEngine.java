@@ -31,8 +31,15 @@ public final class SupervisedEngine implements AutoCloseable {
   private static final long WATCH_MS = 250;
   private static final long MAX_RESTART_PAUSE_MS = 8_000;
 
-  /** A call may wait behind loads, which get a second more for each of these. */
-  private static final long LOAD_BYTES_PER_SECOND = 4 << 20;
+  private static final long MEND_PAUSE_MS = 1_000;
+  private static final int MENDING_THREADS = 4;
+
+  /** Makes sure that an object's file is whole, and fetches it again if it is not. */
+  public interface Mender {
+    void mend() throws IOException;
+  }
+
+  private record Given(EngineCall.Load load, Mender mender) {}
 
   /**
    * How to run an engine.
@@ -60,11 +67,14 @@ public final class SupervisedEngine implements AutoCloseable {
 
   private final Settings settings;
   private final Consumer<String> log;
-  private final Map<String, EngineCall.Load> objects = new LinkedHashMap<>();
+  private final Map<String, Given> objects = new LinkedHashMap<>();
   private final Map<String, EngineCall.Open> views = new LinkedHashMap<>();
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("engine-watch").factory());
+  private final ScheduledExecutorService menders =
+      Executors.newScheduledThreadPool(
+          MENDING_THREADS, Thread.ofPlatform().daemon().name("engine-mend-", 0).factory());
   private Run run;
   private long charge;
   private long restartPauseMs;
@@ -84,9 +94,9 @@ public final class SupervisedEngine implements AutoCloseable {
     return Optional.ofNullable(trouble != null ? trouble : slowAt);
   }
 
-  /** If this fails, the object is not loaded. */
-  public synchronized CompletableFuture<?> load(EngineCall.Load load) {
-    objects.put(load.object(), load);
+  /** If this fails, the object is not loaded. {@code mender} runs before each repeated load. */
+  public synchronized CompletableFuture<?> load(EngineCall.Load load, Mender mender) {
+    objects.put(load.object(), new Given(load, mender));
     charge += load.charge();
     return undoneIfFailed(loaded(load.object()), () -> forget(load.object()));
   }
@@ -129,7 +139,7 @@ public final class SupervisedEngine implements AutoCloseable {
     Run holder = run;
     CompletableFuture<?> load = holder.loads.get(object);
     // A process that starts before the reply must not be given the object.
-    EngineCall.Load wanted = objects.remove(object);
+    Given wanted = objects.remove(object);
     CompletableFuture<RawJson> freed =
         load == null
             ? CompletableFuture.completedFuture(EngineProcess.NULL)
@@ -147,7 +157,7 @@ public final class SupervisedEngine implements AutoCloseable {
 
   /** A process that has ended holds nothing. One that refused still has the object. */
   private synchronized RawJson keptOrGone(
-      String object, EngineCall.@Nullable Load wanted, Throwable failure) {
+      String object, @Nullable Given wanted, Throwable failure) {
     if (EngineException.kindOf(failure) == Kind.ENDED) {
       return EngineProcess.NULL;
     }
@@ -157,23 +167,58 @@ public final class SupervisedEngine implements AutoCloseable {
         : new CompletionException(failure);
   }
 
-  private synchronized void freed(Run holder, String object, EngineCall.@Nullable Load wanted) {
+  private synchronized void freed(Run holder, String object, @Nullable Given wanted) {
     holder.loads.remove(object);
-    charge -= wanted == null ? 0 : wanted.charge();
+    charge -= wanted == null ? 0 : wanted.load().charge();
   }
 
   private synchronized void forget(String object) {
     run.loads.remove(object);
-    EngineCall.Load load = objects.remove(object);
-    if (load != null) {
-      charge -= load.charge();
+    Given given = objects.remove(object);
+    if (given != null) {
+      charge -= given.load().charge();
     }
   }
 
   private CompletableFuture<?> loaded(String object) {
     run.peakCharge = Math.max(run.peakCharge, charge);
     return run.loads.computeIfAbsent(
-        object, _ -> run.process.call(Objects.requireNonNull(objects.get(object))));
+        object, _ -> run.process.call(Objects.requireNonNull(objects.get(object)).load()));
+  }
+
+  /**
+   * A file may have been damaged since its first load, and the engine would answer from it ({@code
+   * OwnEngineTest}). While one cannot be mended, only the views that have it wait.
+   */
+  private CompletableFuture<?> loadedAgain(Given given) {
+    EngineProcess process = run.process;
+    var whole = new CompletableFuture<Boolean>();
+    menders.execute(() -> mend(given, process, whole, true));
+    return whole.thenCompose(_ -> process.call(given.load()));
+  }
+
+  private void mend(
+      Given given, EngineProcess process, CompletableFuture<Boolean> whole, boolean first) {
+    String object = given.load().object();
+    try {
+      given.mender().mend();
+      whole.complete(true);
+    } catch (IOException | RuntimeException e) {
+      if (process.ended().isDone() || !isWanted(object)) {
+        whole.completeExceptionally(new EngineException(Kind.ENDED, "could not load " + object));
+        return;
+      }
+      if (first) {
+        log.accept("The file of " + object + " is bad, and cannot be fetched yet: " + e);
+      }
+      var _ =
+          menders.schedule(
+              () -> mend(given, process, whole, false), MEND_PAUSE_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private synchronized boolean isWanted(String object) {
+    return objects.containsKey(object);
   }
 
   private CompletableFuture<?> opened(String view) {
@@ -232,18 +277,13 @@ public final class SupervisedEngine implements AutoCloseable {
     long longestSearchMs = 0;
     for (EngineProcess.Unanswered each : calls) {
       switch (each.call()) {
-        case EngineCall.Load load ->
-            limit = limit.plusMillis(1_000 * load.charge() / LOAD_BYTES_PER_SECOND);
+        case EngineCall.Load load -> limit = limit.plus(load.allowedTime());
         case EngineCall.Search search ->
             longestSearchMs = Math.max(longestSearchMs, search.timeoutMs());
         default -> {}
       }
     }
-    long silent =
-        System.nanoTime()
-            - Math.max(
-                process.lastLoadNanos(),
-                calls.isEmpty() ? System.nanoTime() : calls.getFirst().sinceNanos());
+    long silent = calls.isEmpty() ? 0 : System.nanoTime() - calls.getFirst().sinceNanos().get();
     return silent > limit.plusMillis(longestSearchMs).toNanos()
         ? calls.getFirst().call().method()
         : null;
@@ -267,6 +307,7 @@ public final class SupervisedEngine implements AutoCloseable {
       log.accept("It cannot be started: " + e.getMessage());
       return;
     }
+    objects.forEach((object, each) -> run.loads.put(object, loadedAgain(each)));
     var given = new ArrayList<CompletableFuture<?>>();
     views.keySet().forEach(view -> given.add(opened(view)));
     objects.keySet().forEach(object -> given.add(loaded(object)));
@@ -307,5 +348,6 @@ public final class SupervisedEngine implements AutoCloseable {
     watcher.shutdownNow();
     watcher.close();
     current().process.close();
+    menders.shutdownNow();
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,7 +65,7 @@ class SupervisedEngineTest {
   void aCallWhileACrashIsHandledDisturbsNoOther() throws Exception {
     try (var engine = start("echo engine $$ >&2", "", log::add)) {
       ProcessHandle first = named("engine");
-      engine.load(new EngineCall.Load("a", "a", 1, EMPTY)).get();
+      load(engine, "a").get();
       var failing = new CountDownLatch(1);
       var resume = new CompletableFuture<Boolean>();
       var _ =
@@ -106,7 +107,75 @@ class SupervisedEngineTest {
     }
   }
 
+  @Test
+  void aCallThatHangsIsNoticedWhileLaterLoadsAreAnswered() throws Exception {
+    try (var engine = start("", "", log::add, Duration.ofSeconds(2))) {
+      CompletableFuture<?> hung = load(engine, "slow");
+      var loads = new AtomicInteger();
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .until(
+              () -> {
+                var _ = load(engine, "a" + loads.incrementAndGet());
+                return hung.isDone();
+              });
+      assertThat(hung).isCompletedExceptionally();
+    }
+  }
+
+  @Test
+  void aCallMayWaitBehindEarlierLoadsForAsLongAsTheyAreAnswered() throws Exception {
+    try (var engine = start("", "sleep 0.2", log::add, Duration.ofSeconds(4))) {
+      for (int n = 0; n < 30; n++) {
+        var _ = load(engine, "a" + n);
+      }
+      assertThat(engine.merge(MERGE).get()).hasToString("6");
+    }
+  }
+
+  @Test
+  void aFileThatCannotBeMendedYetHoldsUpOnlyItsOwnViews() throws Exception {
+    var storeIsUp = new AtomicBoolean();
+    SupervisedEngine.Mender mender =
+        () -> {
+          if (!storeIsUp.get()) {
+            throw new IOException("the store is down");
+          }
+        };
+    try (var engine = start("echo engine $$ >&2", "", log::add)) {
+      engine.load(new EngineCall.Load("a", "a", 1, EMPTY), mender).get();
+      open(engine, "damaged").get();
+      engine.open(new EngineCall.Open("other", EMPTY, List.of())).get();
+      ProcessHandle first = named("engine");
+      first.destroyForcibly();
+      await().atMost(PATIENCE).until(() -> log.toString().contains("the store is down"));
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> search(engine, "other").get() != null);
+      assertThat(search(engine, "damaged")).isCompletedExceptionally();
+
+      storeIsUp.set(true);
+      awaitAnswer(engine, first);
+      assertThat(search(engine, "damaged").get()).hasToString("6");
+    }
+  }
+
+  private static CompletableFuture<RawJson> search(SupervisedEngine engine, String view) {
+    return engine.search(new EngineCall.Search(view, List.of(0), EMPTY, 1_000));
+  }
+
+  private static CompletableFuture<?> load(SupervisedEngine engine, String object) {
+    return engine.load(new EngineCall.Load(object, object, 1, EMPTY), () -> {});
+  }
+
   private static SupervisedEngine start(String first, String beforeReply, Consumer<String> log)
+      throws IOException {
+    return start(first, beforeReply, log, PATIENCE);
+  }
+
+  private static SupervisedEngine start(
+      String first, String beforeReply, Consumer<String> log, Duration patience)
       throws IOException {
     String script =
         """
@@ -119,7 +188,7 @@ class SupervisedEngineTest {
         """
             .formatted(first, beforeReply);
     return new SupervisedEngine(
-        new SupervisedEngine.Settings("six", List.of("/bin/sh", "-c", script), 1 << 30, PATIENCE),
+        new SupervisedEngine.Settings("six", List.of("/bin/sh", "-c", script), 1 << 30, patience),
         log);
   }
 

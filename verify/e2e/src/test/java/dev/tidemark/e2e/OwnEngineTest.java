@@ -12,6 +12,7 @@ import dev.tidemark.api.PublishRequest;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.WriteResponse;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opaque collections, served by {@link SumEngine} beside each node. */
 class OwnEngineTest {
@@ -199,6 +202,60 @@ class OwnEngineTest {
     Eventually.settled(client, "damaged");
     assertThat(sum("damaged", change)).isEqualTo(987_650);
     client.admin().drop("damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsDamagedOrGoneWhenItRestartsIsFetchedAgain(boolean gone) throws IOException {
+    create("reloaded");
+    seal("reloaded", segment("reloaded", 0, 876_540));
+    Eventually.settled(client, "reloaded");
+    for (LocalProcess node : cluster.nodes()) {
+      try (Stream<Path> files = Files.list(node.dir().resolve("cache"))) {
+        for (Path file : files.toList()) {
+          if (Files.isRegularFile(file) && Files.readString(file).equals("876540\n")) {
+            Files.writeString(file, "876541\n");
+            if (gone) {
+              Files.delete(file);
+            }
+          }
+        }
+      }
+      List<ProcessHandle> killed = node.signalChildren("KILL");
+      Eventually.holds(() -> assertThat(killed).isNotEmpty().noneMatch(ProcessHandle::isAlive));
+    }
+    assertThat(sumsOnceEnginesAreBack("reloaded")).containsOnly(876_540L);
+    client.admin().drop("reloaded");
+  }
+
+  @Test
+  @KnownBug(id = "ENGINE-4", fails = "engines that one query killed")
+  void aQueryThatKillsOneEngineLeavesTheOtherCopyAlone() throws IOException {
+    create("poisoned");
+    seal("poisoned", segment("poisoned", 0, 1));
+    Eventually.settled(client, "poisoned");
+    sumsOnceEnginesAreBack("poisoned");
+    int before = logs().split("exited with status 7", -1).length;
+    new Http(cluster.url()).post("/v1/collections/poisoned/query", "{\"query\": \"crash\"}");
+    sumsOnceEnginesAreBack("poisoned");
+    int killed = logs().split("exited with status 7", -1).length - before;
+    client.admin().drop("poisoned");
+    assertThat(killed).as("engines that one query killed").isLessThan(2);
+  }
+
+  /** The first answer of each node. */
+  private static List<Long> sumsOnceEnginesAreBack(String collection) {
+    var sums = new ArrayList<Long>();
+    for (LocalProcess node : cluster.nodes()) {
+      Eventually.holds(
+          () -> {
+            String path = "/v1/collections/" + collection + "/query";
+            var reply = new Http(node.url()).post(path, "{\"query\": \"sum\"}");
+            assertThat(reply.status()).isEqualTo(200);
+            sums.add(Json.REPLIES.readTree(reply.body()).get("result").asLong());
+          });
+    }
+    return sums;
   }
 
   @Test

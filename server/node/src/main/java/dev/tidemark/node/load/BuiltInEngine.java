@@ -8,6 +8,7 @@ import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.PatchedSegment;
 import dev.tidemark.engine.Slice;
+import dev.tidemark.engine.process.SupervisedEngine.Mender;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
@@ -51,7 +52,8 @@ final class BuiltInEngine implements ServingEngine {
   }
 
   @Override
-  public Held load(CollectionSpec spec, StoredObject object, Path file) throws IOException {
+  public Held load(CollectionSpec spec, StoredObject object, Path file, Mender refetch)
+      throws IOException {
     return memory.open(object, file);
   }
 

@@ -262,12 +262,20 @@ public final class Loader implements AutoCloseable {
     load.fetched();
     try {
       return CompletableFuture.completedFuture(
-          engines.of(load.spec()).load(load.spec(), object, cache.keep(object, file)));
+          engines
+              .of(load.spec())
+              .load(load.spec(), object, cache.keep(object, file), () -> refetch(object)));
     } catch (IOException | RuntimeException e) {
       DiskCache.delete(file);
       DiskCache.delete(cache.fileOf(object));
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private void refetch(StoredObject object) throws IOException {
+    Path file = cache.newPartial();
+    store.download(object, file, _ -> {});
+    cache.keep(object, file);
   }
 
   private synchronized void warn(StoredObject object, Throwable failure) {

@@ -9,6 +9,7 @@ import dev.tidemark.engine.PatchStore;
 import dev.tidemark.engine.process.EngineCall;
 import dev.tidemark.engine.process.EngineException;
 import dev.tidemark.engine.process.SupervisedEngine;
+import dev.tidemark.engine.process.SupervisedEngine.Mender;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Index;
@@ -60,13 +61,30 @@ public final class ProcessEngine implements ServingEngine {
   }
 
   @Override
-  public Held load(CollectionSpec spec, StoredObject object, Path file) throws IOException {
+  public Held load(CollectionSpec spec, StoredObject object, Path file, Mender refetch)
+      throws IOException {
     if (!Checksums.matches(object, file)) {
       throw new IOException(object.id() + " does not match its length and checksum");
     }
     String path = file.toAbsolutePath().toString();
-    await(engine.load(new EngineCall.Load(object.id(), path, object.charge(), settingsOf(spec))));
+    Mender mender =
+        () -> {
+          if (!isWhole(object, file)) {
+            LOG.warn("The local copy of {} is bad, and is fetched again", object.id());
+            refetch.mend();
+          }
+        };
+    var load = new EngineCall.Load(object.id(), path, object.charge(), settingsOf(spec));
+    await(engine.load(load, mender));
     return new Held(() -> await(engine.free(object.id())), Home.ENGINE, null, null);
+  }
+
+  private static boolean isWhole(StoredObject object, Path file) {
+    try {
+      return Checksums.matches(object, file);
+    } catch (IOException unreadable) {
+      return false;
+    }
   }
 
   @Override

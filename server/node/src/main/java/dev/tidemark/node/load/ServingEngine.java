@@ -4,6 +4,7 @@ import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.PatchStore;
+import dev.tidemark.engine.process.SupervisedEngine.Mender;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.node.load.ObjectMemory.Held;
@@ -20,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * Searching and merging are in {@code EngineSearch}.
  */
 public sealed interface ServingEngine extends Closeable permits BuiltInEngine, ProcessEngine {
-  /** Makes a file resident, and returns once it is. It throws if the file is not the object. */
-  Held load(CollectionSpec spec, StoredObject object, Path file) throws IOException;
+  /**
+   * Makes a file resident, and returns once it is. It throws if the file is not the object.
+   *
+   * @param refetch replaces the file from the store, for an engine that has to read it again
+   */
+  Held load(CollectionSpec spec, StoredObject object, Path file, Mender refetch) throws IOException;
 
   /**
    * Joins loaded objects.
