@@ -1626,7 +1626,7 @@ components:
         edit_count: {description: Patches and writes with a revision or a condition., type: integer}
         no_settled_revisions: {description: True if it is known that no row but an edit has a revision., type: boolean}
         large_rows:
-          description: Its rows of 8 KiB or more, by the power of two that their size has reached. A patch is given room by them.
+          description: Its rows of 8 KiB or more, or of twice its average and at least 64 bytes, by the power of two that their size has reached. A patch is given room by them.
           type: array
           items:
             type: object

@@ -28,7 +28,6 @@ public final class CarriedRows {
   private final RowMerge collection;
   private final RowMerge draft;
   private final RowParser parser;
-  private final RowConverter converter;
   private final long number;
   private final Engine engine;
 
@@ -43,7 +42,6 @@ public final class CarriedRows {
     this.collection = new RowMerge(engine, rules.withSpec(from), source);
     this.draft = new RowMerge(engine, rules, source);
     this.parser = new RowParser(from);
-    this.converter = new RowConverter(from, rules.spec());
     this.number = number;
   }
 
@@ -60,8 +58,9 @@ public final class CarriedRows {
     List<PieceRows> lines = collection.open(seals, shards);
     boolean revisions = earlier.stream().anyMatch(piece -> piece.content().mayHaveRevisions());
     List<PieceRows> rows = collection.open(earlier, shardsThatDepend(seals, revisions));
+    RowConverter converter = converter(parser.spec(), outputs);
     walk(shards, lines, rows, walk -> outcome(walk, after, revisions), converter);
-    build(converter, outputs);
+    converter.finish();
   }
 
   /** A delete for each of the draft's rows that passes the filter of a delete by filter. */
@@ -78,7 +77,7 @@ public final class CarriedRows {
     } catch (TidemarkException e) {
       throw new MisfitException("a delete by filter", e);
     }
-    var deletes = new RowConverter(draftRules.spec(), draftRules.spec());
+    RowConverter deletes = converter(draftRules.spec(), outputs);
     ShardSet shards = RowMerge.shardsOf(draftRows);
     walk(
         shards,
@@ -91,7 +90,7 @@ public final class CarriedRows {
               : null;
         },
         deletes);
-    build(deletes, outputs);
+    deletes.finish();
   }
 
   /**
@@ -125,6 +124,7 @@ public final class CarriedRows {
     List<PieceRows> own =
         found.isEmpty() ? List.of() : draft.open(draftRows, draftRules.spec().allShards());
     var ownParser = new RowParser(draftRules.spec());
+    RowConverter converter = converter(parser.spec(), outputs);
     for (SealedRow row : found) {
       List<Entry> entries =
           IdWalk.entriesOf(ShardHash.shard(row.id(), draftRules.spec().shards()), row.id(), own);
@@ -135,7 +135,7 @@ public final class CarriedRows {
         converter.accept(row, SegmentBuilder.rawBytes(row));
       }
     }
-    build(converter, outputs);
+    converter.finish();
   }
 
   private @Nullable SealedRow tombstone(IdWalk walk) {
@@ -201,7 +201,7 @@ public final class CarriedRows {
     }
   }
 
-  private void build(RowConverter rows, SegmentBuilder.Outputs outputs) throws IOException {
-    new SegmentBuilder(engine, draftRules).cut(rows, true, outputs);
+  private RowConverter converter(CollectionSpec from, SegmentBuilder.Outputs outputs) {
+    return new SegmentBuilder(engine, draftRules).converter(from, true, outputs);
   }
 }

@@ -47,15 +47,10 @@ final class OpenRow {
       return value;
     }
 
-    /** A vector only says that it is there, as in its column. */
     List<byte[]> sorted() {
       if (sorted == null) {
         List<?> items = value() instanceof List<?> list ? list : List.of(value());
-        sorted =
-            items.stream()
-                .map(item -> SortableBytes.of(item instanceof float[] ? true : item))
-                .sorted(Arrays::compareUnsigned)
-                .toList();
+        sorted = items.stream().map(SortableBytes::of).sorted(Arrays::compareUnsigned).toList();
       }
       return sorted;
     }

@@ -70,7 +70,7 @@ public final class PackedRows {
   }
 
   /** One row. */
-  public final class Fields implements RowFields {
+  public final class Fields implements MeasuredFields {
     private final RowFields parsed;
     public final int row;
     private final byte[] shape;
@@ -78,7 +78,7 @@ public final class PackedRows {
     /** A bit for each of the first 64 fields that it lacks. */
     private final long absent;
 
-    final long rawBytes;
+    private final long rawBytes;
 
     private Fields(RowFields parsed, int row, byte[] shape, long absent, long rawBytes) {
       this.parsed = parsed;
@@ -86,6 +86,11 @@ public final class PackedRows {
       this.shape = shape;
       this.absent = absent;
       this.rawBytes = rawBytes;
+    }
+
+    @Override
+    public long rawBytes() {
+      return rawBytes;
     }
 
     public PackedRows owner() {

@@ -24,9 +24,17 @@ import java.util.Objects;
 /**
  * Takes rows of one definition and passes them on in another, with their seal numbers and
  * revisions. A field that is gone is left out. A value of a field whose type has changed is read as
- * if it had been written to the new one, and if it cannot be, nothing is converted.
+ * if it had been written to the new one, and if it cannot be, the job fails.
+ *
+ * <p>Rows are sorted for their new shards in runs, each of which makes segments of its own. All the
+ * ids of a large shard would not fit the heap ({@code SmallHeapTest}).
  */
 final class RowConverter implements RowMerge.Sink {
+  private static final long RUN_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** What a row that waits takes, beside its id and steps. */
+  private static final int ROW_BYTES = 160;
+
   private record Taken(SealedRow row, long bytes) {}
 
   private final CollectionSpec to;
@@ -44,8 +52,11 @@ final class RowConverter implements RowMerge.Sink {
   private final Map<String, Integer> places = new HashMap<>();
 
   private final List<Taken> taken = new ArrayList<>();
+  private final SegmentCutter cutter;
+  private long takenBytes;
 
-  RowConverter(CollectionSpec from, CollectionSpec to) {
+  RowConverter(CollectionSpec from, CollectionSpec to, SegmentCutter cutter) {
+    this.cutter = cutter;
     this.to = to;
     this.sameFields = from.fields().equals(to.fields());
     this.oldParser = new RowParser(from);
@@ -60,19 +71,27 @@ final class RowConverter implements RowMerge.Sink {
 
   /** A row's values stay in their object until its turn comes. */
   @Override
-  public void accept(SealedRow row, long bytes) {
+  public void accept(SealedRow row, long bytes) throws IOException {
     int shard = ShardHash.shard(row.id(), to.shards());
     taken.add(
         new Taken(
             new SealedRow(shard, row.id(), row.seal(), row.fields(), row.mark(), row.steps()),
             bytes));
+    takenBytes += ROW_BYTES + row.id().length + row.steps().length;
+    if (takenBytes >= RUN_BYTES) {
+      finish();
+    }
   }
 
-  void passTo(RowMerge.Sink sink) throws IOException {
+  /** Builds the rows that wait. */
+  void finish() throws IOException {
     taken.sort(Comparator.comparing(Taken::row, SealedRow.ORDER));
     for (Taken each : taken) {
-      sink.accept(sameFields ? each.row() : converted(each.row()), each.bytes());
+      cutter.accept(sameFields ? each.row() : converted(each.row()), each.bytes());
     }
+    cutter.finish();
+    taken.clear();
+    takenBytes = 0;
   }
 
   private SealedRow converted(SealedRow row) throws MisfitException {

@@ -227,15 +227,6 @@ final class RowMerge {
     return opened;
   }
 
-  /**
-   * Whether a row that it gives may be among the {@link Content#largeRows}. Weighing stored rows
-   * reads each once more, so a compaction does that only if so.
-   */
-  boolean mayHaveLargeRows() {
-    return contents.values().stream()
-        .anyMatch(content -> content.editCount() > 0 || !content.largeRows().isEmpty());
-  }
-
   private RowTable table(StoredObject object) throws IOException {
     RowTable table = tables.get(object);
     if (table == null) {

@@ -148,23 +148,22 @@ public final class SegmentBuilder {
 
   /**
    * Builds the outputs of a {@link Change.Fold} of pieces that were built for other shards or
-   * fields. Its heap holds one segment, and the ids of all the inputs.
+   * fields. Its heap holds one segment, and one run of ids.
    *
    * @param whole whether the inputs are all the rows of their shards
    */
   public void convert(
       CollectionSpec from, List<Piece> inputs, boolean whole, ObjectSource source, Outputs outputs)
       throws IOException {
-    var converter = new RowConverter(from, spec);
+    var converter = converter(from, !whole, outputs);
     new RowMerge(engine, rules.withSpec(from).withEdits(false), source)
         .survivors(inputs, whole ? List.of() : null, converter);
-    cut(converter, !whole, outputs);
+    converter.finish();
   }
 
-  void cut(RowConverter converter, boolean urgent, Outputs outputs) throws IOException {
+  RowConverter converter(CollectionSpec from, boolean urgent, Outputs outputs) {
     var cutter = new SegmentCutter(rows -> build(rows, urgent), rules, spanningLimit(), outputs);
-    converter.passTo(cutter);
-    cutter.finish();
+    return new RowConverter(from, spec, cutter);
   }
 
   /** The index of a {@link Change.Swap}, with the settings that the rules want. */
@@ -214,8 +213,8 @@ public final class SegmentBuilder {
   static long rawBytes(SealedRow row) {
     long bytes = (long) row.id().length + row.steps().length;
     RowFields fields = row.fields();
-    if (fields instanceof PackedRows.Fields packed) {
-      bytes += packed.rawBytes;
+    if (fields instanceof MeasuredFields measured) {
+      bytes += measured.rawBytes();
     } else if (fields != null) {
       for (byte field : fields.shape()) {
         bytes += rawBytes(fields.at(RowFields.placeOf(field)));
@@ -271,7 +270,7 @@ public final class SegmentBuilder {
         counts.deletes(),
         counts.edits(),
         rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
-        merge == null || merge.mayHaveLargeRows() ? largeRows(rows, length) : List.of(),
+        largeRows(rows, length),
         object,
         List.copyOf(indexes));
   }
@@ -279,10 +278,12 @@ public final class SegmentBuilder {
   /** A row's share of its segment may be less than it takes alone, where it shares no value. */
   private static List<LargeRows> largeRows(List<SealedRow> rows, long length) {
     long[] raw = rows.stream().mapToLong(SegmentBuilder::rawBytes).toArray();
-    double scale = (double) length / Arrays.stream(raw).sum();
+    long sum = Arrays.stream(raw).sum();
+    long least = LargeRows.leastAmong(sum / Math.max(1, raw.length));
+    double scale = (double) length / sum;
     return LargeRows.sum(
         Arrays.stream(raw)
-            .filter(bytes -> bytes >= LargeRows.LEAST_BYTES)
+            .filter(bytes -> bytes >= least)
             .mapToObj(bytes -> LargeRows.one(Math.max(bytes, (long) (scale * bytes)))));
   }
 

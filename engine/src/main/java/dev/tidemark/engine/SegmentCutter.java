@@ -56,7 +56,6 @@ final class SegmentCutter implements RowMerge.Sink {
     while (!fitsHeap(row)) {
       maySpan = false;
       finish();
-      heap.clear();
     }
     sizes = ArrayUtil.grow(sizes, rows.size() + 1);
     sizes[rows.size()] = bytes;
@@ -77,17 +76,20 @@ final class SegmentCutter implements RowMerge.Sink {
     return !(row.fields() instanceof DerivedRow) || heap.tryAdd(row);
   }
 
+  /** Builds all the rows that it holds. Any that follow begin a new order. */
   void finish() throws IOException {
     if (maySpan && !rows.isEmpty() && spansShards()) {
       BuiltSegment spanning = builder.apply(rows);
       if (spanning.charge() <= spanningLimit) {
         outputs.add(spanning);
-        return;
+        rows.clear();
+        held = 0;
       }
     }
     while (!rows.isEmpty()) {
       cutOne();
     }
+    heap.clear();
   }
 
   private boolean spansShards() {

@@ -38,6 +38,7 @@ class SmallHeapTest {
     COMPACT_PATCHES_OF_SHARED_KEYWORDS,
     RETYPE_BESIDE_SHARED_KEYWORDS,
     RETYPE_SHARED_KEYWORDS_TO_TEXT,
+    RESHARD_MANY_TINY_ROWS,
     OPEN_PATCHES_OF_LARGE_TEXTS
   }
 
@@ -79,11 +80,15 @@ class SmallHeapTest {
         }
         case RETYPE_SHARED_KEYWORDS_TO_TEXT -> {
           writeSharedKeywords(shelf);
-          long[] rows = {0};
-          new SegmentBuilder(shelf.engine, rules(FieldType.TEXT, FieldType.LONG))
-              .convert(
-                  shelf.spec(), shelf.pieces, true, shelf::read, it -> rows[0] += it.rowCount());
-          assertThat(rows[0]).isEqualTo(4_000);
+          assertThat(convertedRows(shelf, rules(FieldType.TEXT, FieldType.LONG))).isEqualTo(4_000);
+        }
+        case RESHARD_MANY_TINY_ROWS -> {
+          for (int from = 0; from < 1_200_000; from += 20_000) {
+            write(shelf, from, from + 20_000, _ -> "'price':1");
+          }
+          var wider =
+              new CollectionSpec("parts", 1, 16, 1, shelf.spec().fields(), shelf.spec().indexes());
+          assertThat(convertedRows(shelf, shelf.rules.withSpec(wider))).isEqualTo(1_200_000);
         }
         case OPEN_PATCHES_OF_LARGE_TEXTS -> {
           for (int row = 0; row < 4; row++) {
@@ -140,6 +145,13 @@ class SmallHeapTest {
       rows.addAll(parser.parseLines(line.replace('\'', '"').getBytes(StandardCharsets.UTF_8)));
     }
     shelf.seal(rows);
+  }
+
+  private static long convertedRows(Shelf shelf, BuildRules to) throws IOException {
+    long[] rows = {0};
+    new SegmentBuilder(shelf.engine, to)
+        .convert(shelf.spec(), shelf.pieces, true, shelf::read, it -> rows[0] += it.rowCount());
+    return rows[0];
   }
 
   private static void convert(Shelf shelf, BuildRules to) throws IOException {

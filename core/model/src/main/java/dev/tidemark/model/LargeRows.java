@@ -12,8 +12,13 @@ import java.util.stream.Stream;
  * @param bytes about what they take, with their indexes
  */
 public record LargeRows(int band, long rows, long bytes) {
-  /** Smaller rows are known only by their average. */
-  public static final int LEAST_BYTES = 8 << 10;
+  private static final int ALWAYS_LARGE_BYTES = 8 << 10;
+  private static final int NEVER_LARGE_BYTES = 64;
+
+  /** From what size a row is large among rows of this mean. Others are known by their average. */
+  public static long leastAmong(long meanBytes) {
+    return Math.clamp(2 * meanBytes, NEVER_LARGE_BYTES, ALWAYS_LARGE_BYTES);
+  }
 
   public static LargeRows one(long bytes) {
     return new LargeRows(Long.SIZE - 1 - Long.numberOfLeadingZeros(bytes), 1, bytes);
@@ -22,7 +27,7 @@ public record LargeRows(int band, long rows, long bytes) {
   public boolean isPossibleIn(Content content) {
     return rows > 0
         && rows <= content.rowCount()
-        && bytes / rows >= LEAST_BYTES
+        && bytes / rows >= NEVER_LARGE_BYTES
         && bytes / rows <= Integer.MAX_VALUE
         && band == one(bytes / rows).band;
   }

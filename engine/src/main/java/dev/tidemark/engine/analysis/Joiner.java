@@ -2,6 +2,7 @@ package dev.tidemark.engine.analysis;
 
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Atom.Gap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -35,23 +36,35 @@ final class Joiner {
 
   private int chainCount;
 
+  /** The atoms before this one have their terms. */
+  private int done;
+
   Joiner(String text, List<Atom> atoms, Analysis.Sink sink) {
     this.text = text;
     this.atoms = atoms;
     this.sink = sink;
   }
 
+  /** Makes the terms of all atoms that have none yet. The last must end its chain. */
   void addAll() {
-    for (int from = 0, to = 1; from < atoms.size(); to++) {
+    for (int to = done + 1; done < atoms.size(); to++) {
       if (to == atoms.size() || atoms.get(to).gap().startsChain()) {
-        addRuns(from, to);
+        addRuns(done, to);
         System.arraycopy(chains, 0, chains, 1, MOST_CHAINS - 1);
-        chains[0] = from;
-        chainCount = atoms.get(from).gap() == Gap.BREAK ? 1 : Math.min(chainCount + 1, MOST_CHAINS);
+        chains[0] = done;
+        chainCount = atoms.get(done).gap() == Gap.BREAK ? 1 : Math.min(chainCount + 1, MOST_CHAINS);
         addCodes(to);
-        from = to;
+        done = to;
       }
     }
+  }
+
+  /** Removes the atoms that no later chain can join. */
+  void dropOld() {
+    int old = chains[chainCount - 1];
+    atoms.subList(0, old).clear();
+    done -= old;
+    Arrays.setAll(chains, chain -> chains[chain] - old);
   }
 
   /** Joins the newest chain to those before it, where they could be one code. */

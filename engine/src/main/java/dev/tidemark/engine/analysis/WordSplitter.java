@@ -17,11 +17,15 @@ final class WordSplitter {
   /** With fewer digits, {@code 1-2} is a range and not the number 12. */
   private static final int SERIAL_DIGITS = 5;
 
+  /** More are not kept waiting. One row can fold to over a million ({@code HeapLimitsTest}). */
+  private static final int MOST_ATOMS = 4_096;
+
   private final FoldedText folded;
   private final String text;
   private final boolean joinsSizes;
   private final Analysis.Sink sink;
   private final List<Atom> atoms = new ArrayList<>();
+  private final Joiner joiner;
   private int chainStart;
 
   private WordSplitter(FoldedText folded, boolean joinsSizes, Analysis.Sink sink) {
@@ -29,6 +33,7 @@ final class WordSplitter {
     this.text = folded.text();
     this.joinsSizes = joinsSizes;
     this.sink = sink;
+    this.joiner = new Joiner(text, atoms, this::add);
   }
 
   static void split(String text, Analysis.Sink sink) {
@@ -41,7 +46,7 @@ final class WordSplitter {
 
   private void run() {
     scan();
-    new Joiner(text, atoms, this::add).addAll();
+    joiner.addAll();
   }
 
   private void scan() {
@@ -90,6 +95,10 @@ final class WordSplitter {
   private void addAtom(int start, int end, boolean number, @Nullable String size) {
     Gap gap = atoms.isEmpty() || end - chainStart > LONGEST ? Gap.BREAK : gapTo(start, number);
     chainStart = gap.startsChain() ? start : chainStart;
+    if (gap.startsChain() && atoms.size() >= MOST_ATOMS) {
+      joiner.addAll();
+      joiner.dropOld();
+    }
     atoms.add(new Atom(number, gap, start, end, size));
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.MeasuredFields;
 import dev.tidemark.engine.SortableBytes;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -73,7 +74,7 @@ final class StoredRows {
   }
 
   /** One row that is not a delete. */
-  final class Fields implements RowFields {
+  final class Fields implements MeasuredFields {
     final int row;
 
     Fields(int row) {
@@ -109,6 +110,31 @@ final class StoredRows {
     @Override
     public byte[] json() {
       return new RowPrinter(fields, null).print(rows, row);
+    }
+
+    @Override
+    public long rawBytes() {
+      long length = 0;
+      for (byte each : shape()) {
+        int place = RowFields.placeOf(each);
+        Field field = fields.get(place);
+        length +=
+            switch (field.type()) {
+              case TEXT -> texts(place).length(row);
+              case KEYWORD -> keywordBytes(rows.column(place));
+              case VECTOR -> (long) Float.BYTES * field.dimensions();
+              case LONG, DOUBLE, BOOLEAN, DATE -> (long) Long.BYTES * rows.column(place).count(row);
+            };
+      }
+      return length;
+    }
+
+    private long keywordBytes(Column column) {
+      long length = 0;
+      for (int i = column.first(row), end = i + column.count(row); i < end; i++) {
+        length += 1 + column.values().length(column.ordinalAt(i) - 1);
+      }
+      return length;
     }
 
     private Object value(int place, boolean array) {

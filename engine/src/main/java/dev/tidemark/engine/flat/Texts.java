@@ -75,6 +75,17 @@ final class Texts {
     return (Integer.numberOfTrailingZeros(~code & 0x80808080) + 1) / Byte.SIZE;
   }
 
+  /** About the bytes of a row's UTF-8. */
+  long length(int row) {
+    Strings known = words;
+    if (known == null) {
+      return rows.length(row);
+    }
+    long[] length = {0};
+    forEachWord(row, word -> length[0] += known.length(word) + 1);
+    return length[0];
+  }
+
   /** Appends a row's UTF-8. */
   void append(int row, BytesRefBuilder text) {
     if (words == null) {

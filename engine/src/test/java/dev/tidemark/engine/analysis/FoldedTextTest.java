@@ -25,6 +25,19 @@ class FoldedTextTest {
   }
 
   @Test
+  void aLongTextHasTheTermsOfItsShortParts() {
+    String part = "6 x 330 ml KX T450-b iPhone 15 Pro; ";
+    var expected = new ArrayList<String>();
+    var found = new ArrayList<String>();
+    Analysis analysis = Analysis.named("folded");
+    for (int n = 0; n < 5_000; n++) {
+      analysis.split(part, (term, role, _, _) -> expected.add(term + " " + role));
+    }
+    analysis.split(part.repeat(5_000), (term, role, _, _) -> found.add(term + " " + role));
+    assertThat(found).isEqualTo(expected);
+  }
+
+  @Test
   void aLongTextFoldsAsItsWordsDo() {
     List<String> words =
         List.of(

@@ -37,11 +37,16 @@ final class BuildMemory {
     int words = 0;
     for (byte each : lines) {
       rows += each == '\n' ? 1 : 0;
-      words += each == ' ' ? 1 : 0;
+      words += startsWord(each) ? 1 : 0;
     }
     return Math.max(
         lines.length,
         Math.max((long) rows * fields * BYTES_PER_CELL, (long) words * BYTES_PER_WORD));
+  }
+
+  /** Each part of a hyphenated code is a term, and so is each character of an unspaced script. */
+  private static boolean startsWord(byte utf8) {
+    return utf8 == ' ' || utf8 == '-' || (utf8 & 0xE0) == 0xE0;
   }
 
   /**

@@ -14,7 +14,6 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
-import dev.tidemark.model.status.Stage;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
@@ -65,23 +64,23 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Seal seal(BuildRules rules, List<Row> rows) throws IOException {
-    return seal(rules, rows, new Laps(), (_, _) -> {});
+    return upload(rules, build(rules, rows), (_, _) -> {});
+  }
+
+  List<BuiltSegment> build(BuildRules rules, List<Row> rows) {
+    return new SegmentBuilder(engine, rules).seal(rows);
   }
 
   /** {@code named} gets each segment just before it is uploaded. */
-  Change.Seal seal(
-      BuildRules rules, List<Row> rows, Laps laps, BiConsumer<Content, BuiltSegment> named)
+  Change.Seal upload(
+      BuildRules rules, List<BuiltSegment> built, BiConsumer<Content, BuiltSegment> named)
       throws IOException {
-    List<BuiltSegment> built = new SegmentBuilder(engine, rules).seal(rows);
-    laps.ended(Stage.BUILD);
-    var seal = new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built, named));
-    laps.ended(Stage.UPLOAD);
-    return seal;
+    return new Change.Seal(uploader.uploadSeal(refresh.apply(rules), built, named));
   }
 
   /** A seal that carries its bytes. It never waits for the store. */
-  Change.Seal sealForLog(BuildRules rules, List<Row> rows) {
-    return new Change.Seal(uploader.keepInLog(rules, new SegmentBuilder(engine, rules).seal(rows)));
+  Change.Seal keepInLog(BuildRules rules, List<BuiltSegment> built) {
+    return new Change.Seal(uploader.keepInLog(rules, built));
   }
 
   Change.Compact compact(

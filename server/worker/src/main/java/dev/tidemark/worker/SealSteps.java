@@ -7,6 +7,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.core.write.Write;
+import dev.tidemark.engine.BuiltSegment;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>, Sealer.Clock {
   /** This much JSON is parsed or built in a fraction of a millisecond. */
   private static final int LIGHT_BYTES = 16 << 10;
+
+  /** Text whose words all differ takes the heap of this many times its length in usual rows. */
+  private static final int WORST_WEIGHT = 5;
 
   /** A node's request, on its way through the stages. */
   record Request(
@@ -89,6 +93,12 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
   private final ChangeBuilder builder;
   private final Executor threads;
 
+  /**
+   * A large write has its memory before it is parsed. Small ones take turns here, or those of many
+   * collections would be indexed all at once ({@code HeapLimitsTest}).
+   */
+  private final BuildMemory smallBuilds = new BuildMemory(Runtime.getRuntime().maxMemory() / 8);
+
   SealSteps(
       Wire wire, CatalogClient catalog, Courier courier, ChangeBuilder builder, Executor threads) {
     this.wire = wire;
@@ -144,15 +154,25 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
         () -> {
           laps.ended(Stage.COMMIT); // It may have waited for the collection's seal before it.
           List<Row> rows = writes.stream().flatMap(write -> write.rows().stream()).toList();
-          if (logged) {
-            Change seal = builder.sealForLog(rules, rows);
-            laps.ended(Stage.BUILD);
-            return seal;
-          }
           String collection = rules.spec().name();
-          courier.prepare(collection);
-          return builder.seal(
-              rules, rows, laps, (content, built) -> courier.deliver(collection, content, built));
+          if (!logged) {
+            courier.prepare(collection);
+          }
+          List<BuiltSegment> built =
+              bytes > LIGHT_BYTES && writes.getFirst().request().bytes() <= Sealer.SMALL_BYTES
+                  ? smallBuilds.with(WORST_WEIGHT * bytes, () -> builder.build(rules, rows))
+                  : builder.build(rules, rows);
+          laps.ended(Stage.BUILD);
+          if (logged) {
+            return builder.keepInLog(rules, built);
+          }
+          Change seal =
+              builder.upload(
+                  rules,
+                  built,
+                  (content, segment) -> courier.deliver(collection, content, segment));
+          laps.ended(Stage.UPLOAD);
+          return seal;
         },
         outcome);
   }

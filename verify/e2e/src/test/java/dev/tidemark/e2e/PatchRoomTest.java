@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tiny patches of large rows, on a node that those rows half fill. */
 class PatchRoomTest {
@@ -113,9 +115,10 @@ class PatchRoomTest {
     }
   }
 
-  /** Rows of under 8 KiB count by their average, so this patch is saved although it cannot fit. */
-  @Test
-  void oneThatPicksTheLargestOfSmallRowsIsServedOnceItsOwnRowsAreDeleted() {
+  /** The large rows are under 8 KiB, and either share their segments with tiny ones or do not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void oneThatPicksTheLargestOfSmallRowsIsRefusedAndSmallerOnesAreAllServed(boolean mixed) {
     int large = 4_500;
     try (LocalCluster cluster = Clusters.named("patch-skew").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
@@ -125,25 +128,30 @@ class PatchRoomTest {
       var random = new Random(1);
       for (int from = 0; from < large; from += 100) {
         var batch = new Batch();
+        Batch small = mixed ? batch : new Batch();
         for (int id = from; id < from + 100; id++) {
           var details = new byte[2_000];
           random.nextBytes(details);
           batch.put("p" + id, Map.of("details", HexFormat.of().formatHex(details)));
           for (int tiny = 0; tiny < 10; tiny++) {
-            batch.put("t" + id + "-" + tiny, Map.of("stock", 0));
+            small.put("t" + id + "-" + tiny, Map.of("stock", 0));
           }
         }
         client.write("shop", batch);
+        if (!mixed) {
+          client.write("shop", small);
+        }
       }
       Eventually.settled(client, "shop");
 
-      client.write("shop", patches(0, large, 2));
-      Eventually.holds(
-          () -> assertThat(client.admin().status("shop").toString()).contains("BLOCKED", "lacks"));
-      var deletes = new Batch();
-      IntStream.range(100, large).forEach(id -> deletes.delete("p" + id));
-      long change = client.write("shop", deletes);
+      String all = new String(patches(0, large, 1).toJsonLines(), UTF_8);
+      assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
+          .contains("no_room");
 
+      long change = 0;
+      for (int from = 0; from < large; from += 500) {
+        change = client.write("shop", patches(from, from + 500, 2));
+      }
       SearchRequest patched =
           SearchRequest.builder()
               .filter(List.of(Filter.eq("stock", 2)))
@@ -151,7 +159,7 @@ class PatchRoomTest {
               .minChange(change)
               .timeoutMs(Limits.MAX_TIMEOUT_MS)
               .build();
-      assertThat(client.search("shop", patched).total()).isEqualTo(100);
+      assertThat(client.search("shop", patched).total()).isEqualTo(large);
       Eventually.settled(client, "shop");
     }
   }

@@ -128,7 +128,7 @@ class HeadroomTest {
     rig.planner.disconnected(home.id);
     rig.pass(1_000);
     rig.write("shop", 8 * MB);
-    rig.call(rig.submit("shop", rig.patches("shop", 4_400)));
+    rig.call(rig.submit("shop", rig.patches("shop", 2_750)));
 
     rig.restart(home.id, 700 * MB);
     rig.nodes.get(home.id).loadsBefore = rig.state("shop").current().number() + 1;

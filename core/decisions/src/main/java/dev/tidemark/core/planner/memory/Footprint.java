@@ -25,7 +25,7 @@ public final class Footprint {
    *
    * @param wholeRows the rows of the segments that have no edits
    * @param wholeBytes the length of those segments
-   * @param largeRows those of all the segments
+   * @param largeRows those of all the segments, and each one's other rows at their average
    */
   record Weight(
       long charge,
@@ -175,13 +175,27 @@ public final class Footprint {
         int whole = content.editCount() == 0 ? content.rowCount() - content.deleteCount() : 0;
         rows += whole;
         bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
-        large.addAll(content.largeRows());
+        addSizes(content, whole, large);
         long its = content.charge();
         charge += its;
         largest = Math.max(largest, its);
       }
     }
     return new Weight(charge, largest, rows, bytes, LargeRows.sum(large.stream()));
+  }
+
+  /** Rows of one size may have segments to themselves, in which none of them is large. */
+  private static void addSizes(Content content, long wholeRows, List<LargeRows> sizes) {
+    long rows = wholeRows;
+    long bytes = wholeRows == 0 ? 0 : content.lengthOf(content.rowCount());
+    for (LargeRows band : content.largeRows()) {
+      sizes.add(band);
+      rows -= band.rows();
+      bytes -= band.bytes();
+    }
+    if (rows > 0 && bytes >= rows) {
+      sizes.add(new LargeRows(LargeRows.one(bytes / rows).band(), rows, bytes));
+    }
   }
 
   public static long charge(Version version, ShardSet shards) {

@@ -1,0 +1,9 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.RowFields;
+
+/** A row that can say how large it is without making its values. */
+public interface MeasuredFields extends RowFields {
+  /** About the bytes of its values. */
+  long rawBytes();
+}
