@@ -23,7 +23,9 @@ A lone member must start after a torn write, and must not after losing an entry 
 
 The mark is written after the entry is synced and before anyone is told, so it is never ahead, and it is exact after any kill. It also shows that a log existed, for which the review had wanted a flag in the roster. A directory of 0.4.0 has no mark, and gets the review's rule once.
 
-Because of that last doubt, a lone member that cuts anything records the same break as `replace-member --force`, and keeps the file. So even then no version or change number is used twice.
+Because of that last doubt, a lone member that cuts an end which might have been whole records the same break as `replace-member --force`, and keeps the file. So even then no version or change number is used twice. An entry whose bytes simply stop before its checksum, and which is not whole under any other length, is in no doubt and causes no break.
+
+At first every cut caused a break, as the review had it, on the guess that a break is harmless. A model that tested the fix showed [what that did](bugs/LOG-3.md#the-first-fix-made-two-new-bugs) after a plain kill.
 
 ## What reading Ratis added
 

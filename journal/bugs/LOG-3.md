@@ -6,8 +6,12 @@
 
 **Cause.** Half an entry followed by Ratis's padding has a wrong checksum. Only larger groups forgave that.
 
-**Fix.** [Opening a directory](../opening-a-directory.md) cuts an end that nothing shows to have been synced. A lone member then records a break, and keeps the file.
+**Fix.** [Opening a directory](../opening-a-directory.md) cuts an end that nothing shows to have been synced.
 
-**Test.** `OpeningTest.aLoneMemberCutsATornEntryAndUsesNoNumberTwice` and `aLoneMemberStartsWithAHoleInWhatItNeverSynced`. Without the fix: `could not open the log in ...: Failed to initRaftLog`.
+**Test.** `OpeningTest.aLoneMemberCutsATornEntryAndGoesOnInTheSameHistory` and `aLoneMemberStartsWithAHoleInWhatItNeverSynced`. Without the fix: `could not open the log in ...: Failed to initRaftLog`.
 
-**Cost.** After such a start, versions and change numbers jump as after a restore, and status has a warning until the kept file is deleted.
+**Cost.** If the end is not plainly an entry cut short, versions and change numbers jump as after a restore, and status has a warning until the kept file is deleted.
+
+## The first fix made two new bugs
+
+It recorded a break after every cut. A model that tested the fix wrote two scripts against that. A break gives a cell a new generation, so a cell that was killed in a write, replaced from its backup and switched on again could displace its successor. And a break looks like a restore, so a restore whose entry was torn could be reported as done. An entry that was cut short was never acknowledged, so it now causes no break. With the first fix, the test above printed `[a break] expected: 0L but was: 1799356582320L`.

@@ -44,9 +44,26 @@ class OpeningTest {
 
   @ParameterizedTest(name = "of 0.4.0: {0}")
   @ValueSource(booleans = {false, true})
-  void aLoneMemberCutsATornEntryAndUsesNoNumberTwice(boolean old) throws IOException {
+  void aLoneMemberCutsATornEntryAndGoesOnInTheSameHistory(boolean old) throws IOException {
     try (var group = stopped(1, old)) {
       Damage.tear(Damage.logFiles(group, "c1").getLast());
+      group.startAll().assertNothingLost();
+      assertThat(group.get("c1").log.status().forcedAtMs()).as("a break").isZero();
+      assertThat(group.get("c1").log.warning()).isEmpty();
+    }
+  }
+
+  /** There is no mark to say that the entry was applied, but it does not look cut short either. */
+  @ParameterizedTest
+  @CsvSource({"1, 6", "1, 7", "0, 7", "100, 0"})
+  void aLoneMemberThatCutsAnEntryInDoubtUsesNoNumberTwice(int offset, int bit) throws IOException {
+    try (var group = stopped(1, false)) {
+      group.startAll().write(1, PADDING);
+      group.stopAll();
+      Damage.asOfRelease4(group, "c1");
+      Path file = Damage.logFiles(group, "c1").getLast();
+      Damage.flip(file, Damage.bounds(file).reversed().get(1) + offset, bit);
+      group.confirmed.removeLast();
       group.startAll().assertNothingLost();
       assertThat(group.get("c1").log.status().forcedAtMs()).isPositive();
       assertThat(group.get("c1").log.warning().orElseThrow()).contains("set-aside");

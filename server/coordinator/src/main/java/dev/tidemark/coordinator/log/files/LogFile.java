@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
  * One of Ratis's log files: a header, then entries that each have a length and a checksum, then
@@ -38,17 +40,12 @@ record LogFile(Path path, long first, OptionalLong last) {
 
   /**
    * @param entries all that are sound, even after some that are not
-   * @param usedBytes how far anything but zeros goes
+   * @param endsInDoubt whether something follows them that is not just an entry cut short
    */
-  record Content(List<Entry> entries, int usedBytes) {
+  record Content(List<Entry> entries, boolean endsInDoubt) {
     boolean hasHole() {
       int soundBytes = entries.stream().mapToInt(entry -> entry.to() - entry.from()).sum();
       return !entries.isEmpty() && HEADER.length + soundBytes < entries.getLast().to();
-    }
-
-    /** Whether there is anything after the last sound entry. */
-    boolean endsTorn() {
-      return usedBytes > (entries.isEmpty() ? HEADER.length : entries.getLast().to());
     }
   }
 
@@ -78,7 +75,8 @@ record LogFile(Path path, long first, OptionalLong last) {
       entry.ifPresent(entries::add);
       offset = entry.isPresent() ? entry.get().to() : offset + 1;
     }
-    return new Content(entries, used);
+    int sound = entries.isEmpty() ? HEADER.length : entries.getLast().to();
+    return new Content(entries, sound < used && !isCutShort(bytes, sound, used));
   }
 
   private static Optional<Entry> entryAt(byte[] bytes, int from) {
@@ -86,14 +84,7 @@ record LogFile(Path path, long first, OptionalLong last) {
       var in = CodedInputStream.newInstance(bytes, from, bytes.length - from);
       int length = in.readRawVarint32();
       int start = from + in.getTotalBytesRead();
-      if (length <= 0
-          || length > bytes.length - start - Integer.BYTES
-          || bytes[start] != TERM_TAG) {
-        return Optional.empty();
-      }
-      var checksum = new CRC32C();
-      checksum.update(bytes, from, start + length - from);
-      if ((int) checksum.getValue() != ByteBuffer.wrap(bytes).getInt(start + length)) {
+      if (!isSound(bytes, start, length)) {
         return Optional.empty();
       }
       LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, start, length);
@@ -101,6 +92,36 @@ record LogFile(Path path, long first, OptionalLong last) {
       return Optional.of(new Entry(at, from, start + length + Integer.BYTES));
     } catch (IOException _) {
       return Optional.empty(); // These bytes are no protobuf.
+    }
+  }
+
+  /** Whether these bytes are followed by the checksum of their length and themselves. */
+  private static boolean isSound(byte[] bytes, int start, int length) throws IOException {
+    if (length <= 0 || length > bytes.length - start - Integer.BYTES || bytes[start] != TERM_TAG) {
+      return false;
+    }
+    var prefix = new byte[CodedOutputStream.computeUInt32SizeNoTag(length)];
+    CodedOutputStream.newInstance(prefix).writeUInt32NoTag(length);
+    var checksum = new CRC32C();
+    checksum.update(prefix);
+    checksum.update(bytes, start, length);
+    return (int) checksum.getValue() == ByteBuffer.wrap(bytes).getInt(start + length);
+  }
+
+  /** Whether the writing stopped before the entry's checksum, and its length is not to blame. */
+  private static boolean isCutShort(byte[] bytes, int from, int used) throws IOException {
+    for (int start = from + 1; start <= from + Integer.BYTES; start++) {
+      for (int end = used; end < used + Integer.BYTES; end++) { // A checksum may end in zeros.
+        if (isSound(bytes, start, end - Integer.BYTES - start)) {
+          return false;
+        }
+      }
+    }
+    try {
+      var in = CodedInputStream.newInstance(Arrays.copyOfRange(bytes, from, from + Long.BYTES));
+      return used <= (long) from + in.readRawVarint32() + in.getTotalBytesRead();
+    } catch (InvalidProtocolBufferException _) {
+      return false;
     }
   }
 

@@ -22,7 +22,9 @@ import org.slf4j.LoggerFactory;
  * <table>
  *   <caption>What a member does about a cut</caption>
  *   <tr><th>cut<th>in a group<th>alone
- *   <tr><td>a torn end, which nothing shows to have been synced
+ *   <tr><td>an entry that was cut short
+ *       <td>goes on<td>goes on
+ *   <tr><td>any other end that nothing shows to have been synced
  *       <td>goes on, as on an old disk<td>goes on after a break, so that no number is used twice
  *   <tr><td>an entry that was synced
  *       <td>counts as blank until it has caught up<td>refuses, until an operator accepts the loss
@@ -64,7 +66,7 @@ public final class Opening {
     if (loss.isPresent()) {
       admit(loss.get());
     }
-    boolean breaks = alone && (loss.isPresent() || survey.hasRemnant());
+    boolean breaks = alone && (loss.isPresent() || survey.isInDoubt());
     if (breaks) {
       LOG.warn("The log is cut after entry {}, and all numbers jump", survey.end().index());
       var _ = roster.forceNow();

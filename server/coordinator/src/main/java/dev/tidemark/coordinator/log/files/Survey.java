@@ -23,7 +23,7 @@ final class Survey {
   private LogEnd end = LogEnd.EMPTY;
   private long synced = LogEnd.EMPTY.index();
   private long lastSeen = LogEnd.EMPTY.index();
-  private boolean torn;
+  private boolean endsInDoubt;
   private boolean flawed;
 
   static Survey of(List<SnapshotFile> snapshots, List<LogFile> files) throws IOException {
@@ -56,7 +56,7 @@ final class Survey {
     // Ratis syncs a file before it starts the next.
     synced = Math.max(synced, file.first() - 1);
     LogFile.Content content = file.read();
-    torn = content.endsTorn();
+    endsInDoubt = content.endsInDoubt();
     flawed |= content.hasHole();
     Run run = null;
     boolean sameHistory = true;
@@ -110,8 +110,8 @@ final class Survey {
     return flawed;
   }
 
-  /** Whether anything was written after {@link #end}. */
-  boolean hasRemnant() {
-    return torn || lastSeen > end.index();
+  /** Whether more follows {@link #end} than the start of one entry, which was never synced. */
+  boolean isInDoubt() {
+    return endsInDoubt || lastSeen > end.index();
   }
 }
