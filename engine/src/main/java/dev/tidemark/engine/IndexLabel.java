@@ -42,7 +42,11 @@ public record IndexLabel(
     return allOf(spec, spec.fields().size(), content);
   }
 
-  /** The same for rows that were written when the collection had only its first {@code fields}. */
+  /**
+   * The same for rows that were written when the collection had only its first {@code fields}. A
+   * swap may have given them an index of a later field, which is empty and is left out ({@code
+   * DefinitionTest}).
+   */
   public static Map<Index, IndexLabel> allOf(CollectionSpec spec, int fields, Content content) {
     var labels = new LinkedHashMap<Index, IndexLabel>();
     for (Field field : spec.fields().subList(0, fields)) {
@@ -57,7 +61,12 @@ public record IndexLabel(
         labels.put(index, of(field, index.settings(), content));
       }
     }
-    if (labels.size() != content.indexes().size()) {
+    long ofLaterFields =
+        spec.fields().stream()
+            .skip(fields)
+            .filter(field -> content.index(field.name()).isPresent())
+            .count();
+    if (labels.size() + ofLaterFields != content.indexes().size()) {
       throw new InvalidObjectException(content.rows().id() + " has an index that no field needs");
     }
     return labels;

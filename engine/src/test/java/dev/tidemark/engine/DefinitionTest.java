@@ -67,6 +67,19 @@ class DefinitionTest extends ShelfTest {
   }
 
   @Test
+  void aSwapOfAFieldThatIsNewerThanItsSegmentIsServed() throws IOException {
+    shelf.seal(rows("{'id':'a','title':'oak'}"));
+    define(
+        shelf.spec().withField(Field.of("more", FieldType.TEXT), new IndexSettings.Text("folded")));
+    shelf.swap(0, "more");
+    shelf.seal(rows("{'id':'b','more':'oak'}"));
+    assertThat(find("oak")).containsExactly("a", "b");
+    shelf.summarize();
+    shelf.compact(_ -> true, shelf.spec().allShards(), true);
+    assertThat(find("oak")).containsExactly("a", "b");
+  }
+
+  @Test
   void patchedRowsAreIndexedByTheirVersionsAnalyzer() {
     shelf.seal(rows("{'id':'a','title':'oak chairs'}"));
     shelf.seal(rows("{'id':'a','_patch':true,'rev':1}"));
