@@ -133,8 +133,13 @@ final class ChangeVerifier {
       throws IOException {
     try {
       checkSameRows(merge, inputs, outputs);
-    } catch (InvalidObjectException _) {
-      checkSameRows(new RowMerge(engine, rules.withEdits(!rules.edits()), source), inputs, outputs);
+    } catch (InvalidObjectException fault) {
+      try {
+        checkSameRows(
+            new RowMerge(engine, rules.withEdits(!rules.edits()), source), inputs, outputs);
+      } catch (InvalidObjectException _) {
+        throw fault;
+      }
       throw new InvalidObjectException.OtherDefinition(
           "the collection's first patch or revision has come, or its last has been compacted");
     }

@@ -23,6 +23,8 @@ public final class FacetCounts {
   /** Or if those values take more bytes than this. */
   public static final int MAX_BYTES = 8 << 20;
 
+  private static final int PAST_THE_LIMIT = -1;
+
   private final ValueCounts values = new ValueCounts();
   private final Room room;
 
@@ -30,6 +32,9 @@ public final class FacetCounts {
   private static final class Room {
     int values;
     int bytes;
+
+    /** Counting then stops. Only the merge knows whether these rows are among the matches. */
+    boolean passed;
   }
 
   private FacetCounts(Room room) {
@@ -53,13 +58,16 @@ public final class FacetCounts {
 
   /** Adds a value of {@code length} bytes, given as big-endian words padded with zeros. */
   public void add(long[] words, int length, long count) {
-    if (values.add(words, 0, length, count)) {
+    if (!room.passed && values.add(words, 0, length, count)) {
       takeRoom(length);
     }
   }
 
   void addAll(FacetCounts other) {
-    for (int entry = 0; entry < other.values.end(); entry = other.values.next(entry)) {
+    room.passed |= other.room.passed;
+    for (int entry = 0;
+        !room.passed && entry < other.values.end();
+        entry = other.values.next(entry)) {
       if (values.add(other.values, entry)) {
         takeRoom(other.values.length(entry));
       }
@@ -68,16 +76,17 @@ public final class FacetCounts {
 
   private void takeRoom(int length) {
     room.bytes += length;
-    if (++room.values > MAX_VALUES || room.bytes > MAX_BYTES) {
+    room.passed = ++room.values > MAX_VALUES || room.bytes > MAX_BYTES;
+  }
+
+  /** The most frequent values, by falling count and then by value. */
+  List<FacetCount> top(FieldType type, int size) {
+    if (room.passed) {
       throw new TidemarkException(
           ErrorCode.TOO_LARGE,
           "facets: the matches have over %d distinct values, or %d bytes of them"
               .formatted(MAX_VALUES, MAX_BYTES));
     }
-  }
-
-  /** The most frequent values, by falling count and then by value. */
-  List<FacetCount> top(FieldType type, int size) {
     var worstFirst = new PriorityQueue<Integer>((a, b) -> order(b, a));
     for (int entry = 0; entry < values.end(); entry = values.next(entry)) {
       if (worstFirst.size() == size && order(entry, worstFirst.element()) < 0) {
@@ -102,15 +111,17 @@ public final class FacetCounts {
   }
 
   void write(DataOutput out) throws IOException {
-    out.writeVInt(values.size());
-    for (int entry = 0; entry < values.end(); entry = values.next(entry)) {
+    out.writeZInt(room.passed ? PAST_THE_LIMIT : values.size());
+    for (int entry = 0; !room.passed && entry < values.end(); entry = values.next(entry)) {
       Partial.writeBytes(out, values.value(entry));
       out.writeVLong(values.count(entry));
     }
   }
 
   void read(DataInput in) throws IOException {
-    for (int left = in.readVInt(); left > 0; left--) {
+    int size = in.readZInt();
+    room.passed |= size == PAST_THE_LIMIT;
+    for (int left = size; left > 0; left--) {
       add(Partial.readBytes(in), in.readVLong());
     }
   }

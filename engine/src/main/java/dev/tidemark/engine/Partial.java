@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param explain what each shard read, if the search asked
  */
 public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> explain) {
-  private static final byte FORMAT = 3;
+  private static final byte FORMAT = 4;
 
   /**
    * A hit with its position in the {@link Ordering}.

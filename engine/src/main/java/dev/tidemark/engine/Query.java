@@ -1,6 +1,7 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
@@ -33,6 +34,9 @@ public final class Query {
     this.spec = spec;
     this.request = request;
     words = words(request.query() != null ? request.query() : request.text());
+    if (request.text() != null && words.size() > Limits.MAX_QUERY_WORDS) {
+      throw Checks.bad("text is past the limit of " + Limits.MAX_QUERY_WORDS + " words");
+    }
     var keys = new ArrayList<Ordering.Key>();
     for (Sort sort : request.sort()) {
       if (sort.byId()) {

@@ -85,6 +85,18 @@ class ObjectChecksTest extends ShelfTest {
   }
 
   @Test
+  void aWrongCompactionIsBlamedOnTheRowThatItLoses() throws IOException {
+    shelf.seal(rows("{'id':'a','rev':1}"));
+    shelf.seal(rows("{'id':'a','rev':2}"));
+    List<Content> outputs = shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read));
+    for (String lost : List.of("lost1", "lost2", "lost3", "lost4")) {
+      List<Segment> added = shelf.seal(rows("{'id':'%s'}".formatted(lost)));
+      assertThatThrownBy(() -> verify(compaction(outputs))).hasMessageContaining(lost);
+      shelf.pieces.removeIf(piece -> added.contains(piece.segment()));
+    }
+  }
+
+  @Test
   void soundChangesPass() throws IOException {
     verify(new Change.Seal(shelf.upload(shelf.builder().seal(samples(300)))));
     verify(compaction(shelf.upload(shelf.builder().compact(shelf.pieces, null, shelf::read))));

@@ -14,10 +14,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shopper expects of {@code query}. */
 class QuerySearchTest extends ShelfTest {
@@ -25,6 +27,67 @@ class QuerySearchTest extends ShelfTest {
   void useTheDefaultAnalyzer() {
     shelf.want("title", new IndexSettings.Text("folded", 2));
     shelf.want("notes", new IndexSettings.Text("folded", 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"½, 1 2", "¾, 3 4", "⅒, 1 10"})
+  void aFractionIsNotOneOfItsNumbers(String fraction, String numbers) {
+    shelf.seal(
+        rows(
+            Stream.concat(Stream.of(fraction), Stream.of(numbers.split(" ")))
+                .map(size -> "{'id':'%s','title':'%s inch copper pipe'}".formatted(size, size))
+                .toArray(String[]::new)));
+    String words = fraction + " inch pipe";
+    assertThat(ids("{'text':'%s'}".formatted(words))).containsExactly(fraction);
+    assertThat(ids("{'text':'%s','weights':{'title':1}}".formatted(words)))
+        .containsExactly(fraction);
+    assertThat(search("{'query':'%s'}".formatted(words)).hits())
+        .filteredOn(hit -> hit.score() >= 1)
+        .extracting(Hit::id)
+        .containsExactly(fraction);
+  }
+
+  @Test
+  void onlyTheMatchesCountTowardsAFacetsLimit() {
+    String tail = "x".repeat(4_000);
+    shelf.seal(
+        rows(
+            IntStream.range(0, FacetCounts.MAX_BYTES / tail.length() + 1)
+                .mapToObj(
+                    n -> "{'id':'c%d','title':'oak chair','brand':'%d%s'}".formatted(n, n, tail))
+                .toArray(String[]::new)));
+    seal(10, "'title':'oak table','brand':'elm'");
+    Query query =
+        Query.compile(
+            shelf.spec(),
+            SearchRequest.builder().query("oak table").facets(List.of("brand")).build());
+    Partial part = shelf.slice().search(query, query.shards(), Shelf.noDeadline());
+
+    assertThat(query.merge(1, 1, List.of(part)).facets().get("brand")).hasSize(1);
+    assertThatThrownBy(() -> search("{'query':'oak sofa','facets':['brand']}"))
+        .hasMessageContaining("distinct values");
+  }
+
+  @Test
+  void textHasTheLimitOnWordsToo() {
+    assertThat(ids("{'text':'%s'}".formatted("a ".repeat(64)))).isEmpty();
+    assertThatThrownBy(() -> search("{'text':'%s'}".formatted("a ".repeat(65))))
+        .hasMessageContaining("limit of 64 words");
+  }
+
+  @Test
+  void textFindsAValueWithANoBreakSpace() {
+    shelf.want("title", new IndexSettings.Text("whitespace"));
+    shelf.seal(rows("{'id':'a','title':'cable 5\u00a0m'}", "{'id':'b','notes':'cable 5 m'}"));
+    assertThat(find("cable 5\u00a0m")).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9999-12-31T23:00-05:00", "0000-01-01T01:00+05:00"})
+  void aFacetsDateCanBeFilteredBy(String date) {
+    seal(1, "'added':'%s'".formatted(date));
+    Object shown = search("{'facets':['added']}").facets().get("added").getFirst().value();
+    assertThat(ids("{'filter':[{'field':'added','eq':'%s'}]}".formatted(shown))).hasSize(1);
   }
 
   @Test

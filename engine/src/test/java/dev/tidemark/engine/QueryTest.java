@@ -9,6 +9,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.api.Sort;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -104,7 +105,11 @@ class QueryTest extends ShelfTest {
     List<FacetCounts> counts = FacetCounts.forSearch(2);
     IntStream.range(0, FacetCounts.MAX_VALUES)
         .forEach(n -> counts.get(n % 2).add(ByteBuffer.allocate(4).putInt(n).array(), 1));
-    assertThatThrownBy(() -> counts.getFirst().add(new byte[1], 1))
+    assertThat(counts.getLast().top(FieldType.KEYWORD, 1)).hasSize(1);
+    counts.getFirst().add(new byte[1], 1);
+    var sent = new Partial(ShardSet.of(0), 1, List.of(), counts, List.of());
+    FacetCounts received = Partial.fromBytes(sent.toBytes()).levels().getFirst().facets().getLast();
+    assertThatThrownBy(() -> received.top(FieldType.KEYWORD, 1))
         .hasMessageContaining("distinct values");
   }
 }

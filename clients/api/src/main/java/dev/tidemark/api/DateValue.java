@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -49,9 +50,15 @@ public record DateValue(long micros, @JsonValue String text) {
     }
   }
 
-  /** An instant, written in UTC. */
+  /** An instant, written in UTC unless only an offset keeps its year within four digits. */
   public static DateValue ofMicros(long micros) {
-    return new DateValue(micros, Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
+    Instant instant = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+    int year = instant.atOffset(ZoneOffset.UTC).getYear();
+    return new DateValue(
+        micros,
+        year >= 0 && year <= 9999
+            ? instant.toString()
+            : instant.atOffset(year < 0 ? ZoneOffset.MAX : ZoneOffset.MIN).toString());
   }
 
   /** Whether it was written without a time. */

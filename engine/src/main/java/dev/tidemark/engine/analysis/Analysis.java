@@ -26,9 +26,20 @@ public interface Analysis {
     STEM
   }
 
-  /** A term, and the characters of the text that it came from. */
-  record Token(String term, Role role, int start, int end) {
+  /** Some characters of a text. */
+  record Span(int start, int end) {}
+
+  /**
+   * A term, and the characters of the text that it came from.
+   *
+   * @param folded the same in the folded text, if its analyzer folds
+   */
+  record Token(String term, Role role, int start, int end, @Nullable Span folded) {
+    /** One character may fold to several words. The 2 inch of ½ inch does not span its 1. */
     public boolean spans(Token other) {
+      if (folded != null && other.folded != null) {
+        return folded.start <= other.folded.start && other.folded.end <= folded.end;
+      }
       return start <= other.start && other.end <= end;
     }
 
@@ -47,6 +58,11 @@ public interface Analysis {
   interface Sink {
     /** {@code term} may be overwritten once this returns. */
     void add(CharSequence term, Role role, int start, int end);
+
+    /** For an analyzer that folds. */
+    default void add(CharSequence term, Role role, int start, int end, Span folded) {
+      add(term, role, start, end);
+    }
   }
 
   static Analysis named(String name) {
@@ -90,7 +106,18 @@ public interface Analysis {
   default List<Token> tokens(String text) {
     var tokens = new ArrayList<Token>();
     split(
-        text, (term, role, start, end) -> tokens.add(new Token(term.toString(), role, start, end)));
+        text,
+        new Sink() {
+          @Override
+          public void add(CharSequence term, Role role, int start, int end) {
+            tokens.add(new Token(term.toString(), role, start, end, null));
+          }
+
+          @Override
+          public void add(CharSequence term, Role role, int start, int end, Span folded) {
+            tokens.add(new Token(term.toString(), role, start, end, folded));
+          }
+        });
     return tokens;
   }
 }

@@ -85,15 +85,24 @@ final class Analyzers {
       }
       WordSplitter.splitWithSizes(
           text,
-          (term, role, start, end) -> {
-            sink.add(term, role, start, end);
-            String written = role == Role.JOINED ? null : FoldedText.withAccents(text, start, end);
-            if (written != null && !written.contentEquals(term)) {
-              String stem = FoldedText.of(stem(written)).text();
-              if (!stem.isEmpty()
-                  && !stem.contentEquals(term)
-                  && !stem.equals(stem(term.toString()))) {
-                sink.add(stem, Role.STEM, start, end);
+          new Sink() {
+            @Override
+            public void add(CharSequence term, Role role, int start, int end) {
+              sink.add(term, role, start, end);
+            }
+
+            @Override
+            public void add(CharSequence term, Role role, int start, int end, Span folded) {
+              sink.add(term, role, start, end, folded);
+              String written =
+                  role == Role.JOINED ? null : FoldedText.withAccents(text, start, end);
+              if (written != null && !written.contentEquals(term)) {
+                String stem = FoldedText.of(stem(written)).text();
+                if (!stem.isEmpty()
+                    && !stem.contentEquals(term)
+                    && !stem.equals(stem(term.toString()))) {
+                  sink.add(stem, Role.STEM, start, end, folded);
+                }
               }
             }
           });

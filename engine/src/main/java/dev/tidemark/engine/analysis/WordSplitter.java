@@ -150,7 +150,12 @@ final class WordSplitter {
   }
 
   private void add(CharSequence term, Role role, int start, int end) {
-    sink.add(term, role, folded.origin().applyAsInt(start), folded.origin().applyAsInt(end));
+    sink.add(
+        term,
+        role,
+        folded.origin().applyAsInt(start),
+        folded.origin().applyAsInt(end),
+        new Analysis.Span(start, end));
   }
 
   private Letters kindAt(int at) {

@@ -5,6 +5,7 @@ import dev.tidemark.model.ShardSet;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,10 @@ final class Search implements SegmentSearch {
 
   Search(SearchContext context, List<String> words, int level) {
     this.context = context;
-    text = words.isEmpty() ? null : new TextPlans(words);
+    text =
+        words.isEmpty()
+            ? null
+            : new TextPlans(Objects.requireNonNull(context.query.request().text()), words);
     booster = context.query.request().vector() == null ? Booster.of(context.query) : null;
     collector = new Collector(context, level);
   }

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +39,18 @@ final class TextPlans {
 
   private record Without(Plan wanted, Plan unwanted) implements Plan {}
 
+  /** A no-break space is left to the analyzers, since {@code whitespace} keeps it in its terms. */
+  private static final Pattern BREAKING_SPACES =
+      Pattern.compile("[\\p{javaWhitespace}&&[^\\x1c-\\x1f]]+");
+
+  private final String text;
   private final List<String> words;
   private final Map<String, Plan> plans = new HashMap<>();
   private final Map<String, byte[]> encoded = new HashMap<>();
 
-  TextPlans(List<String> words) {
+  /** {@code words} are those of {@code typed}. */
+  TextPlans(String typed, List<String> words) {
+    this.text = BREAKING_SPACES.matcher(typed).replaceAll(" ");
     this.words = words;
   }
 
@@ -109,9 +117,10 @@ final class TextPlans {
   /** Reads the words together, since an analyzer may join one to the next. */
   private void read(String analyzer, List<String> analyzers, List<Map<String, Plan>> readings) {
     Analysis analysis = Analysis.named(analyzer);
-    List<Token> tokens = analysis.tokens(String.join(" ", words));
-    for (int w = 0, start = 0; w < words.size(); w++) {
-      int end = start + words.get(w).length();
+    List<Token> tokens = analysis.tokens(text);
+    for (int w = 0, end = 0; w < words.size(); w++) {
+      int start = text.indexOf(words.get(w), end);
+      end = start + words.get(w).length();
       var terms = new LinkedHashSet<Plan>();
       for (Token token : tokens) {
         // A size such as 12 x 16 is one term, and each of its three words needs that.
@@ -134,7 +143,6 @@ final class TextPlans {
       if (!terms.isEmpty()) {
         readings.get(w).put(analyzer, all(terms));
       }
-      start = end + 1;
     }
   }
 
