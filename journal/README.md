@@ -78,6 +78,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Importing files](import.md) †: order under parallel batches, and types that lose nothing. See [Types that leave room for tomorrow's file](types-for-tomorrow.md).
 - [Types that leave room for tomorrow's file](types-for-tomorrow.md): import takes the wide type, and reads conventions from the file.
 - [A condition is saved as it was written](conditions-as-written.md): days as ranges, and when a delete by filter may run under another type.
+- [One job replays many deletes by filter](replaying-deletes.md): a publish whose cost grew with their square, and where old revisions go.
 
 ## The object store
 

@@ -15,5 +15,9 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-known</artifactId>
+    </dependency>
   </dependencies>
 </project>

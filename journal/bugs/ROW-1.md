@@ -8,7 +8,7 @@
 
 **Fix.** A copy that has changed or dropped a field takes each edit's outcome, which a worker works out from the collection's rows under the collection's types. That holds for a delete by filter too. Any condition that still has to be read under other fields goes through `RowConditions.carried`, which refuses one that would mean something else. See [the design](../conditions-as-written.md).
 
-A copy that 0.4.0 began may have judged some lines already. Its trail lacks the mark `judgesOnce`, and its publish gets 409 if it changes a type and the trail has an edit.
+A copy that 0.4.0 began may have judged some lines already. Its trail lacks the mark `inFormat4`, and its publish gets 409 if it changes a type and the trail has an edit.
 
 **Tests.** `RetypedDraftTest.aCopyEndsWithTheRowsOfItsCollection` printed `expected: {"kept"=3L, "later"=1L, "patched"=2L} but was: {"gone"=1L, "kept"=4L, "later"=1L, "patched"=1L}`. Its two cases of a dropped field and a text field got a needless 409. `aDeleteThatWouldMeanSomethingElseRefusesThePublish` printed `Expecting code to raise a throwable`. `TrailEditTest` has the draft of 0.4.0.
 

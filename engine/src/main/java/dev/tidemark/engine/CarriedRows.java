@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
@@ -16,7 +17,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,31 +69,88 @@ public final class CarriedRows {
   /** A delete for each of the draft's rows that passes the filter of a delete by filter. */
   public void matches(List<Piece> delete, List<Piece> draftRows, SegmentBuilder.Outputs outputs)
       throws IOException {
-    PieceRows first = collection.open(delete, RowMerge.shardsOf(delete)).getFirst();
+    RowConditions filter = filterOf(collection.open(delete, RowMerge.shardsOf(delete)).getFirst());
     var own = new RowParser(draftRules.spec());
-    RowConditions filter;
-    try {
-      // Each of its lines has the filter as its condition.
-      Step step = Step.unpack(first.table().steps(0), number).getFirst();
-      filter =
-          RowConditions.carried(step, parser.storedLine(step.line()), parser.spec(), own.spec());
-    } catch (TidemarkException e) {
-      throw new MisfitException("a delete by filter", e);
-    }
     RowConverter deletes = converter(draftRules.spec(), outputs);
     ShardSet shards = RowMerge.shardsOf(draftRows);
     walk(
         shards,
         draft.open(draftRows, shards),
         List.of(),
-        walk -> {
-          RowFields fields = new RowHistory(walk.entries(), own).fields();
-          return fields != null && filter.holdFor(OpenRow.ofStored(fields))
-              ? row(walk, null, RowMark.PLAIN)
-              : null;
-        },
+        walk ->
+            new RowHistory(walk.entries(), own).passes(filter)
+                ? row(walk, null, RowMark.PLAIN)
+                : null,
         deletes);
     deletes.finish();
+  }
+
+  private RowConditions filterOf(PieceRows delete) throws MisfitException {
+    try {
+      // Each of its lines has the filter as its condition.
+      Step step = Step.unpack(delete.table().steps(0), number).getFirst();
+      return RowConditions.carried(
+          step, parser.storedLine(step.line()), parser.spec(), draftRules.spec());
+    } catch (TidemarkException e) {
+      throw new MisfitException("a delete by filter", e);
+    }
+  }
+
+  /**
+   * As {@link #outcomes}, but the seals that are numbered in {@code filters} are deletes by filter,
+   * and run again on what the draft's rows have come to by then.
+   */
+  public void replay(
+      List<Piece> seals,
+      List<Long> filters,
+      List<Piece> earlier,
+      long after,
+      List<Piece> draftRows,
+      SegmentBuilder.Outputs outputs)
+      throws IOException {
+    ShardSet shards = parser.spec().allShards();
+    List<PieceRows> lines = collection.open(seals, shards);
+    List<PieceRows> rows = collection.open(earlier, shards);
+    var conditions = new TreeMap<Long, RowConditions>();
+    for (PieceRows each : lines) {
+      if (filters.contains(each.piece().segment().change())) {
+        conditions.put(each.piece().segment().change(), filterOf(each));
+      }
+    }
+    var replay =
+        new Replay(
+            conditions,
+            Stream.concat(rows.stream(), lines.stream()).toList(),
+            parser,
+            draftRules,
+            number);
+    RowConverter converter = converter(parser.spec(), outputs);
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      var walk = new IdWalk(shard, PieceRows.having(shard, lines), PieceRows.having(shard, rows));
+      while (walk.next()) {
+        String id = new String(walk.id(), StandardCharsets.UTF_8);
+        try {
+          for (Step step :
+              RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), id, parser)) {
+            replay.note(id, step.seal(), () -> converter.converted(unconditional(step)));
+          }
+        } catch (TidemarkException e) {
+          throw new MisfitException("row " + Checks.quote(id), e);
+        }
+      }
+    }
+    RowConverter played = converter(draftRules.spec(), outputs);
+    ShardSet own = RowMerge.shardsOf(draftRows);
+    walk(
+        own,
+        draft.open(draftRows, own),
+        List.of(),
+        walk -> replay.play(walk.id(), walk.entries()),
+        played);
+    for (SealedRow row : replay.playTheRest()) {
+      played.accept(row, SegmentBuilder.rawBytes(row));
+    }
+    played.finish();
   }
 
   /**
@@ -156,12 +216,17 @@ public final class CarriedRows {
     var steps = new ArrayList<Step>();
     for (Step step :
         RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), id, parser)) {
-      Row line = parser.storedLine(step.line());
-      Edit edit = line.edit();
-      var unconditional = new Edit(edit.patch(), edit.removed(), edit.revision(), List.of());
-      steps.add(step.as(number, line.with(unconditional).line()));
+      steps.add(unconditional(step));
     }
     return steps.isEmpty() ? null : Step.pack(walk.shard(), walk.id(), steps);
+  }
+
+  private Step unconditional(Step step) {
+    Row line = parser.storedLine(step.line());
+    Edit edit = line.edit();
+    return step.as(
+        number,
+        line.with(new Edit(edit.patch(), edit.removed(), edit.revision(), List.of())).line());
   }
 
   private RowFields fieldsOf(Entry entry) {

@@ -137,7 +137,7 @@ final class RowConverter implements RowMerge.Sink {
   }
 
   /** A condition that would not mean the same is refused. */
-  private Step converted(Step step) {
+  Step converted(Step step) {
     Row old = oldParser.storedLine(step.line());
     RowConditions.carried(step, old, oldParser.spec(), to);
     Edit edit = old.edit();

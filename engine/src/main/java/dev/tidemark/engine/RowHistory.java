@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,24 +64,53 @@ final class RowHistory {
    */
   static List<Step> effectiveSteps(
       List<Entry> entries, long after, long epoch, String id, RowParser parser) {
-    var history = new RowHistory(List.of(), parser);
-    writesOf(entries.stream().filter(entry -> !entry.leads()).toList()).stream()
-        .filter(write -> write.seal <= after)
-        .forEach(history::carryOut);
+    RowHistory history =
+        through(after, entries.stream().filter(entry -> !entry.leads()).toList(), parser);
     var steps = new ArrayList<Step>();
     for (Write write : writesOf(entries.stream().filter(Entry::leads).toList())) {
       if (history.carryOut(write)) {
         steps.add(stepOf(write, id, parser));
-        if (write.mark.kind() == RowMark.Kind.PLAIN
-            && !history.exists()
-            && history.revision.countsIn(epoch)) {
-          var mark = new RowMark(RowMark.Kind.REVISED, history.revision.value(), epoch);
-          var edit = new Edit(false, List.of(), history.revision.value(), List.of());
-          steps.add(new Step(write.seal, mark, Row.deleteOf(id).with(edit)));
+        if (write.mark.kind() == RowMark.Kind.PLAIN) {
+          history.tombstone(write.seal, epoch, id).ifPresent(steps::add);
         }
       }
     }
     return steps;
+  }
+
+  /** What an id's writes had come to by a seal. */
+  static RowHistory through(long seal, List<Entry> entries, RowParser parser) {
+    var history = new RowHistory(List.of(), parser);
+    writesOf(entries).stream().filter(write -> write.seal <= seal).forEach(history::carryOut);
+    return history;
+  }
+
+  /** A delete that names its revision, if the row is gone and that counts in {@code epoch}. */
+  Optional<Step> tombstone(long seal, long epoch, String id) {
+    if (exists() || !revision.countsIn(epoch)) {
+      return Optional.empty();
+    }
+    var mark = new RowMark(RowMark.Kind.REVISED, revision.value(), epoch);
+    var edit = new Edit(false, List.of(), revision.value(), List.of());
+    return Optional.of(new Step(seal, mark, Row.deleteOf(id).with(edit)));
+  }
+
+  /** Carries out one more write. */
+  void add(Step step) {
+    carryOut(new Write(step.seal(), step.mark(), null, step));
+  }
+
+  /** Whether the row exists, and passes. */
+  boolean passes(RowConditions condition) {
+    OpenRow row = opened();
+    return row != null && condition.holdFor(row);
+  }
+
+  private @Nullable OpenRow opened() {
+    if (open == null && stored != null) {
+      open = OpenRow.ofStored(fieldsOf(stored, parser));
+    }
+    return open;
   }
 
   private static Step stepOf(Write write, String id, RowParser parser) {
@@ -175,12 +205,10 @@ final class RowHistory {
     Row line = parser.storedLine(step.line());
     Edit edit = line.edit();
     if (edit.readsRow()) {
-      if (open == null && stored != null) {
-        open = OpenRow.ofStored(fieldsOf(stored, parser));
-      }
-      if (open == null
-          || !new RowConditions(step, line, parser.spec()).holdFor(open)
-          || (edit.patch() && !open.patch(line, step.bounded()))) {
+      OpenRow row = opened();
+      if (row == null
+          || !new RowConditions(step, line, parser.spec()).holdFor(row)
+          || (edit.patch() && !row.patch(line, step.bounded()))) {
         return false;
       }
     }

@@ -19,6 +19,7 @@ import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -147,6 +148,16 @@ final class ChangeBuilder implements AutoCloseable {
     var rows = new CarriedRows(engine, job.rules(), job.source(), carry.number(), source);
     switch (carry.kind()) {
       case OUTCOMES -> rows.outcomes(job.inputs(), carry.context(), carry.after(), outputs);
+      case REPLAY -> {
+        Job.Carry.Replay replay = Objects.requireNonNull(carry.replay());
+        rows.replay(
+            job.inputs(),
+            replay.filters(),
+            carry.context(),
+            carry.after(),
+            replay.draftRows(),
+            outputs);
+      }
       case MATCHES -> rows.matches(job.inputs(), carry.context(), outputs);
       case TOMBSTONES -> rows.tombstones(job.inputs(), carry.context(), carry.after(), outputs);
     }

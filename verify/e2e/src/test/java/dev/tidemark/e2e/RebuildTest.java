@@ -241,6 +241,39 @@ class RebuildTest {
     assertThat(prices()).isEqualTo(Map.of("kept", 1L));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevisionThatWasDeletedBeforeTheDraftOutlastsWhatCameSince(boolean follow) {
+    client.write(NAME, new Batch().delete("again", 9).delete("filtered", 9));
+    admin.createDraft(NAME, "next", follow ? DraftRequest.EMPTY.following() : DraftRequest.EMPTY);
+    client.write(DRAFT, puts(66, "filtered"));
+    client.write(NAME, puts(7, "again"));
+    client.delete(NAME, List.of(Filter.eq("price", 66)));
+    client.write(NAME, puts(7, "filtered"));
+    admin.publish(NAME, "next", ANY_SHARE);
+
+    client.write(NAME, new Batch().delete("again").delete("filtered"));
+    client.write(NAME, new Batch().put("again", 8, price(8)).put("filtered", 8, price(8)));
+    assertThat(prices()).isEmpty();
+  }
+
+  @Test
+  void eachOfManyDeletesByFilterSeesTheLinesBeforeIt() {
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY.withShards(3));
+    client.write(DRAFT, puts(1, "patched", "spared").put("own", price(20)).put("kept", price(50)));
+    client.write(NAME, puts(90, "patched", "spared"));
+    for (int n = 10; n < 30; n++) {
+      client.delete(NAME, List.of(Filter.eq("price", n)));
+      client.write(NAME, puts(n, "after" + n % 2).put("before", price(n + 1)));
+      client.write(
+          NAME, new Batch().patch(n == 20 ? "patched" : "spared", price(n == 20 ? 25 : n)));
+    }
+    admin.publish(NAME, "next", ANY_SHARE);
+
+    assertThat(prices())
+        .isEqualTo(Map.of("kept", 50L, "spared", 29L, "after0", 28L, "after1", 29L, "before", 30L));
+  }
+
   @Test
   void aLineThatDoesNotFitTheDraftIsNamed() {
     var fields = List.of(PRICE, Field.of("code", FieldType.LONG));

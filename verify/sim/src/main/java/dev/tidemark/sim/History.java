@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Trail;
+import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
@@ -274,6 +275,21 @@ final class History {
     Truth truth = truth(draft.spec());
     truth.beneath = Objects.requireNonNullElse(truth.beneath, new HashMap<>(truth.latest));
     long last = draft.counters().change();
+    if (tombstones) {
+      long laidAs =
+          draft.sealsBehindNext().reversed().stream()
+              .filter(
+                  seal ->
+                      seal.transfer() != null && seal.transfer().kind() == Transfer.Kind.TOMBSTONES)
+              .findFirst()
+              .orElseThrow()
+              .number();
+      truth.seal(
+          laidAs,
+          truth.tombstones.stream()
+              .filter(row -> Row.isUnknown(truth.latest.get(row.id())))
+              .toList());
+    }
     var rows = new ArrayList<Row>();
     while (!record.withoutEntries() && truth.onTop.size() < truth.followed) {
       truth.onTop.add(truth.owed.remove());
@@ -284,15 +300,8 @@ final class History {
         rows.clear();
       }
     }
-    if (!tombstones || last - 1 > truth.digests.lastKey()) {
-      truth.seal(tombstones ? last - 1 : last, rows);
-    }
-    if (tombstones) {
-      truth.seal(
-          last,
-          truth.tombstones.stream()
-              .filter(row -> Row.isUnknown(truth.latest.get(row.id())))
-              .toList());
+    if (!tombstones || last > truth.digests.lastKey()) {
+      truth.seal(last, rows);
     }
   }
 

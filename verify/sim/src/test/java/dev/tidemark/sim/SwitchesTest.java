@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
@@ -212,6 +214,78 @@ class SwitchesTest {
 
     sim.convergence.require();
     sim.call(steering.publishing(DRAFT, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void discardingLeavesLaterDefinitionsOut(boolean copy, boolean written) {
+    CollectionSpec before = redefineBesideADraft(copy);
+    if (written) {
+      put(SHOP, 0, 1);
+    }
+    sim.call(steering.publishing(DRAFT, 0, true));
+    assertThat(sim.state(SHOP).newestSpec().fields()).isEqualTo(before.fields());
+    assertThat(sim.state(SHOP).newestSpec().indexes()).isEqualTo(before.indexes());
+    sim.convergence.require();
+  }
+
+  @Test
+  void definitionsThatWritesCameAfterAreCarriedOverWithThem() {
+    redefineBesideADraft(false);
+    put(SHOP, 0, 1);
+    sim.call(steering.publishing(DRAFT, 0));
+    assertThat(sim.state(SHOP).newestSpec().fields()).contains(COLOUR);
+    assertThat(sim.state(SHOP).newestSpec().indexes())
+        .containsValue(new IndexSettings.Text("english"));
+    sim.convergence.require();
+  }
+
+  @Test
+  @KnownBug(id = "ROW-18", fails = "the fields after a refused publish")
+  void discardingLeavesOutTheDefinitionsThatARefusedPublishCarried() {
+    CollectionSpec before = redefineBesideADraft(false);
+    steering.refusalOf(steering.publishing(DRAFT, 0.9));
+    sim.call(steering.publishing(DRAFT, 0, true));
+    assertThat(sim.state(SHOP).newestSpec().fields())
+        .as("the fields after a refused publish")
+        .isEqualTo(before.fields());
+  }
+
+  /** Returns the definition that the draft began with. */
+  private CollectionSpec redefineBesideADraft(boolean copy) {
+    CollectionSpec before = sim.state(SHOP).newestSpec();
+    sim.call(steering.creation(SHOP, "x", 4, copy, false));
+    put(DRAFT, 0, 1);
+    sim.call(new Call.SetIndex(SHOP, Client.TEXT, new IndexSettings.Text("english")));
+    sim.call(new Call.AddField(SHOP, COLOUR, null));
+    sim.clock.run(11_000); // Until the writer has fetched the new rules.
+    return before;
+  }
+
+  @Test
+  void theOldestAutomaticCheckpointCanBeRolledBackTo() {
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
+    for (int made = 0; made < 300; made++) {
+      sim.call(steering.guarded(new Call.Rollback(SHOP, "good")));
+    }
+    String oldest = sim.state(SHOP).checkpoints().get(1).name();
+
+    sim.call(steering.guarded(new Call.Rollback(SHOP, oldest)));
+
+    assertThat(sim.state(SHOP).checkpoints()).hasSize(301);
+    assertThat(sim.state(SHOP).checkpoint(oldest)).isEmpty();
+    sim.convergence.require();
+  }
+
+  @Test
+  @KnownBug(id = "GUARD-8", fails = "was used for another call")
+  void oneCollectionsKeyIsNotAnothers() {
+    sim.call(new Call.Create(Client.spec("other", 1, 1), 0));
+    for (String name : List.of(SHOP, "other")) {
+      var call = new Call.SetCheckpoint(name, "nightly", true);
+      sim.call(new Call.Guarded<>(call, "tonight", name.hashCode(), sim.log.catalog.token()));
+    }
+    assertThat(sim.state("other").checkpoint("nightly")).isPresent();
   }
 
   @Test

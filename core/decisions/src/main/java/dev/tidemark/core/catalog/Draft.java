@@ -3,6 +3,7 @@ package dev.tidemark.core.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Field;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -91,12 +92,13 @@ public record Draft(
     }
     if (trail == null) {
       boolean sawAll =
-          collection.counters().seal() == 0
-              || (mirrors()
-                  && spec.edition() == 0
-                  && !spec.opaque()
-                  && !draft.newestSpec().retypesAnyOf(spec)
-                  && leftOut.containsAll(spec.fieldsNotIn(draft.newestSpec())));
+          hasIndexesOf(spec, draft.newestSpec())
+              && (collection.counters().seal() == 0
+                  || (mirrors()
+                      && spec.edition() == 0
+                      && !spec.opaque()
+                      && !draft.newestSpec().retypesAnyOf(spec)))
+              && leftOut.containsAll(spec.fieldsNotIn(draft.newestSpec()));
       return sawAll
           ? Optional.empty()
           : Optional.of(
@@ -113,6 +115,15 @@ public record Draft(
     }
     return Optional.ofNullable(trail.missed())
         .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));
+  }
+
+  /** Without a trail, other settings may be the draft's choice or the collection's later one. */
+  private static boolean hasIndexesOf(CollectionSpec collection, CollectionSpec draft) {
+    return collection.fields().stream()
+        .filter(draft.fields()::contains)
+        .map(Field::name)
+        .allMatch(
+            name -> Objects.equals(collection.indexes().get(name), draft.indexes().get(name)));
   }
 
   /** Its rows, with the positions of sources that its collection has after its publish. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * all of it over, or is refused. No node loads a trail.
  *
  * @param start the collection at that point. With the entries, it says what each line did there.
- * @param source the collection's definition, as far as the draft has taken it over
+ * @param source the collection's definition, which reads all the entries
  * @param entries the collection's seals since, in order and under the collection's own numbers
  * @param carried the entries through this number have become seals of the draft
  * @param overlay null unless they lie on top of the draft's own rows, and can be lifted off again
@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param ownSources those of which the draft has saved a position. The collection's never move
  *     them.
  * @param noRevisions whether it is known that no row of the start or an entry has a revision
- * @param judgesOnce false if 0.4.0 began it, whose copies judged conditions again by their own
- *     fields
+ * @param inFormat4 false if 0.4.0 began it. Its records then keep the meaning that they had there.
+ * @param inherited the older definition up to which the draft has taken it over, or null if it has
+ *     all of {@code source}
  */
 public record Trail(
     SavedRows start,
@@ -36,7 +37,8 @@ public record Trail(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String missed,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ownSources,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRevisions,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgesOnce) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inFormat4,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CollectionSpec inherited) {
   public Trail {
     ownSources = Objects.requireNonNullElse(ownSources, List.of());
   }
@@ -74,7 +76,8 @@ public record Trail(
         null,
         List.of(),
         lackRevisions(start.pieces()),
-        format >= 4);
+        format >= 4,
+        null);
   }
 
   private static boolean lackRevisions(List<Piece> pieces) {
@@ -89,7 +92,7 @@ public record Trail(
 
   /** Whether a copy with these fields may have judged a condition otherwise than the collection. */
   boolean mayBeMisjudgedBy(CollectionSpec copy) {
-    return !judgesOnce
+    return !inFormat4
         && copy.retypesAnyOf(source)
         && entries.stream()
             .flatMap(entry -> entry.segments().stream())
@@ -172,7 +175,8 @@ public record Trail(
         missed,
         ownSources,
         noRevisions && lackRevisions(entry.pieces()),
-        judgesOnce);
+        inFormat4,
+        inherited);
   }
 
   Trail folded(List<Entry> run, List<Segment> outputs) {
@@ -189,28 +193,52 @@ public record Trail(
         missed,
         ownSources,
         noRevisions,
-        judgesOnce);
+        inFormat4,
+        inherited);
   }
 
   Trail carriedThrough(long seal, @Nullable Overlay over) {
     return new Trail(
-        start, source, entries, seal, over, missed, ownSources, noRevisions, judgesOnce);
+        start, source, entries, seal, over, missed, ownSources, noRevisions, inFormat4, inherited);
   }
 
-  Trail withSource(CollectionSpec newer) {
+  /** The collection's definition, as far as the draft has taken it over. */
+  public CollectionSpec taken() {
+    return Objects.requireNonNullElse(inherited, source);
+  }
+
+  Trail withSource(CollectionSpec newer, boolean takenOver) {
     return new Trail(
-        start, newer, entries, carried, overlay, missed, ownSources, noRevisions, judgesOnce);
+        start,
+        newer,
+        entries,
+        carried,
+        overlay,
+        missed,
+        ownSources,
+        noRevisions,
+        inFormat4,
+        takenOver ? null : taken());
   }
 
   Trail missing(String what) {
     return new Trail(
-        start, source, entries, carried, overlay, what, ownSources, noRevisions, judgesOnce);
+        start,
+        source,
+        entries,
+        carried,
+        overlay,
+        what,
+        ownSources,
+        noRevisions,
+        inFormat4,
+        inherited);
   }
 
   Trail owning(Set<String> sources) {
     List<String> all =
         Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
     return new Trail(
-        start, source, entries, carried, overlay, missed, all, noRevisions, judgesOnce);
+        start, source, entries, carried, overlay, missed, all, noRevisions, inFormat4, inherited);
   }
 }

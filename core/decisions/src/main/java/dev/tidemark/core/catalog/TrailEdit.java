@@ -23,13 +23,16 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   /** Bounds what a draft keeps on the coordinators' heaps while no worker folds its trail. */
   private static final long MAX_LOGGED_BYTES = 16 * LogRoom.COLLECTION_BYTES;
 
+  /** A replay holds its writes on a worker's heap, as lines. */
+  private static final long MAX_REPLAYED_BYTES = 2 << 20;
+
   void apply(CatalogRecord.OfTrail record, CollectionState collection) {
     switch (record) {
       case CatalogRecord.Followed followed -> follow(collection, followed);
       case CatalogRecord.Carried carried -> carry(carried);
       case CatalogRecord.Lifted _ -> lift();
       case CatalogRecord.Refiltered _ -> edit.refilter();
-      case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec()));
+      case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec(), true));
       case CatalogRecord.Missed missed -> set(trail().missing(missed.what()));
     }
   }
@@ -50,6 +53,9 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       edit.follow(collection.newestSpec(), seal.segments());
       return;
     }
+    if (trail.inFormat4() && !collection.newestSpec().hasLayoutOf(trail.source())) {
+      trail = trail.withSource(collection.newestSpec(), false);
+    }
     set(
         trail.with(
             new Trail.Entry(seal.number(), edit.rename(seal.segments()), record.byFilter())));
@@ -65,15 +71,23 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   private void carry(CatalogRecord.Carried record) {
     boolean tombstones = record.tombstones();
     Trail.Overlay old = trail().overlay();
+    // Laid on last, a revision was lost wherever an entry had written its row again (RebuildTest).
+    if (tombstones && trail().inFormat4()) {
+      layTombstones();
+    }
     carryEntries(
         record.withoutEntries() ? List.of() : trail().notCarried(),
         old == null
             ? new Trail.Overlay(SavedRows.of(before), trail().carried(), tombstones)
             : new Trail.Overlay(old.beneath(), old.carried(), old.tombstones() || tombstones));
-    if (tombstones) {
-      List<Piece> rows = trail().rowsThrough(trail().start().through());
-      edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), rows, trail().start().through());
+    if (tombstones && !trail().inFormat4()) {
+      layTombstones();
     }
+  }
+
+  private void layTombstones() {
+    long start = trail().start().through();
+    edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), trail().rowsThrough(start), start);
   }
 
   private void carryEntries(List<Trail.Entry> entries, Trail.@Nullable Overlay overlay) {
@@ -84,6 +98,11 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       Trail.Entry entry = entries.get(at);
       if (source.opaque() || (meansTheSameHere(entry) && !sharesAJob(entry, entries))) {
         edit.follow(source, entry.segments());
+      } else if (entry.byFilter() && !edit.draft().isUnchangedCopy() && trail().inFormat4()) {
+        List<Trail.Entry> played = replayedTogether(entries.subList(at, entries.size()));
+        List<Piece> pieces = played.stream().flatMap(each -> each.pieces().stream()).toList();
+        edit.convert(Transfer.Kind.REPLAYED, source, pieces, after);
+        at += played.size() - 1;
       } else if (entry.byFilter() && !edit.draft().isUnchangedCopy()) {
         edit.convert(Transfer.Kind.REFILTERED, source, entry.pieces(), 0);
         if (!trail().noRevisions()) {
@@ -97,12 +116,27 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
         edit.convert(Transfer.Kind.CARRIED, source, run, after);
         run.clear();
       }
-      after = entry.through();
+      after = entries.get(at).through();
     }
     set(trail().carriedThrough(after, overlay));
   }
 
-  /** Gives the draft the revisions of the rows that a delete by filter took from the collection. */
+  /**
+   * The first entry, which is a delete by filter, and as many as one job can take up to another.
+   * Each such job reads all the draft's rows.
+   */
+  private static List<Trail.Entry> replayedTogether(List<Trail.Entry> entries) {
+    int end = 1;
+    long bytes = 0;
+    for (int at = 1; at < entries.size() && bytes <= MAX_REPLAYED_BYTES; at++) {
+      Trail.Entry entry = entries.get(at);
+      bytes += entry.segments().stream().mapToLong(each -> each.content().charge()).sum();
+      end = entry.byFilter() && bytes <= MAX_REPLAYED_BYTES ? at + 1 : end;
+    }
+    return entries.subList(0, end);
+  }
+
+  /** How format 3 kept the revisions of the rows that a delete by filter took. */
   private void keepRevisionsOf(Trail.Entry delete, long after) {
     ShardSet shards =
         delete.pieces().stream().map(Piece::shards).reduce(ShardSet.EMPTY, ShardSet::union);
@@ -120,8 +154,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   private boolean meansTheSameHere(Trail.Entry entry) {
     Draft draft = edit.draft();
     boolean judgesAlike =
-        !trail().judgesOnce()
-            || before.newestSpec().fields().containsAll(trail().source().fields());
+        !trail().inFormat4() || before.newestSpec().fields().containsAll(trail().source().fields());
     return entry.segments().stream()
         .allMatch(
             segment ->

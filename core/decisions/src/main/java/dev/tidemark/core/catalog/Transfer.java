@@ -11,8 +11,8 @@ import java.util.List;
  * @param spec the definition that they were built for
  * @param shards for each segment, the shards for which its rows count
  * @param placedShards how many shards the placement had when it was saved
- * @param after of {@link Kind#CARRIED} and {@link Kind#TOMBSTONES} seals: the collection's last
- *     seal before the writes that they carry
+ * @param after of the seals that come from a trail: the collection's last seal before the writes
+ *     that they carry
  */
 public record Transfer(
     Kind kind,
@@ -33,6 +33,11 @@ public record Transfer(
     /** They are one delete by filter, which is to run again on a draft's rows. */
     REFILTERED,
     /** They are all a collection's rows, of which a draft is to get the deleted ones' revisions. */
-    TOMBSTONES
+    TOMBSTONES,
+    /**
+     * They are deletes by filter and the writes between them, to be played in order on a draft's
+     * rows: each write by its outcome, and each filter anew.
+     */
+    REPLAYED
   }
 }

@@ -109,8 +109,20 @@ public sealed interface Job {
    *
    * @param number the seal number that every row of its outputs gets
    * @param after the collection's last seal before the writes that are carried
+   * @param replay null unless the kind is {@link Kind#REPLAY}
    */
-  record Carry(Kind kind, long number, long after, List<Piece> context) {
+  record Carry(Kind kind, long number, long after, List<Piece> context, @Nullable Replay replay) {
+    public Carry(Kind kind, long number, long after, List<Piece> context) {
+      this(kind, number, after, context, null);
+    }
+
+    /**
+     * What else a replay needs.
+     *
+     * @param filters the seal numbers of the inputs that are deletes by filter, in order
+     */
+    public record Replay(List<Long> filters, List<Piece> draftRows) {}
+
     /** What is kept, and what the context is. */
     public enum Kind {
       /** The lines that took effect after the context, which is the collection's earlier writes. */
@@ -121,7 +133,9 @@ public sealed interface Job {
        * The revisions of deleted rows of which the context, which is the draft, knows nothing, or
        * that it has deleted too, if the collection did so since {@link #after}.
        */
-      TOMBSTONES
+      TOMBSTONES,
+      /** As {@link #OUTCOMES}, but each delete by filter runs again at its place among them. */
+      REPLAY
     }
   }
 

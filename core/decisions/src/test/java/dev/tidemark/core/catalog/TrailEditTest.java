@@ -7,6 +7,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
@@ -57,7 +58,7 @@ class TrailEditTest {
 
   @Test
   void withNoRowsOfItsOwnItDeletesJustWhatTheCollectionDid() {
-    assertThat(carry()).contains(Transfer.Kind.CARRIED).doesNotContain(Transfer.Kind.REFILTERED);
+    assertThat(carry()).contains(Transfer.Kind.CARRIED).doesNotContain(Transfer.Kind.REPLAYED);
   }
 
   /** What 0.3.0 compacted does not say whether its rows have revisions. */
@@ -80,7 +81,7 @@ class TrailEditTest {
   @Test
   void withRowsOfItsOwnItRunsTheFilterAgain() {
     save(DRAFT, 0);
-    assertThat(carry()).contains(Transfer.Kind.REFILTERED);
+    assertThat(carry()).contains(Transfer.Kind.REPLAYED);
   }
 
   @ParameterizedTest
@@ -101,5 +102,40 @@ class TrailEditTest {
 
   private static CollectionSpec withOneField(String name, FieldType type) {
     return new CollectionSpec(name, 0, 1, 1, List.of(Field.of("day", type)), Map.of());
+  }
+
+  /** Each delete once listed all the writes before it, and a thousand ended the coordinators. */
+  @Test
+  void manyDeletesByFilterAreCarriedInFewSealsOfTheirOwnSegments() {
+    save(DRAFT, 0);
+    for (int n = 0; n < 300; n++) {
+      save("shop", 0);
+      catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), false));
+      save("shop", 1);
+      catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), true));
+    }
+    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false));
+
+    List<Waiting.Seal> seals = catalog.collection(DRAFT).orElseThrow().sealsBehindNext();
+    assertThat(seals.stream().mapToInt(seal -> seal.segments().size()).sum()).isEqualTo(601);
+    assertThat(seals).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aCopyOf030IsRefusedOnceItsIndexesAreNotItsCollections() {
+    var plain = Map.<String, IndexSettings>of("day", new IndexSettings.Text("standard"));
+    var spec = new CollectionSpec("old", 0, 1, 1, List.of(Field.of("day", FieldType.TEXT)), plain);
+    catalog.replay(new CatalogRecord.Created(spec));
+    var copy = new CatalogRecord.Drafted(spec.named("old/copy"), true, true);
+    catalog.apply(new Batch(catalog.position(), catalog.term(), List.of(copy)), 2);
+    CollectionState draft = catalog.collection("old/copy").orElseThrow();
+    CollectionState old = catalog.collection("old").orElseThrow();
+    assertThat(draft.draft().obstacle(old, draft)).isEmpty();
+
+    var folded = old.spec().withIndex("day", new IndexSettings.Text("folded", 2));
+    catalog.replay(new CatalogRecord.Redefined("old", folded));
+    assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
+    save("old", 0);
+    assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
   }
 }

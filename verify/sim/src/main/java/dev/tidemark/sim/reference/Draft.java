@@ -184,48 +184,26 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   }
 
   private List<Table> withChanges(Table live, @Nullable Table start) {
-    Table table = start == null ? null : after(start, entry -> !entry.defines());
+    Table table = start == null ? null : afterChanges(start);
     boolean misplaced = origin.isOpaque() && start().shards() != live.shards();
     if (table == null || (misplaced && !log.stream().allMatch(Entry::own))) {
       return List.of();
     }
-    Table placed = table.withSources(Maps.overlaid(live.sources(), ownPositions()));
-    return made.copy() || origin.isOpaque()
-        ? List.of(placed)
-        : withEarlierRevisions(Objects.requireNonNull(start), placed);
+    return List.of(table.withSources(Maps.overlaid(live.sources(), ownPositions())));
   }
 
   /**
-   * A row that was deleted before the draft began keeps its revision, if the draft has neither a
-   * row nor a revision of that id. Where that holds only part of the time, it may or may not, and
-   * so may a deleted row's at a delete by filter.
+   * A row that was deleted before the draft began keeps its revision, if the draft's own writes
+   * have left neither a row nor a revision of that id.
    */
-  private List<Table> withEarlierRevisions(Table start, Table result) {
-    Table draft = Objects.requireNonNull(after(start, Entry::own));
-    Table required = result;
-    for (String id : draft.lackedTombstonesOf(origin).keySet()) {
-      Long revision = result.lackedTombstonesOf(origin).get(id);
-      required = revision == null ? required : required.withRevision(id, revision);
+  private @Nullable Table afterChanges(Table start) {
+    if (made.copy() || origin.isOpaque()) {
+      return after(start, entry -> !entry.defines());
     }
-    var possible = new LinkedHashSet<>(draft.lackedTombstonesOf(origin).entrySet());
-    Table collection = origin;
-    for (Entry entry : log) {
-      if (!entry.own && entry.action instanceof Action.DeleteWhere) {
-        collection = collection.after(entry.lines);
-        draft = Objects.requireNonNull(after(draft, entry));
-        possible.addAll(draft.lackedTombstonesOf(origin).entrySet());
-        possible.addAll(draft.lackedTombstonesOf(collection).entrySet());
-      } else if (!entry.own && entry.isWrite()) {
-        collection = collection.after(entry.lines);
-        draft = draft.after(entry.lines);
-      }
-    }
-    var tables = new LinkedHashSet<>(List.of(required));
-    for (Map.Entry<String, Long> each : possible) {
-      List.copyOf(tables)
-          .forEach(it -> tables.add(it.withRevision(each.getKey(), each.getValue())));
-    }
-    return List.copyOf(tables);
+    Table own = after(start, entry -> entry.own && !entry.defines());
+    return own == null
+        ? null
+        : after(own.withTombstonesOf(origin), entry -> !entry.own && !entry.defines());
   }
 
   boolean hasOwnWriteAfter(long change) {
@@ -277,11 +255,35 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return table;
   }
 
-  /** The filter runs again. A row that is then gone on both sides has the higher revision. */
-  private static Table refiltered(Table table, Line.Condition filter, List<Line> ofCollection) {
-    Table left = table.after(table.deletesOf(filter));
-    return left.after(
-        ofCollection.stream().filter(it -> !left.rows().containsKey(it.id())).toList());
+  /**
+   * The filter runs again. A row that it took on either side, and that is then gone on both, has
+   * the higher revision.
+   */
+  private Table refiltered(Table table, Line.Condition filter, Entry delete) {
+    List<Line> deletes = table.deletesOf(filter);
+    Table left = table.after(deletes);
+    Table collection = collectionAfter(delete);
+    for (Line line : Stream.concat(deletes.stream(), delete.lines.stream()).toList()) {
+      Long revision = collection.revisions().get(line.id());
+      if (revision != null
+          && !left.rows().containsKey(line.id())
+          && !collection.rows().containsKey(line.id())) {
+        left = left.withRevision(line.id(), revision);
+      }
+    }
+    return left;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two deletes may be equal.
+  private Table collectionAfter(Entry last) {
+    Table collection = origin;
+    for (Entry entry : log) {
+      collection = entry.own || !entry.isWrite() ? collection : collection.after(entry.lines);
+      if (entry == last) {
+        break;
+      }
+    }
+    return collection;
   }
 
   private @Nullable Table after(Table table, Entry entry) {
@@ -289,7 +291,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return switch (entry.action) {
       case Action.Write write -> table.after(entry.lines).at(movesSource ? write.position() : null);
       case Action.DeleteWhere(Line.Condition filter, Action.Position position) ->
-          (entry.own ? table.after(entry.lines) : refiltered(table, filter, entry.lines))
+          (entry.own ? table.after(entry.lines) : refiltered(table, filter, entry))
               .at(movesSource ? position : null);
       case Action.Merge merge -> table.after(merge);
       case Action.Swap swap ->

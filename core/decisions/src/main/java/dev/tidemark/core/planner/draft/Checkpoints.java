@@ -11,6 +11,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CheckpointList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -88,10 +89,12 @@ public final class Checkpoints {
     while (runtime.state().checkpoint(name).isPresent()) {
       name += "-"; // The user has taken the name.
     }
-    makeRoom(runtime, name);
+    List<Checkpoint> givingWay = givingWayTo(runtime.state(), name);
     runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
     ledger.book(runtime.state());
     runtime.replicas().record(record);
+    // Only now, since a rollback may be to one of them (SwitchesTest).
+    givingWay.forEach(each -> drop(runtime, each));
     runtime.replicas().wake();
     return change;
   }
@@ -100,16 +103,16 @@ public final class Checkpoints {
    * A publish or rollback is never refused for its checkpoint, which is no larger than the rows
    * that it takes over. The collection's oldest automatic ones give way to it.
    */
-  private void makeRoom(CollectionRuntime runtime, String name) {
-    List<Checkpoint> automatic =
-        runtime.state().checkpoints().stream().filter(Checkpoint::expires).toList();
-    for (int at = 0; at < automatic.size(); at++) {
-      if (automatic.size() - at < MAX_AUTOMATIC
-          && ledger.lack(runtime.state(), with(runtime.state(), name)) == 0) {
-        return;
-      }
-      drop(runtime, automatic.get(at));
+  private List<Checkpoint> givingWayTo(CollectionState state, String name) {
+    List<Checkpoint> automatic = state.checkpoints().stream().filter(Checkpoint::expires).toList();
+    var kept = new ArrayList<>(with(state, name));
+    int gone = 0;
+    while (gone < automatic.size()
+        && (automatic.size() - gone >= MAX_AUTOMATIC || ledger.lack(state, kept) > 0)) {
+      String oldest = automatic.get(gone++).name();
+      kept.removeIf(each -> each.name().equals(oldest));
     }
+    return automatic.subList(0, gone);
   }
 
   /** To be called as each upload epoch begins. */

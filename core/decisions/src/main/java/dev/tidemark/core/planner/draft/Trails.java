@@ -95,7 +95,9 @@ public final class Trails {
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
-        inherit(draft);
+        if (takesDefinitionsAtOnce(draft)) {
+          inherit(draft);
+        }
         boolean byFilter = call.writes().stream().anyMatch(Call.Write::byFilter);
         draft.replicas().record(new CatalogRecord.Followed(name, sources, byFilter));
         behind.add(draft);
@@ -156,13 +158,14 @@ public final class Trails {
       its.forgets = true;
       its.bulk = UNKNOWN;
       lift(draft);
-    } else if (discards && draft.state().trail().filter(Trail::hasEntriesOnTop).isPresent()) {
+    } else if ((discards || lacksTombstones(draft.state(), its))
+        && draft.state().trail().filter(Trail::hasEntriesOnTop).isPresent()) {
       lift(draft);
     }
     if (draft.state().opening() != null) {
       return false;
     }
-    if (takesWrites(draft)) {
+    if (takesWrites(draft) && !discards) {
       inherit(draft);
     }
     return carry(draft) && draft.state().current().through() >= its.bulk;
@@ -195,13 +198,10 @@ public final class Trails {
     // Rows that were deleted before the draft began are not among the changes that it discards.
     boolean discards = its != null && its.discards;
     Trail.Overlay overlay = trail.overlay();
-    boolean tombstones =
-        its != null
-            && !its.forgets
-            && !draft.fromCurrent()
-            && !state.spec().opaque()
-            && trail.start().pieces().stream().anyMatch(piece -> !piece.isSummary())
-            && (overlay == null || !overlay.tombstones());
+    boolean tombstones = its != null && lacksTombstones(state, its);
+    if (!discards && trail.inherited() != null) {
+      return false; // Its entries may have values for a field that the draft has yet to get.
+    }
     if ((trail.isBehind() && !discards) || tombstones) {
       boolean early = its == null && draft.changed() && runtime.replicas().untouchedMs() < QUIET_MS;
       if (overlay == null && (early || runtime.jobs().conversions().oldest().isPresent())) {
@@ -216,6 +216,18 @@ public final class Trails {
     return true;
   }
 
+  /** The revisions of rows deleted before it began go on its own rows, beneath its trail. */
+  private static boolean lacksTombstones(CollectionState state, Publishing its) {
+    Draft draft = Objects.requireNonNull(state.draft());
+    Trail trail = draft.trail();
+    return trail != null
+        && !its.forgets
+        && !draft.fromCurrent()
+        && !state.spec().opaque()
+        && trail.start().pieces().stream().anyMatch(piece -> !piece.isSummary())
+        && (trail.overlay() == null || !trail.overlay().tombstones());
+  }
+
   private void lift(CollectionRuntime draft) {
     if (draft.state().trail().map(Trail::overlay).isPresent()) {
       draft.replicas().record(new CatalogRecord.Lifted(draft.name()));
@@ -224,18 +236,27 @@ public final class Trails {
     }
   }
 
+  /** Any other draft may yet be published without them, by one who discards changes. */
+  private boolean takesDefinitionsAtOnce(CollectionRuntime runtime) {
+    Draft draft = Objects.requireNonNull(runtime.state().draft());
+    Publishing its = publishing.get(runtime);
+    return draft.follows()
+        || (its != null && !its.discards)
+        || (draft.trail() != null && !draft.trail().inFormat4());
+  }
+
   /** Gives a draft the fields and index settings that its collection has got since it last did. */
   private void inherit(CollectionRuntime draft) {
     ReplicaSet replicas = draft.replicas();
     Trail trail = Objects.requireNonNull(draft.state().draft()).trail();
     CollectionSpec now = collectionOf(draft).newestSpec();
-    if (trail == null || now.hasLayoutOf(trail.source())) {
+    if (trail == null || (trail.inherited() == null && now.hasLayoutOf(trail.source()))) {
       return;
     }
     CollectionSpec had = draft.state().newestSpec();
     CollectionSpec own = had;
     for (Field field : now.fields()) {
-      CollectionSpec merged = merge(own, field, trail.source(), now);
+      CollectionSpec merged = merge(own, field, trail.taken(), now);
       if (merged == null || (!merged.equals(own) && draft.state().opening() != null)) {
         miss(draft, "what the collection has since defined of field " + field.name());
       } else {

@@ -76,7 +76,8 @@ public final class Conversions {
       Transfer transfer = Objects.requireNonNull(first.transfer());
       boolean readsDraft =
           transfer.kind() == Transfer.Kind.REFILTERED
-              || transfer.kind() == Transfer.Kind.TOMBSTONES;
+              || transfer.kind() == Transfer.Kind.TOMBSTONES
+              || transfer.kind() == Transfer.Kind.REPLAYED;
       boolean mayStart = !taken.contains(idOf(first)) && (oldest || !readsDraft);
       oldest = false;
       if (!mayStart) {
@@ -118,7 +119,7 @@ public final class Conversions {
    * SwitchesTest}).
    */
   private CollectionSpec sourceOf(Transfer transfer) {
-    return transfer.kind() == Transfer.Kind.CARRIED
+    return transfer.kind() == Transfer.Kind.CARRIED || transfer.kind() == Transfer.Kind.REPLAYED
         ? collection.state().trail().orElseThrow().source()
         : transfer.spec();
   }
@@ -140,6 +141,22 @@ public final class Conversions {
             number,
             transfer.after(),
             edits ? trail.rowsThrough(transfer.after()) : List.of());
+      }
+      case REPLAYED -> {
+        Trail trail = collection.state().trail().orElseThrow();
+        long last = run.getLast().segments().getLast().change();
+        List<Long> filters =
+            trail.entries().stream()
+                .filter(Trail.Entry::byFilter)
+                .map(Trail.Entry::through)
+                .filter(seal -> seal > transfer.after() && seal <= last)
+                .toList();
+        yield new Job.Carry(
+            Job.Carry.Kind.REPLAY,
+            number,
+            transfer.after(),
+            trail.rowsThrough(transfer.after()),
+            new Job.Carry.Replay(filters, rowsBefore(number)));
       }
       case REFILTERED -> new Job.Carry(Job.Carry.Kind.MATCHES, number, 0, rowsBefore(number));
       case TOMBSTONES ->
