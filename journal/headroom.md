@@ -72,7 +72,7 @@ At `c5034a12`, on three shared cores, a stream of small batches made compaction 
 
 ## The last runs
 
-At `193b05c5`, one of 100,620 seeds failed. In seed 8065 a seal's lost index was not rebuilt for two minutes. Another collection waited for room, so the seal gave its own back at once. Its nodes then stopped reporting the loss, which never grew old enough to be mended. A seal now keeps its room for those 2 s. That leaves a case, which a review found with scripted nodes. The rebuild is queued at a tick, and any other pass after those 2 s still gives the room back first. With a report every 200 ms the index was rebuilt on time, with one every 50 ms it came 5 s late, and with one every 10 ms not in two minutes. The seal should keep its room until the rebuild has started. This is not mended.
+At `193b05c5`, one of 100,620 seeds failed. In seed 8065 a seal's lost index was not rebuilt for two minutes. Another collection waited for room, so the seal gave its own back at once. Its nodes then stopped reporting the loss, which never grew old enough to be mended. A seal now keeps its room for those 2 s. That leaves a case, which a review found with scripted nodes. The rebuild is queued at a tick, and any other pass after those 2 s still gives the room back first. With a report every 200 ms the index was rebuilt on time, with one every 50 ms it came 5 s late, and with one every 10 ms not in two minutes. The seal should keep its room until the rebuild has started. This was [mended later](bugs/MEM-5.md), in another way.
 
 At `665a7c79` all 100,620 passed: 66,300 plain, 9,750 each with drafts and with patches, 7,800 with late calls, 4,290 loaded and 2,730 packed. On a virtual machine of 8 cores, compaction wrote 2.8 bytes for each of a stream of small batches, a slow replacement took 1.1 times its slowest load, and all 300 pinned readers finished.
 

@@ -3,11 +3,14 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -124,6 +127,27 @@ class CommandOutcomesTest {
     assertThat(cli.fails("delete", "outcome-filter", "--filter=" + filter))
         .contains("is not a filter");
     cli.ok("drop", "outcome-filter");
+  }
+
+  @Test
+  @KnownBug(id = "CLI-9", fails = "groups that were added", race = true)
+  void synonymsCommandsThatOverlapKeepEachOthersGroups() {
+    cli.ok("create", "outcome-synonyms", "--field=title:text", "--shards=1");
+    try (TidemarkClient client = Clusters.client(Clusters.shared())) {
+      var commands = new ArrayList<CompletableFuture<String>>();
+      for (int group = 0; group < 8; group++) {
+        String words = "oak%d,elm%d".formatted(group, group);
+        commands.add(
+            CompletableFuture.supplyAsync(
+                () -> cli.ok("synonyms", "outcome-synonyms", words), Thread::startVirtualThread));
+      }
+      commands.forEach(CompletableFuture::join);
+      assertThat(client.admin().synonyms("outcome-synonyms"))
+          .as("groups that were added")
+          .hasSize(8);
+    } finally {
+      cli.ok("drop", "outcome-synonyms");
+    }
   }
 
   private static Process start(Path log, String... words) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
@@ -333,6 +334,42 @@ class MemoryTest extends Script {
 
     sim.node("n1").restartWith(2 * GB);
     settle();
+  }
+
+  @Test
+  @KnownBug(id = "MEM-4", fails = "LOCKED_OUT.*other refused")
+  void exceptTheDeletesThatWouldMakeThatRoom() {
+    blockOnMemory();
+    new PatientWriter(sim).save("other", () -> IntStream.range(0, 4), MB, true);
+  }
+
+  @Test
+  @KnownBug(id = "MEM-3", fails = "LOCKED_OUT.*shop refused")
+  void deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode() {
+    fillToTheBrim();
+    int absent = 1_000_000;
+    for (int count = 1_024; count > 0; ) {
+      Row tombstone = Row.written(absent++, count, Row.Kind.DELETE, sim.nextId(), 1);
+      Client.Write write = sim.client.write(SHOP, List.of(tombstone));
+      until(SECOND, "an answer", write::ended);
+      run(5 * SECOND);
+      count /= write.refusal == null ? 1 : 2;
+    }
+
+    new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 1_000), 2_000, true);
+  }
+
+  @Test
+  @KnownBug(id = "MEM-7", fails = "LOCKED_OUT.*shop refused")
+  void manyShardsOnSmallBudgetsCanFillThem() {
+    cluster(3, 16 * MB);
+    sim.engine.sizesVary = true;
+    collection(SHOP, 256, 1, 0);
+    var writer = new PatientWriter(sim);
+    for (int batch = 0; batch < 90; batch++) {
+      int from = 200 * batch;
+      writer.save(SHOP, () -> IntStream.range(from, from + 200), 2_000);
+    }
   }
 
   @Test

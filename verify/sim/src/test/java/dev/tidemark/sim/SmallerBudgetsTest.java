@@ -3,8 +3,10 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -48,6 +50,24 @@ class SmallerBudgetsTest extends Script {
       writer.save(name, 0, ROW_BYTES);
     }
     settle();
+  }
+
+  @Test
+  @KnownBug(id = "MEM-8", fails = "DEADLINE.*the splits")
+  void segmentsOfAThirdOfANodeAreSplitToo() {
+    cluster(3, GB);
+    sim.engine.sizesVary = true;
+    collection(SHOP, 4, 2, 0);
+    new PatientWriter(sim)
+        .save(SHOP, () -> IntStream.range(0, (int) (44 * MB / ROW_BYTES)), ROW_BYTES);
+    sim.call(new Call.CompactAll(SHOP));
+    settle();
+    String[] names = {SHOP};
+    long budget = (long) (largestSegment(names) / 0.35);
+
+    sim.nodes.forEach(node -> node.restartWith(budget));
+
+    until(150 * SECOND, "the splits", () -> largestSegment(names) < budget / 10);
   }
 
   private String unsettled(String[] names, long budget) {

@@ -4,6 +4,7 @@ import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Change;
@@ -25,6 +26,23 @@ class LossesTest {
 
   @Test
   void aSealsLostIndexIsRebuiltWhileAnotherCollectionWaitsForRoom() {
+    loseAnIndexBesideAWaiter();
+    assertThat(worker.work(12_000, Job.Rebuild.class)).isNotEmpty();
+  }
+
+  @Test
+  void howeverManyPassesComeBetweenTwoTicks() {
+    FakeNode node = loseAnIndexBesideAWaiter();
+    for (int ms = 0; ms < 12_000; ms += 10) {
+      rig.planner.receive("w", new FromPeer.WorkerBeat("w", 4, rig.log.term(), List.of(), null));
+      node.touchAll();
+      rig.now += 10;
+      rig.report(node);
+    }
+    assertThat(rig.jobs).anyMatch(work -> work.job() instanceof Job.Rebuild);
+  }
+
+  private FakeNode loseAnIndexBesideAWaiter() {
     rig.addNodes(1, 1_000 * MB);
     FakeNode node = rig.nodes.get("n1");
     rig.create("other", 60, 1);
@@ -50,7 +68,6 @@ class LossesTest {
     rig.pass(700);
     node.troubles = List.of();
     rig.report(node);
-
-    assertThat(worker.work(12_000, Job.Rebuild.class)).isNotEmpty();
+    return node;
   }
 }

@@ -55,7 +55,7 @@ public final class Losses {
   /** Objects that the store has lost, and since when. */
   private final Map<StoredObject, Long> lost = new LinkedHashMap<>();
 
-  /** Those that only a worker has missed. */
+  /** Those that no node reports: a worker has missed them, or their seal has lost its room. */
   private final Set<StoredObject> lostInputs = new LinkedHashSet<>();
 
   private final Map<Long, Integer> stalls = new HashMap<>();
@@ -249,6 +249,10 @@ public final class Losses {
       if (!awaitsRestore
           && collection.replicas().stream()
               .anyMatch(it -> ledgers.of(it.node()).waitlist().hasOthersThan(collection))) {
+        // For the same reason a loss that is old enough must be remembered until it is mended.
+        toMend().stream()
+            .flatMap(mend -> mend.segment().content().index(mend.field()).stream())
+            .forEach(index -> lostInputs.add(index.object()));
         promotion.unstage(change, RETRY_MS);
       }
     } else if (stalls.merge(change.number(), 1, Integer::sum) >= MAX_STALLS) {
