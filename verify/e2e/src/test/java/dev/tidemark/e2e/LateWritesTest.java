@@ -22,8 +22,10 @@ class LateWritesTest {
   void aLateWriteWithoutATokenDoesNotOverwriteANewerOne() throws IOException {
     String path = create("late-plain");
     try (var proxy = new Socket(http.node().getHost(), http.node().getPort())) {
-      String head = "POST %s/rows HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n";
-      proxy.getOutputStream().write(head.formatted(path, OLD.length()).getBytes(UTF_8));
+      String head =
+          "POST %s/rows HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+              .formatted(path, OLD.length());
+      proxy.getOutputStream().write(head.getBytes(UTF_8));
       Eventually.holds(() -> http.post(path + "/rows", "{\"id\": \"a\", \"n\": 2}").ok());
       proxy.getOutputStream().write(OLD.getBytes(UTF_8));
       assertThat(proxy.getInputStream().readNBytes(12)).asString().startsWith("HTTP/1.1");
