@@ -275,6 +275,26 @@ class RebuildTest {
   }
 
   @Test
+  void aFieldThatIsAddedAfterARefusedPublishGetsTheCollectionsValues() {
+    client.write(NAME, puts(1, "a", "b", "c", "d", "e", "patched"));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY.withFields(List.of(CODE)));
+    client.write(DRAFT, new Batch().put("patched", Map.of()));
+    client.write(NAME, puts(5, "new").patch("patched", price(7)));
+    assertThatThrownBy(() -> admin.publish(NAME, "next", PublishRequest.DEFAULTS))
+        .hasMessageContaining("min_rows_share");
+
+    cli.ok("field", DRAFT, "price:long");
+    admin.publish(NAME, "next", ANY_SHARE);
+
+    assertThat(
+            client
+                .search(NAME, SearchRequest.builder().minChange(admin.status(NAME).saved()).build())
+                .hits())
+        .extracting(hit -> hit.row().toString())
+        .containsExactly("{\"price\":5}", "{\"price\":7}");
+  }
+
+  @Test
   void aLineThatDoesNotFitTheDraftIsNamed() {
     var fields = List.of(PRICE, Field.of("code", FieldType.LONG));
     admin.createDraft(NAME, "next", DraftRequest.EMPTY.withFields(fields));

@@ -109,9 +109,9 @@ public record Draft(
           "%s was published or rolled back as change %d after the draft began, and that would be undone"
               .formatted(spec.name(), spec.edition()));
     }
-    if (fromCurrent && trail.mayBeMisjudgedBy(draft.newestSpec())) {
+    if (trail.mayBeMisjudgedBy(draft.newestSpec(), fromCurrent)) {
       return Optional.of(
-          "the draft is from before 0.5.0 and changes a field's type, so it may have undone later conditional writes");
+          "the draft is from before 0.5.0 and changes a field's type, so it may have misjudged later conditions or deletes by filter");
     }
     return Optional.ofNullable(trail.missed())
         .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));

@@ -90,11 +90,15 @@ public record Trail(
     return start.spec().edition() == collection.newestSpec().edition();
   }
 
-  /** Whether a copy with these fields may have judged a condition otherwise than the collection. */
-  boolean mayBeMisjudgedBy(CollectionSpec copy) {
+  /**
+   * Whether a draft with these fields may have judged a condition otherwise than its caller meant.
+   * A copy took every kind, and any other draft only deletes by filter.
+   */
+  boolean mayBeMisjudgedBy(CollectionSpec draft, boolean copy) {
     return !inFormat4
-        && copy.retypesAnyOf(source)
+        && draft.retypesAnyOf(source)
         && entries.stream()
+            .filter(entry -> copy || entry.byFilter())
             .flatMap(entry -> entry.segments().stream())
             .anyMatch(segment -> segment.content().editCount() > 0);
   }

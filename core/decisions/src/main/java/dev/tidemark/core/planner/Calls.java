@@ -17,6 +17,7 @@ import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.write.Outcome;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
@@ -235,7 +236,12 @@ final class Calls {
       case Call.SetIndex c ->
           statuses.status(
               lifecycle.setIndex(runtimes.get(c.collection()), c.field(), c.settings()));
-      case Call.AddField c -> statuses.status(lifecycle.addField(runtimes.get(c.collection()), c));
+      case Call.AddField c -> {
+        CollectionRuntime runtime = runtimes.get(c.collection());
+        CollectionSpec before = runtime.state().spec();
+        drafts.trails().gainedFields(lifecycle.addField(runtime, c), before);
+        yield statuses.status(runtime);
+      }
       case Call.CompactAll c -> statuses.status(lifecycle.compactAll(runtimes.get(c.collection())));
       case Call.Drop c -> lifecycle.drop(runtimes.get(c.collection()));
 

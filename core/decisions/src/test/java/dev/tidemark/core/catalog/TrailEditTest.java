@@ -138,4 +138,17 @@ class TrailEditTest {
     save("old", 0);
     assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
   }
+
+  @Test
+  void aWidenedDraftOf040IsRefusedOnceItHasRunADeleteByFilter() {
+    catalog.replay(new CatalogRecord.Created(withOneField("days", FieldType.LONG)));
+    var empty = new CatalogRecord.Drafted(withOneField("days/new", FieldType.DOUBLE), false, true);
+    catalog.apply(new Batch(catalog.position(), catalog.term(), List.of(empty)), 3);
+    save("days", 1);
+    catalog.replay(new CatalogRecord.Followed("days/new", Map.of(), true));
+    catalog.replay(new CatalogRecord.Carried("days/new", false, false));
+
+    CollectionState draft = catalog.collection("days/new").orElseThrow();
+    assertThat(draft.draft().obstacle(catalog.collection("days").orElseThrow(), draft)).isPresent();
+  }
 }

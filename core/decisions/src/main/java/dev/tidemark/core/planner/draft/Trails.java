@@ -74,6 +74,21 @@ public final class Trails {
     }
   }
 
+  /**
+   * To be called once a collection or draft may have gained fields. What a refused publish carried
+   * over lacks the collection's values for them, and is carried again ({@code RebuildTest}).
+   */
+  public void gainedFields(CollectionRuntime runtime, CollectionSpec before) {
+    CollectionState state = runtime.state();
+    List<String> gained = state.newestSpec().fieldsNotIn(before);
+    Optional<Trail> onTop = state.trail().filter(Trail::hasEntriesOnTop);
+    if (onTop.isPresent()
+        && onTop.get().source().fields().stream().map(Field::name).anyMatch(gained::contains)) {
+      publishing.remove(runtime);
+      lift(runtime);
+    }
+  }
+
   /** To be called once a change has been saved. */
   public void saved(CollectionRuntime collection, Call.Submit call, Map<String, Long> sources) {
     CollectionSpec source = collection.state().newestSpec();
