@@ -93,6 +93,18 @@ class NodeProcessTest {
   }
 
   @Test
+  void theFaultHookLosesADeliverySoThatItsLoadGoesToTheStore() throws Exception {
+    new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("delivery_loss", 1.0))
+        .writeTo(dir.resolve("n1.faults"));
+    rig.start("n1");
+    List<StoredObject> objects = rig.seal(0, 20_000).pieces().getLast().content().objects();
+    for (StoredObject object : objects) {
+      rig.deliver("n1", object, rig.store.read(object));
+    }
+    assertThat(cached("n1")).isEmpty();
+  }
+
+  @Test
   void largePartsFromTwoNodesAreMergedExactly() throws Exception {
     rig.start("n1", "n2");
     rig.seal(0, 3_000);

@@ -51,6 +51,9 @@ public final class Loader implements AutoCloseable {
 
   static final String DISK_FULL = "disk_full";
 
+  /** The share of deliveries that are lost, so that their loads go to the store. */
+  static final String DELIVERY_LOSS = "delivery_loss";
+
   /** A broken store fails every load at each retry, so one failure is logged in this long. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -291,9 +294,10 @@ public final class Loader implements AutoCloseable {
     if (faults.strikes(DISK_FULL)) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "No space left on device");
     }
+    boolean lost = faults.strikes(DELIVERY_LOSS);
     List<Delivery.Parcel> wanted =
         delivery.parcels().stream()
-            .filter(parcel -> !resident.containsKey(parcel.object()))
+            .filter(parcel -> !lost && !resident.containsKey(parcel.object()))
             .toList();
     return deliveries.receive(wanted, loads).thenApply(_ -> new byte[0]);
   }

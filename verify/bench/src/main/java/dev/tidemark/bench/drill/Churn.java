@@ -15,27 +15,36 @@ import java.util.concurrent.CompletableFuture;
 record Churn(int loadSeconds, int newerSeconds) implements Drill {
   private static final int NEWER_ROWS = 200;
 
+  /** The link is sized from the rows that the load replaces, so its time is only about right. */
+  private static final double LEAST_SHARE = 0.8;
+
   @Override
   public void perform(Run run) {
     Subject subject = run.subjects().getFirst();
-    Steps.slowStore(run, Steps.nodes(run), Steps.linkFor(run, subject, loadSeconds));
+    Steps.slowSeals(run, Steps.linkFor(run, subject, loadSeconds));
     long start = System.nanoTime();
     // It leaves a few rows for the seals that are sent before it is acknowledged.
     CompletableFuture<Boolean> load =
         Steps.inBackground(
             () -> Steps.rewrite(run, subject, subject.dataset().rows() - NEWER_ROWS));
     var newer = new ArrayList<CompletableFuture<Boolean>>();
-    Steps.time(
-        run,
-        "the slow load is served",
-        start,
-        Steps.CONVERGE,
-        () -> {
-          if (Clock.secondsSince(start) >= (newer.size() + 1.0) * newerSeconds) {
-            newer.add(Steps.inBackground(() -> Steps.rewrite(run, subject, NEWER_ROWS)));
-          }
-          return load.isDone();
-        });
+    double took =
+        Steps.time(
+            run,
+            "the slow load is served",
+            start,
+            Steps.CONVERGE,
+            () -> {
+              if (Clock.secondsSince(start) >= (newer.size() + 1.0) * newerSeconds) {
+                newer.add(Steps.inBackground(() -> Steps.rewrite(run, subject, NEWER_ROWS)));
+              }
+              return load.isDone();
+            });
+    run.tally()
+        .require(
+            "the load was as slow as it was meant to be",
+            took >= LEAST_SHARE * loadSeconds,
+            "%.1f s of %d".formatted(took, loadSeconds));
     long saved = Steps.status(run, subject).saved();
     Steps.time(
         run,

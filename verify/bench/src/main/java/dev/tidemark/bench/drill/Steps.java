@@ -5,11 +5,11 @@ import dev.tidemark.api.VersionListing;
 import dev.tidemark.bench.run.Clock;
 import dev.tidemark.bench.run.Run;
 import dev.tidemark.bench.run.Subject;
-import dev.tidemark.bench.run.Testbed;
 import dev.tidemark.bench.workload.Write;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.NodeStatus;
+import dev.tidemark.wire.FaultPlan;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,9 +44,22 @@ final class Steps {
 
   /** Adds to the workload's own conditions for the store, on some processes. */
   static void slowStore(Run run, List<LocalProcess> processes, String conditions) {
+    slowStore(run, processes, conditions, Map.of());
+  }
+
+  /**
+   * Slows every way by which a seal reaches the nodes. A worker would otherwise send its objects
+   * straight to them, and a load of 90 s took 1.2 s (the guard in {@link Churn}).
+   */
+  static void slowSeals(Run run, String conditions) {
+    slowStore(run, nodes(run), conditions, Map.of("delivery_loss", 1.0));
+  }
+
+  private static void slowStore(
+      Run run, List<LocalProcess> processes, String conditions, Map<String, Double> knobs) {
     String own = run.plan().workload().cluster().store();
     String all = conditions.isEmpty() ? own : own + "," + conditions;
-    run.testbed().setFaults(Testbed.storeFaults(all), processes);
+    run.testbed().setFaults(new FaultPlan(Set.of(), Set.of(), Map.of(), 0, all, knobs), processes);
     // A process reads its faults file a few times a second.
     Clock.sleep(Duration.ofMillis(500));
   }
