@@ -10,6 +10,7 @@ import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Version;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -174,6 +175,10 @@ class DraftsTest {
 
     assertThat(sim.call(new Call.Status(SHOP)).blocked()).isNull();
     assertThat(sim.call(new Call.Cluster()).blocked()).isZero();
+    assertThat(sim.call(new Call.Cluster()).health().problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.BLOCKED)
+        .extracting(Problem::subject)
+        .containsExactly(DRAFT);
     Wait blocked = sim.call(new Call.Status(DRAFT)).blocked();
     assertThat(blocked.cause()).isEqualTo(Wait.Cause.MEMORY);
     assertThat(blocked.bytes()).isBetween(100 * MB, 250 * MB);

@@ -87,4 +87,27 @@ class HealthTest extends Script {
       assertThat(health()).isEqualTo(ClusterHealth.SOUND);
     }
   }
+
+  @Test
+  void aNewLeaderCallsNothingDownThatItHasYetToHearFrom() {
+    cluster(3, GB);
+    collection(SHOP, 2, 2, MB);
+    sim.nodes.forEach(node -> node.delayMs = 200);
+    sim.workers.forEach(worker -> worker.delayMs = 400);
+    failOver();
+    for (int look = 0; look < 100; look++) {
+      assertThat(status(SHOP).blocked()).isNull();
+      assertThat(health()).isEqualTo(ClusterHealth.SOUND);
+      run(20);
+    }
+  }
+
+  @Test
+  void aNewLeaderSoonNamesANodeThatIsDown() {
+    cluster(3, GB);
+    collection(SHOP, 2, 2, MB);
+    sim.node("n2").kill();
+    failOver();
+    assertThat(health().count(Kind.NODE_DOWN)).isEqualTo(1);
+  }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
@@ -101,6 +102,43 @@ class ListingsTest {
     assertThat(unsafeToStop()).containsExactly("n1");
     rig.nodes.values().forEach(node -> node.warming = node.id.equals("n1"));
     assertThat(unsafeToStop()).isEmpty();
+  }
+
+  @Test
+  void aNodeMayStopOnlyIfTheOtherCopiesCanCarryItsSearches() {
+    rig.create("hot", 1, 2);
+    List<String> holders = holders("hot");
+    search("hot", holders, 0.35);
+    assertThat(unsafeToStop()).isEmpty();
+    search("hot", holders, 0.6);
+    assertThat(unsafeToStop()).containsExactlyInAnyOrderElementsOf(holders);
+  }
+
+  @Test
+  void searchesGoToTheCopiesThatHaveCoresToSpare() {
+    rig.create("hot", 1, 3);
+    List<String> holders = holders("hot");
+    search("hot", holders.subList(0, 2), 0.75);
+    assertThat(unsafeToStop()).as("with one idle copy").isEmpty();
+    search("hot", holders, 0.6);
+    assertThat(unsafeToStop()).containsExactlyInAnyOrderElementsOf(holders);
+  }
+
+  @Test
+  void whatANodeWouldTakeOverIsSummedOverCollections() {
+    rig.create("one", 1, 4);
+    rig.create("two", 1, 4);
+    rig.nodes.values().forEach(node -> node.heat = Map.of("one", 2_600_000L, "two", 2_600_000L));
+    assertThat(unsafeToStop()).hasSize(4);
+  }
+
+  private List<String> holders(String collection) {
+    return rig.state(collection).placement().serving().stream().map(Copy::node).toList();
+  }
+
+  /** Has a collection's searches take a share of each node's 8 cores. */
+  private void search(String collection, List<String> nodes, double share) {
+    nodes.forEach(id -> rig.nodes.get(id).heat = Map.of(collection, (long) (share * 8e6)));
   }
 
   private List<String> unsafeToStop() {

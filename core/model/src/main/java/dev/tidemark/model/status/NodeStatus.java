@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param reserveBytes the part of the budget that growth may not use
  * @param load the share of its cores that searches use
  * @param safeToStop whether every shard that it holds has an in-sync copy on another node, which
- *     must also have warmed up if this one is serving searches
+ *     must also be warm and have the cores to spare if this one is serving searches
  * @param cell null for a cluster on its own
  */
 public record NodeStatus(

@@ -13,10 +13,9 @@ import dev.tidemark.model.status.State;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +36,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
       long reserve,
       Memory memory,
       double load,
+      Map<String, Long> heat,
       boolean warming) {}
 
   private Stream<CollectionView> withoutDrafts() {
@@ -47,22 +47,20 @@ public record CellView(Totals totals, List<CollectionView> collections) {
     return new Call.Summaries(withoutDrafts().map(CollectionView::summary).toList());
   }
 
-  /**
-   * A node is safe to stop if others can take over what it does: they have its shards in sync, and
-   * if it is serving searches they have also warmed up. Nodes that had just restarted were
-   * otherwise left with all the load, and lost searches (journal/warming-up.md, ListingsTest).
-   */
+  /** A node is safe to stop if others have its shards in sync, and can carry its searches. */
   public Call.Nodes nodes() {
-    Set<String> warming = idsOf(Node::warming);
-    Set<String> searched = idsOf(node -> node.load() > 0);
+    Map<String, Node> byId =
+        totals.nodes().stream().collect(Collectors.toMap(node -> node.info().id(), node -> node));
     var copies = new HashMap<String, Integer>();
-    var needed = new HashSet<String>();
+    var takeovers = new HashMap<String, Takeover>();
+    byId.forEach((id, node) -> takeovers.put(id, new Takeover(node, byId)));
     for (CollectionView collection : collections) {
       for (String node :
           collection.catalog().placement().all().stream().map(Copy::node).distinct().toList()) {
         copies.merge(node, 1, Integer::sum);
-        if (collection.dependsOn(node, searched.contains(node) ? warming : Set.of())) {
-          needed.add(node);
+        Takeover takeover = takeovers.get(node);
+        if (takeover != null && !collection.isDraft()) {
+          takeover.add(collection);
         }
       }
     }
@@ -73,18 +71,11 @@ public record CellView(Totals totals, List<CollectionView> collections) {
                     status(
                         node,
                         copies.getOrDefault(node.info().id(), 0),
-                        !needed.contains(node.info().id())))
+                        Objects.requireNonNull(takeovers.get(node.info().id())).isSafe()))
             .sorted(
                 Comparator.comparingInt((NodeStatus node) -> node.id().length())
                     .thenComparing(NodeStatus::id))
             .toList());
-  }
-
-  private Set<String> idsOf(Predicate<Node> which) {
-    return totals.nodes().stream()
-        .filter(which)
-        .map(node -> node.info().id())
-        .collect(Collectors.toSet());
   }
 
   private static NodeStatus status(Node node, int copies, boolean safeToStop) {
@@ -144,6 +135,12 @@ public record CellView(Totals totals, List<CollectionView> collections) {
       }
     }
     withoutDrafts().forEach(collection -> collection.problems().forEach(found));
+    // A draft may lag or have one copy, but its owner is stuck if it is blocked or refuses writes.
+    collections.stream()
+        .filter(CollectionView::isDraft)
+        .flatMap(draft -> draft.problems().stream())
+        .filter(each -> each.kind() == Problem.Kind.BLOCKED || each.kind().refusesWrites())
+        .forEach(found);
     return found.build();
   }
 }

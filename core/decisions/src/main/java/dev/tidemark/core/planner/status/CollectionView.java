@@ -19,7 +19,6 @@ import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
 import dev.tidemark.model.status.Wait;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,16 +111,8 @@ public record CollectionView(
         segments.flatMap(segment -> segment.content().indexes().stream()), swapped);
   }
 
-  /** Whether a node has some shard that no other has in sync, leaving out the {@code unfit}. */
-  boolean dependsOn(String node, Set<String> unfit) {
-    ShardSet held =
-        Copy.shardsOf(
-            catalog.placement().all().stream().filter(copy -> copy.node().equals(node)).toList());
-    ShardSet elsewhere =
-        Copy.shardsOf(
-            inSync.stream()
-                .filter(copy -> !copy.node().equals(node) && !unfit.contains(copy.node()))
-                .toList());
-    return !isDraft() && held.intersects(catalog.spec().allShards().minus(elsewhere));
+  ShardSet shardsOn(String node) {
+    return Copy.shardsOf(
+        catalog.placement().all().stream().filter(copy -> copy.node().equals(node)).toList());
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.AdviserQueue;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -37,6 +38,9 @@ public final class Listings {
   /** Only a pass lets go of dropped collections, so this many begin one that nobody asked for. */
   private static final int MAX_DROPPED = 64;
 
+  /** How long a new planner gives its peers to report. It is less than any caller's patience. */
+  private static final long ROLL_CALL_MS = Timing.SILENCE_MS;
+
   /** A caller, and what it wants to know. */
   private record Asker(Function<CellView, Object> read, Outcome<Object> outcome) {}
 
@@ -59,6 +63,9 @@ public final class Listings {
 
   private List<Asker> askers = new ArrayList<>();
 
+  /** The calls that wait for the roll call, or null once it is over. */
+  private @Nullable List<Runnable> held;
+
   private @Nullable Pass pass;
   private int dropped;
 
@@ -69,6 +76,7 @@ public final class Listings {
     lister = new Adviser(io);
     describer = new AdviserQueue(io);
     stale = new LinkedHashSet<>(runtimes.all());
+    held = planner.nodes().isEmpty() ? null : new ArrayList<>();
   }
 
   /** To be called when a collection may leave the agenda, and when it is dropped. */
@@ -79,8 +87,21 @@ public final class Listings {
 
   /** Gives {@code outcome} the collection's status as it is now. */
   public void describe(CollectionRuntime runtime, Outcome<Object> outcome) {
-    if (hasRoom(describer.size(), outcome)) {
+    if (held != null) {
+      if (hasRoom(held.size(), outcome)) {
+        held.add(() -> describeHeld(runtime.name(), outcome));
+      }
+    } else if (hasRoom(describer.size(), outcome)) {
       describer.ask(statuses.view(runtime)::status, outcome::answer);
+    }
+  }
+
+  /** The collection may have been dropped or replaced while the call was held. */
+  private void describeHeld(String name, Outcome<Object> outcome) {
+    try {
+      describe(runtimes.get(name), outcome);
+    } catch (TidemarkException gone) {
+      outcome.refused().accept(gone);
     }
   }
 
@@ -102,7 +123,9 @@ public final class Listings {
 
   /** Takes the next step of a pass, and says whether one was due. */
   public boolean advance() {
-
+    if (awaitsRollCall()) {
+      return false;
+    }
     if (pass == null && (!askers.isEmpty() || dropped > MAX_DROPPED)) {
       planner.agenda().forEach(due -> runtimes.find(due.name()).ifPresent(stale::add));
       pass = new Pass(askers, stale.iterator());
@@ -115,6 +138,19 @@ public final class Listings {
     }
     goOn(pass);
     return true;
+  }
+
+  /**
+   * A new planner says nothing until its peers have reported, or have had time to. At each failover
+   * it would otherwise call every node down, and every collection blocked (HealthTest).
+   */
+  private boolean awaitsRollCall() {
+    if (held != null && (planner.now() >= ROLL_CALL_MS || statuses.hasHeardFromAll())) {
+      List<Runnable> calls = held;
+      held = null;
+      calls.forEach(Runnable::run);
+    }
+    return held != null;
   }
 
   private void goOn(Pass now) {

@@ -129,6 +129,13 @@ public final class Statuses {
     return new CopyStatus(copy.node(), copy.shards(), state, readable, leads);
   }
 
+  /** Whether every node has reported to this planner, and some worker. */
+  boolean hasHeardFromAll() {
+    return !workers.ids().isEmpty()
+        && planner.nodes().stream()
+            .noneMatch(node -> node.presence() == NodeState.Presence.UNHEARD);
+  }
+
   CellView.Totals totals() {
     var nodes = new ArrayList<CellView.Node>(planner.nodes().size());
     for (NodeState node : planner.nodes()) {
@@ -140,6 +147,7 @@ public final class Statuses {
               ledgers.of(node).reserve(),
               node.memory(),
               node.load(),
+              node.heat(),
               node.isWarming()));
     }
     return new CellView.Totals(planner.catalog().term(), nodes, workers.ids().size(), freshness);
