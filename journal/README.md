@@ -132,6 +132,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The Java client: transport and hedging](java-client.md) †: hedge on silence. See [Failure at peak, and retries that multiply](failure-at-peak.md).
 - [Tokens, browsers, metrics and the console](access-and-monitoring.md) †: tokens in a file, and bounded series. See [One account of health, and quotas](health-and-quotas.md).
 - [One account of health, and quotas](health-and-quotas.md): one list of problems, and why a quota counts dead rows.
+- [Counting failed writes where they are answered](counting-failed-writes.md): why the node counts, and why a write with no answer counts too.
 - [The launcher, local clusters and start-up time](launcher-and-start-up.md) †: builds that never change.
 - [A manual that starts from tasks](a-manual-from-tasks.md): what stayed in the docs, and where each tuning rule is.
 - [A launcher for many machines, and what the machines did to it](many-machines-launcher.md): one topology file, and why the first runs timed the machines.

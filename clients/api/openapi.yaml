@@ -1674,8 +1674,9 @@ components:
         kind:
           type: string
           enum:
-            [cell_down, no_worker, no_room, over_quota, blocked, backlog, coordinator_down, node_down,
-             warning, copy_missing, lagging, slow_freshness]
+            [cell_down, no_worker, writes_failing, no_room, over_quota, blocked, backlog,
+             writes_unanswered, coordinator_down, node_down, warning, copy_missing, lagging,
+             slow_freshness]
         subject: {type: string, description: "The collection, process or cell that it is about, or empty."}
         message: {type: string}
         remedy: {type: string, description: What would help.}
@@ -1911,7 +1912,8 @@ components:
         safe_to_stop:
           description: >-
             Whether every shard that it holds has an in-sync copy on another node, which must also
-            have warmed up if this one is serving searches.
+            have warmed up if this one is serving searches, and be able to take them over within
+            80% of its cores.
           type: boolean
         budget_bytes: {$ref: '#/components/schemas/Count'}
         reserve_bytes:

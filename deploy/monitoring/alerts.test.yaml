@@ -81,6 +81,21 @@ tests:
         eval_time: 12m
         exp_samples: []
 
+  - name: writes that fail now and then, but not those of one failover
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x40
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="writes_failing"}'
+        values: 1 0+0x8 1 0 1 0 1 0 1 0
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="TidemarkWritesFailing"}', value: 1}]
+
   - name: writes that are refused for a quota
     interval: 1m
     input_series:

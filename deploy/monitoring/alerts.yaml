@@ -41,6 +41,13 @@ groups:
           summary: Over 1% of searches are refused.
           description: The code label of tidemark_refusals_total says why.
 
+      - alert: TidemarkWritesFailing
+        expr: max by (job) (max_over_time(tidemark_cluster_problems{kind="writes_failing"}[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Clients keep seeing writes fail.
+          description: tidemark status names the collections, and gives the last error.
       - alert: TidemarkWritesRefused
         expr: max by (job) (tidemark_cluster_problems{kind="no_room"}) > 0
         for: 2m
@@ -56,7 +63,7 @@ groups:
           summary: A collection's writes are refused for its quota.
           description: tidemark status names it. Delete rows, or raise its quota.
       - alert: TidemarkWritersHeldUp
-        expr: max by (job) (tidemark_cluster_problems{kind="backlog"}) > 0
+        expr: max by (job) (tidemark_cluster_problems{kind=~"backlog|writes_unanswered"}) > 0
         for: 30m
         labels: {severity: ticket}
         annotations:

@@ -1,13 +1,16 @@
 /** @import { Schemas } from "tidemark-client" */
 import { count, facts } from "./parts.js";
 
+const REFUSALS = ["writes_failing", "no_room", "over_quota", "backlog"];
+
 /** @param {Schemas["ClusterStatus"]} cluster */
 export function clusterView(cluster) {
   const coordinators = (cluster.cells ?? [cluster]).flatMap((cell) => cell.coordinators);
   const members = coordinators.length;
   const membersUp = coordinators.filter((member) => member.up).length;
   const { counts } = cluster.health;
-  const refusing = (counts.no_room ?? 0) + (counts.over_quota ?? 0) + (counts.backlog ?? 0);
+  const refusing = REFUSALS.reduce((sum, kind) => sum + (counts[kind] ?? 0), 0);
+  const blocked = counts.blocked ?? 0; // With drafts.
   const cellsUp = cluster.cells?.length ?? 0;
   const cells = cellsUp + (cluster.unreachable?.length ?? 0);
   const nodes = cluster.nodes_up + cluster.nodes_down;
@@ -25,7 +28,7 @@ export function clusterView(cluster) {
       ["Workers", count(cluster.workers), cluster.workers === 0 && "trouble"],
       ["Collections", count(cluster.collections)],
       ["Rolling", count(cluster.rolling), cluster.rolling > 0 && "rolling"],
-      ["Blocked", count(cluster.blocked), cluster.blocked > 0 && "blocked"],
+      ["Blocked", count(blocked), blocked > 0 && "blocked"],
       ["Refusing writes", count(refusing), refusing > 0 && "trouble"],
     ]),
   ];

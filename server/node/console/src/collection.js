@@ -1,7 +1,7 @@
 /** @import { CollectionStatus, Schemas } from "tidemark-client" */
 import { h } from "./dom.js";
 import { KINDS, stateBadge } from "./health.js";
-import { bytes, count, duration, facts, quiet, size, words } from "./parts.js";
+import { badge, bytes, count, duration, facts, quiet, size, words } from "./parts.js";
 import { shardsView } from "./shards.js";
 
 const MAX_WAITS = 6;
@@ -21,8 +21,11 @@ const TONES = {
   freeing: "superseded",
 };
 
-/** @param {CollectionStatus} status */
-export function collectionView(status) {
+/**
+ * @param {CollectionStatus} status
+ * @param {string | undefined} doubt why it may be out of date
+ */
+export function collectionView(status, doubt) {
   const { current, next, recent_freshness: recent } = status;
   const delays = status.waits.filter((wait) => wait.cause !== "pin");
   const outdated =
@@ -32,7 +35,7 @@ export function collectionView(status) {
       "div",
       { class: "title" },
       h("h2", {}, status.name),
-      stateBadge(status),
+      doubt ? [badge("warning", "unknown"), quiet(`${doubt}. As last seen:`)] : stateBadge(status),
       quiet(`${status.shards} shards × ${status.copies} · ${size(status)} a copy${outdated}`),
     ),
     facts([

@@ -1,4 +1,9 @@
-const TIMEOUT_MS = 4000;
+/** Longer than any of the node's own limits, or its reason is lost (unknown.test.js). */
+const TIMEOUT_MS = 12_000;
+
+/** The node ends a call about the whole cluster sooner, since the page allows a partial answer. */
+const OVERVIEW_TIMEOUT_MS = 4000;
+
 const TOKEN = "tidemark-token";
 
 /** @param {string} token kept for this tab alone */
@@ -77,7 +82,9 @@ export async function ask(path, body) {
         "tidemark-allow-partial": "1",
         ...(token !== null && { authorization: `Bearer ${token}` }),
       },
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal: AbortSignal.timeout(
+        path.startsWith("v1/collections/") ? TIMEOUT_MS : OVERVIEW_TIMEOUT_MS,
+      ),
     });
     const reply = JSON.parse(await response.text(), body && exactly);
     return response.ok ? { value: reply } : { error: reply.error };

@@ -70,7 +70,11 @@ export function slowView({ changes }) {
       ),
     ),
   );
-  return [items.length > 0 ? h("ul", {}, items) : quiet("No changes in the last hour.")];
+  return [
+    items.length > 0
+      ? h("ul", {}, items)
+      : quiet("None in the last hour, or since the leader changed."),
+  ];
 }
 
 /** @param {Trace} trace */

@@ -14,10 +14,12 @@ const SHOWN = 2;
 export const KINDS = {
   cell_down: { label: "cell down", tone: "trouble" },
   no_worker: { label: "no worker", tone: "trouble" },
+  writes_failing: { label: "writes failing", tone: "trouble", ofCollection: true },
   no_room: { label: "refusing writes", tone: "trouble", ofCollection: true },
   over_quota: { label: "over quota", tone: "trouble", ofCollection: true },
   blocked: { label: "blocked", tone: "trouble", ofCollection: true },
   backlog: { label: "slowing writers", tone: "warning", ofCollection: true },
+  writes_unanswered: { label: "writes unanswered", tone: "warning", ofCollection: true },
   coordinator_down: { label: "coordinator down", tone: "trouble" },
   node_down: { label: "node down", tone: "trouble" },
   warning: { label: "warning", tone: "warning" },

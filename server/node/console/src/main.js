@@ -31,7 +31,7 @@ const collection = new Feed(
   () => pathOf(chosen, ""),
   250,
   () => {
-    draw("#collection", collection, collectionView);
+    drawCollection();
     void drawRows();
   },
 );
@@ -91,6 +91,15 @@ function drawSlow() {
   if (found) show(find("#stages", HTMLElement), traceView(found));
 }
 
+/** Its last answer stays through a failure, but its state is then not known. */
+function drawCollection() {
+  draw("#collection", collection, (status) => {
+    const lost = collections.value?.unreachable?.find(({ cell }) => cell === status.cell);
+    const doubt = lost && `cell ${lost.cell} does not answer`;
+    return collectionView(status, collection.error?.message ?? doubt);
+  });
+}
+
 function drawEditions() {
   const made = drafts.value?.drafts ?? [];
   const kept = checkpoints.value?.checkpoints ?? [];
@@ -107,7 +116,8 @@ function drawCollections() {
   draw("#collections", collections, (list) =>
     collectionsView(byUrgency(list.collections), typed(collectionFilter), owner()),
   );
-  if (!chosen)
+  if (chosen) drawCollection();
+  else
     show(find("#collection", HTMLElement), [quiet("A collection's shards and waits appear here.")]);
 
   const { error } = collections;
@@ -144,10 +154,12 @@ async function drawRows() {
     (asked.version === shown.version || asked.at < shown.at + 1000)
   )
     return;
-  shown = asked;
+  // No new version overtakes it, or a slow search would never be shown.
+  const fetching = (shown = { ...asked, at: Infinity });
   const path = pathOf(status.name, "/search") ?? "";
   const { value, error } = await ask(path, rowsSearch(status, query.value));
-  if (shown !== asked) return;
+  if (shown !== fetching) return;
+  shown = asked;
   if (error?.retryable) shown.version = 0;
   // A token that may not search is not tried again for each version.
   if (error?.code === "forbidden") shown.at = Infinity;
@@ -187,7 +199,8 @@ find("#close-trace", HTMLButtonElement).addEventListener("click", () => trace.cl
 addEventListener("hashchange", () => {
   chosen = inAddress();
   trace.close();
-  collection.value = drafts.value = checkpoints.value = undefined;
+  collection.value = collection.error = drafts.value = checkpoints.value = undefined;
+  void drawRows();
   drawEditions();
   drawCollections();
   void collection.refresh();

@@ -14,6 +14,15 @@ const ESCAPES = new Map(
   Object.entries({ "&amp;": "&", "&lt;": "<", "&gt;": ">", "&quot;": '"', "&#39;": "'" }),
 );
 
+/**
+ * A field named `constructor` would otherwise find what every object inherits (unknown.test.js).
+ *
+ * @template T
+ * @param {Record<string, T>} byField
+ * @param {string} name
+ */
+const own = (byField, name) => (Object.hasOwn(byField, name) ? byField[name] : undefined);
+
 /** @param {CollectionStatus} status */
 const typesOf = (status) =>
   Object.entries(status.fields).map(([name, field]) => ({
@@ -47,7 +56,7 @@ export const rowsSearch = (status, query) => ({
 export function rowsView(status, answer, problem) {
   const fields = typesOf(status);
   const head = fields.map(({ name, type }) => {
-    const index = status.indexes[name];
+    const index = own(status.indexes, name);
     const analyzer = index && "analyzer" in index ? `, ${index.analyzer}` : "";
     return h("th", {}, h("b", {}, name), ` ${type}${analyzer}`);
   });
@@ -82,8 +91,8 @@ export function rowsView(status, answer, problem) {
  * @param {string} name
  */
 function cell(hit, name) {
-  const marked = hit.highlight?.[name];
-  if (marked === undefined) return [[hit.row[name] ?? ""].flat().join(", ")];
+  const marked = own(hit.highlight ?? {}, name);
+  if (marked === undefined) return [[own(hit.row, name) ?? ""].flat().join(", ")];
   return [marked]
     .flat()
     .join(", ")

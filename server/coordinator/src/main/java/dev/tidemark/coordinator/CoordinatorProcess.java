@@ -220,7 +220,8 @@ public final class CoordinatorProcess implements AutoCloseable {
             fence
                 .guard(list, () -> inbox.call(list))
                 .thenCombineAsync(
-                    tracer.lastMinute(), (all, recent) -> type.cast(recent.addTo(all)));
+                    tracer.lastMinute(),
+                    (all, recent) -> type.cast(health.writes().addTo(recent.addTo(all))));
         case Call.Submit submit ->
             fence.guard(
                 call,
@@ -235,7 +236,9 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .thenCompose(
                     reply ->
                         reply instanceof CollectionStatus status
-                            ? tracer.withFreshness(status).thenApply(type::cast)
+                            ? tracer
+                                .withFreshness(status)
+                                .thenApplyAsync(found -> type.cast(health.writes().addTo(found)))
                             : CompletableFuture.completedFuture(reply));
       };
     }

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Gathers every process's release and warnings for the cluster's status. */
+/** Gathers every process's release, warnings and failed writes for the cluster's status. */
 final class HealthReports {
   private static final long PERIOD_SECONDS = 1;
   private static final int MAX_WARNINGS = 100;
@@ -60,6 +60,7 @@ final class HealthReports {
           }
         });
     members.stream().filter(member -> !member.up()).map(HealthReports::down).forEach(problems::add);
+    new WriteProblems(reports).beyond(status.health()).forEach(problems::add);
     recent.problems().forEach(problems::add);
     return status.seenBy(
         wire.id(),
@@ -68,6 +69,10 @@ final class HealthReports {
         warnings.stream().limit(MAX_WARNINGS).toList(),
         recent.all(),
         ClusterHealth.of(problems.stream()));
+  }
+
+  WriteProblems writes() {
+    return new WriteProblems(peers.reports());
   }
 
   private static Problem down(ClusterStatus.Member member) {

@@ -39,6 +39,10 @@ public record CollectionSummary(
     return with(Problem.plusFreshness(problems, name, recent), recent, cell);
   }
 
+  public CollectionSummary withProblems(List<Problem> found) {
+    return with(found, recentFreshness, cell);
+  }
+
   private CollectionSummary with(
       List<Problem> found, RecentFreshness recent, @Nullable String home) {
     return new CollectionSummary(

@@ -21,12 +21,15 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
   public enum Kind {
     CELL_DOWN,
     NO_WORKER,
+    /** Clients get errors that are not their own fault, or give up. */
+    WRITES_FAILING,
     /** Some node has no memory for a collection's writes. */
     NO_ROOM,
     OVER_QUOTA,
     BLOCKED,
     /** Writers are told to wait for earlier writes to be served or compacted. */
     BACKLOG,
+    WRITES_UNANSWERED,
     COORDINATOR_DOWN,
     NODE_DOWN,
     /** A process says so of itself, as when its store fails. */
@@ -37,7 +40,7 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     SLOW_FRESHNESS;
 
     public boolean refusesWrites() {
-      return this == NO_ROOM || this == OVER_QUOTA || this == BACKLOG;
+      return this == WRITES_FAILING || this == NO_ROOM || this == OVER_QUOTA || this == BACKLOG;
     }
 
     @JsonValue

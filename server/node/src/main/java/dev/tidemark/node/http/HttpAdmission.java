@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,8 @@ final class HttpAdmission {
     this.replies = Room.forReplies(Math.min(REPLIES_BYTES, heapBytes / 8));
   }
 
-  Admitted admit(HttpRequest head) {
+  /** Tells {@code writesTo} the collection of a write that is allowed, even if it is refused. */
+  Admitted admit(HttpRequest head, Consumer<String> writesTo) {
     if (head.decoderResult().isFailure()) {
       throw Checks.bad("the request is not valid HTTP/1.1, or its line or headers are too long");
     }
@@ -73,6 +75,9 @@ final class HttpAdmission {
     if (endpoint.aboutDraft()) {
       // From here on a draft is a collection like any other.
       variables.set(0, DraftName.of(variables.getFirst(), Checks.draftName(variables.remove(1))));
+    }
+    if (endpoint.saves()) {
+      writesTo.accept(variables.getFirst());
     }
     Optional<String> shutOut = service.whyShutOut();
     if (shutOut.isPresent() && head.uri().startsWith("/v1/")) {

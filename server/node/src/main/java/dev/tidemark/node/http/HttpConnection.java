@@ -61,6 +61,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     final long readMs;
     final long startNanos = System.nanoTime();
     HttpAdmission.@Nullable Admitted admitted;
+
+    /** The collection, if it is a write whose token allows it. */
+    @Nullable String writesTo;
+
+    WriteOutcomes.@Nullable Pending write;
     boolean keepAlive;
     boolean bodyEnded;
     boolean handling;
@@ -78,6 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final HttpAdmission admission;
   private final HttpService service;
   private final Metrics metrics;
+  private final WriteOutcomes writes;
   private final long idleNanos;
   private final LongSupplier clockMs;
   private final long connectedMs;
@@ -97,6 +103,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       HttpAdmission admission,
       HttpService service,
       Metrics metrics,
+      WriteOutcomes writes,
       LongSupplier clockMs) {
     this.clockMs = clockMs;
     this.connectedMs = clockMs.getAsLong();
@@ -104,6 +111,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.idleNanos = TimeUnit.SECONDS.toNanos(idleSeconds);
     this.admission = admission;
     this.metrics = metrics;
+    this.writes = writes;
   }
 
   @Override
@@ -212,7 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     deadline = started.startNanos + CLIENT_NANOS;
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(head);
     try {
-      started.admitted = admission.admit(head);
+      started.admitted = admission.admit(head, collection -> started.writesTo = collection);
       if (awaitsContinue) {
         context.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -259,6 +267,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void handle(
       ChannelHandlerContext context, Exchange current, HttpAdmission.Admitted admitted) {
     current.handling = true;
+    current.write = current.writesTo == null ? null : writes.begin(current.writesTo);
     if (admitted.endpoint().saves()
         && !admitted
             .body()
@@ -352,10 +361,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     String call =
         current.admitted == null ? Metrics.NOT_ADMITTED : current.admitted.endpoint().name();
+    if (current.write != null) {
+      current.write.answered();
+    }
     Reply reply = success;
     if (reply == null) {
       TidemarkException refusal = Failures.refusal(Objects.requireNonNull(failure));
       metrics.refused(call, refusal.code());
+      if (current.writesTo != null && context.channel().isActive()) {
+        writes.refused(current.writesTo, refusal);
+      }
       reply = Reply.refusal(refusal);
       if (refusal.code() == ErrorCode.METHOD_NOT_ALLOWED) {
         reply = reply.with("allow", admission.allowed(current.head));
@@ -417,6 +432,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     if (deadlineCheck != null) {
       deadlineCheck.cancel(false);
+    }
+    if (exchange != null && exchange.write != null) {
+      exchange.write.abandoned();
     }
     if (exchange != null && !exchange.handling) {
       releaseBody(exchange);

@@ -41,11 +41,14 @@ public final class HttpServer implements AutoCloseable {
   private final Channel listener;
   private final int idleSeconds;
   private final LongSupplier clockMs;
+  private final WriteOutcomes writes;
 
   private HttpServer(HttpConfig config, Wire wire, HttpService service) throws IOException {
     InetSocketAddress address = config.address(wire.options());
     idleSeconds = config.idleSeconds();
     clockMs = wire::nowMs;
+    writes = new WriteOutcomes(clockMs);
+    wire.health().watchWrites(writes::troubles);
     tls = wire.tls().map(Tls::publicServer).orElse(null);
     tokens = config.tokens() == null ? null : new Tokens(config.tokens());
     if (tokens != null) {
@@ -119,7 +122,7 @@ public final class HttpServer implements AutoCloseable {
         .pipeline()
         .addLast(
             new HttpServerCodec(limits),
-            new HttpConnection(idleSeconds, admission, service, metrics, clockMs));
+            new HttpConnection(idleSeconds, admission, service, metrics, writes, clockMs));
   }
 
   /** Otherwise one client could keep all others out with connections that it does not use. */

@@ -3,6 +3,7 @@ package dev.tidemark.node.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Json;
+import dev.tidemark.wire.Health;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
@@ -39,6 +40,10 @@ final class TestServer implements AutoCloseable {
   TestServer(HttpService service, Path tokens, WireOptions options) {
     wire = new Wire("n1", 1, options);
     server = HttpServer.start(new HttpConfig("127.0.0.1", 0, tokens), wire, service);
+  }
+
+  Health.Report report() {
+    return wire.health().report();
   }
 
   int port() {

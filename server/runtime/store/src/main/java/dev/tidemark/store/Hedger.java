@@ -47,10 +47,7 @@ final class Hedger {
   private double medianMs = MIN_HEDGE_MS / HEDGE_AT_MEDIANS;
   private double savedHedges = MAX_SAVED_HEDGES;
 
-  /** Why the last few requests all failed, or null if they did not. */
-  private volatile @Nullable String trouble;
-
-  private int failuresInARow;
+  private final Trouble trouble = new Trouble(() -> System.nanoTime() / 1_000_000);
 
   /** One attempt at a request. It must end when its thread is interrupted. */
   interface Attempt<T> {
@@ -63,12 +60,12 @@ final class Hedger {
   }
 
   Optional<String> trouble() {
-    return Optional.ofNullable(trouble);
+    return trouble.reason();
   }
 
   /** For a listing or a batch of deletes, which may be long and which nobody waits for. */
   <T> T runPatiently(Attempt<T> attempt) throws IOException {
-    return run(SMALL_BYTES + 1, attempt, _ -> {});
+    return run(SMALL_BYTES + 1, attempt, _ -> {}, true);
   }
 
   /**
@@ -77,14 +74,20 @@ final class Hedger {
    * @param discard gets the result of each attempt that succeeds too late
    */
   <T> T run(long bytes, Attempt<T> attempt, Consumer<T> discard) throws IOException {
-    try (var race = new Attempts<>(threads, attempt, discard)) {
+    return run(bytes, attempt, discard, false);
+  }
+
+  private <T> T run(long bytes, Attempt<T> attempt, Consumer<T> discard, boolean recurs)
+      throws IOException {
+    try (var race = new Attempts<>(threads, attempt, discard);
+        Trouble.Request _ = trouble.begin(hangMs(bytes))) {
       T result = run(bytes, race);
-      ended(null);
+      trouble.succeeded();
       return result;
     } catch (InterruptedException e) {
       throw Interruptible.interrupted(e);
     } catch (IOException e) {
-      ended(e);
+      trouble.failed(String.valueOf(e.getMessage()), recurs);
       throw e;
     }
   }
@@ -144,11 +147,6 @@ final class Hedger {
 
   private static long hangMs(long bytes) {
     return HANG_MS + bytes / SLOWEST_BYTES_PER_MS;
-  }
-
-  private synchronized void ended(@Nullable IOException failure) {
-    failuresInARow = failure == null ? 0 : failuresInARow + 1;
-    trouble = failure != null && failuresInARow > 1 ? failure.getMessage() : null;
   }
 
   private synchronized long hedgeAfterMs(long bytes) {

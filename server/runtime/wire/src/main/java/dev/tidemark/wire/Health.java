@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import dev.tidemark.model.status.WriteTrouble;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,13 +22,14 @@ public final class Health {
           Health.class.getPackage().getImplementationVersion(), "(unpackaged)");
 
   /** What a process tells the coordinators. */
-  public record Report(String release, List<String> warnings) {
+  public record Report(String release, List<String> warnings, List<WriteTrouble> writes) {
     public static final Topic<Report> TOPIC = Topic.cbor(8, Report.class);
   }
 
   private final List<Supplier<Optional<String>>> requirements = new CopyOnWriteArrayList<>();
   private final List<Supplier<Optional<String>>> warnings = new CopyOnWriteArrayList<>();
-  private volatile Report report = new Report(RELEASE, List.of());
+  private volatile Report report = new Report(RELEASE, List.of(), List.of());
+  private volatile Supplier<List<WriteTrouble>> writes = List::of;
 
   /** The process is not ready while {@code obstacle} gives a reason, which is also a warning. */
   public Health require(Supplier<Optional<String>> obstacle) {
@@ -38,6 +40,11 @@ public final class Health {
   public Health warn(Supplier<Optional<String>> warning) {
     warnings.add(warning);
     return this;
+  }
+
+  /** For a process that answers clients' writes. */
+  public void watchWrites(Supplier<List<WriteTrouble>> troubles) {
+    writes = troubles;
   }
 
   public Optional<String> whyNotReady() {
@@ -54,7 +61,7 @@ public final class Health {
     if (now.size() > report.warnings().size()) {
       now.forEach(warning -> LOG.warn("{}", warning));
     }
-    report = new Report(RELEASE, now);
+    report = new Report(RELEASE, now, writes.get());
   }
 
   private static Stream<String> reasons(List<Supplier<Optional<String>>> sources) {
