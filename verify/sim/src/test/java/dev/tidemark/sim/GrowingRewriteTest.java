@@ -6,6 +6,10 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Wait;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +65,25 @@ class GrowingRewriteTest extends Script {
     settle();
     assertThat(status(SHOP).outdatedIndexes()).isZero();
     assertNoSearchWasRefused();
+  }
+
+  /** The deletes fill their own room long before a rewrite under the new settings would shrink. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void meanwhileTheNodesCanBeEmptied(boolean compacts) {
+    cluster(2, 16 * MB);
+    load(SHOP, 4, 6_500, 2_000);
+    outgrow(compacts);
+    var ids = new ArrayList<>(IntStream.range(0, 6_500).boxed().toList());
+    Collections.shuffle(ids, new Random(1));
+
+    for (int from = 0; from < ids.size(); from += 100) {
+      List<Integer> some = ids.subList(from, from + 100);
+      new PatientWriter(sim).save(SHOP, () -> some.stream().mapToInt(id -> id), 20_000, true);
+    }
+
+    settle();
+    assertThat(holderOf(0).memory().bytes()).isLessThan(2 * MB);
   }
 
   /** The shop is so small that all of it is in fresh segments, which are split and not merged. */

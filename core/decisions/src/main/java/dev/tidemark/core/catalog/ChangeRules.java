@@ -53,7 +53,7 @@ public final class ChangeRules {
           throw bad("a seal needs at least one segment");
         }
         CollectionSpec spec = state.newestSpec();
-        checkContents(spec, seal.segments(), spec.allShards());
+        checkContents(spec, seal.segments(), spec.allShards(), _ -> false);
         LogRoom.check(catalog, state, seal);
       }
       case Change.Compact compact when isOfSummary(compact) -> checkSummary(state, compact);
@@ -164,7 +164,11 @@ public final class ChangeRules {
     }
   }
 
-  private static void checkContents(CollectionSpec spec, List<Content> contents, ShardSet allowed) {
+  private static void checkContents(
+      CollectionSpec spec,
+      List<Content> contents,
+      ShardSet allowed,
+      Predicate<Index> mayBeOutdated) {
     for (Content content : contents) {
       if (content.isSummary()) {
         throw bad("a summary is a change by itself");
@@ -185,8 +189,22 @@ public final class ChangeRules {
         boolean outdated = distinct && spec.indexes().keySet().containsAll(indexed);
         throw outdated ? conflict(need + "; fetch the build rules and build again") : bad(need);
       }
-      content.indexes().forEach(index -> checkSettings(spec, index));
+      content.indexes().stream()
+          .filter(mayBeOutdated.negate())
+          .forEach(index -> checkSettings(spec, index));
     }
+  }
+
+  /**
+   * Whether a compaction's index has the settings that one of its inputs has now. Those may be
+   * outdated, since the rebuild cannot have finished.
+   */
+  public static boolean keepsSettings(
+      CollectionState state, List<Change.Input> inputs, Index index) {
+    return inputs.stream()
+        .flatMap(input -> state.current().piece(input.segment()).stream())
+        .flatMap(piece -> piece.content().index(index.field()).stream())
+        .anyMatch(old -> old.settings().equals(index.settings()));
   }
 
   /** Once a rebuild has finished, no index with the old settings comes back. */
@@ -229,7 +247,11 @@ public final class ChangeRules {
       taken.merge(input.segment(), input.shards(), ShardSet::union);
       covered = covered.union(input.shards());
     }
-    checkContents(state.spec(), compact.outputs(), covered);
+    checkContents(
+        state.spec(),
+        compact.outputs(),
+        covered,
+        index -> keepsSettings(state, compact.inputs(), index));
   }
 
   private static void checkSwap(CollectionState state, Change.Swap swap) {
@@ -268,7 +290,7 @@ public final class ChangeRules {
     if (fold.outputs().isEmpty() && !converts) {
       throw bad("a fold keeps its deletes, so it has at least one output");
     }
-    checkContents(state.spec(), fold.outputs(), state.spec().allShards());
+    checkContents(state.spec(), fold.outputs(), state.spec().allShards(), _ -> false);
   }
 
   private static TidemarkException bad(String message) {

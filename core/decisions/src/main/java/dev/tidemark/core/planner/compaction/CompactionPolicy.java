@@ -1,11 +1,15 @@
 package dev.tidemark.core.planner.compaction;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The one compaction policy: a pure function from a collection's segments to the runs to rewrite.
@@ -30,16 +34,27 @@ record CompactionPolicy(List<Run> runs, int debt) {
           }
         });
 
-    var fresh = new FreshBucket(segments, homeless);
-    var buckets = new ArrayList<Bucket>(List.of(fresh));
+    List<FreshBucket> fresh =
+        alike(segments, homeless).map(its -> new FreshBucket(segments, its)).toList();
+    var buckets = new ArrayList<Bucket>(fresh);
     // The groups would otherwise be rewritten twice: now, and with their part of the fresh bucket.
-    if (segments.pressure.isTight() || !fresh.awaitsOrderedSplit()) {
-      homes.values().forEach(its -> buckets.add(new GroupBucket(segments, its)));
+    if (segments.pressure.isTight() || fresh.stream().noneMatch(FreshBucket::awaitsOrderedSplit)) {
+      homes.values().stream()
+          .flatMap(its -> alike(segments, its))
+          .forEach(its -> buckets.add(new GroupBucket(segments, its)));
     }
     var runs = new ArrayList<Run>();
     buckets.forEach(bucket -> runs.addAll(bucket.choose()));
     runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
     return new CompactionPolicy(runs, buckets.stream().mapToInt(Bucket::debt).sum());
+  }
+
+  /** Parts segments by the index settings that their rewrites are to have. */
+  private static Stream<List<Piece>> alike(Segments segments, List<Piece> pieces) {
+    return pieces.stream()
+        .collect(groupingBy(segments::keptSettings, LinkedHashMap::new, toList()))
+        .values()
+        .stream();
   }
 
   /**

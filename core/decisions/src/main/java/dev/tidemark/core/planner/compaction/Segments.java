@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.compaction;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -34,12 +35,14 @@ public final class Segments {
   private final Set<Long> stuck;
   private final Map<Long, ReplicaReport.Waste> waste;
   private final Map<Long, Cut> finest;
+  private final boolean keepsSettings;
   private final Predicate<Piece> rewrittenInVain;
 
   /**
    * @param taken the segments that a job or a waiting change has already
    * @param stuck those of them whose waiting change lacks room
    * @param finest for the segments whose last rewrite found no room, the finest cut left to try
+   * @param keepsSettings whether compactions leave outdated indexes as they are
    * @param rewrittenInVain whether a job made a segment from one that was just the same
    */
   Segments(
@@ -48,12 +51,14 @@ public final class Segments {
       Set<Long> stuck,
       Map<Long, ReplicaReport.Waste> waste,
       Map<Long, Cut> finest,
+      boolean keepsSettings,
       Predicate<Piece> rewrittenInVain) {
     this.situation = situation;
     this.taken = taken;
     this.stuck = stuck;
     this.waste = waste;
     this.finest = finest;
+    this.keepsSettings = keepsSettings;
     this.rewrittenInVain = rewrittenInVain;
     pressure = situation.conditions().pressure();
     pieces = situation.state().current().rowPieces();
@@ -89,6 +94,11 @@ public final class Segments {
       }
     }
     return null;
+  }
+
+  /** The outdated settings that a rewrite of it is to keep. Only segments that agree are joined. */
+  Map<String, IndexSettings> keptSettings(Piece piece) {
+    return keepsSettings ? situation.outdatedSettings(piece) : Map.of();
   }
 
   boolean isTaken(Piece piece) {

@@ -5,10 +5,14 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * All that a {@link Surveyor} is told. It is immutable.
@@ -56,6 +60,13 @@ record Situation(
 
   /** A change that needed its fullest node to have so much room. */
   record Unfit(Waiting change, long room) {}
+
+  /** The settings of a segment's indexes that are no longer wanted, by field. */
+  Map<String, IndexSettings> outdatedSettings(Piece piece) {
+    return piece.content().indexes().stream()
+        .filter(index -> !rules.spec().wants(index))
+        .collect(Collectors.toMap(Index::field, Index::settings));
+  }
 
   boolean isGone(StoredObject object) {
     return lost.getOrDefault(object, false);

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Index;
 import dev.tidemark.model.IndexSettings;
@@ -12,6 +13,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,7 +74,9 @@ final class Surveyor {
     List<Waiting> stuck = outstanding.stuckCompactions();
     Set<Long> stuckInputs = stuck.stream().flatMap(Footprint::inputs).collect(Collectors.toSet());
     lackedRoom.addAll(stuckInputs);
-    var segments = new Segments(now, taken, stuckInputs, waste, finest, this::wasRewrittenInVain);
+    var segments =
+        new Segments(
+            now, taken, stuckInputs, waste, finest, keepsSettings(now), this::wasRewrittenInVain);
     CompactionPolicy policy = CompactionPolicy.of(segments);
 
     var jobs = new ArrayList<Job>();
@@ -88,7 +92,7 @@ final class Surveyor {
       if (mustWait(segments, run, outstanding, jobs)) {
         more = true;
       } else {
-        jobs.add(job(now, run, policy.debt() >= Compaction.FAR_BEHIND));
+        jobs.add(job(segments, run, policy.debt() >= Compaction.FAR_BEHIND));
         noteRewritten(segments, run);
         freedBytes += run.freedBytes();
       }
@@ -97,6 +101,21 @@ final class Surveyor {
     boolean awaitsRoom = !coarser.isEmpty() || now.room() < summaryRoom;
     long wantedBytes = segments.pressure.isTight() ? freedBytes : 0;
     return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes, outdated(now, stuck));
+  }
+
+  /**
+   * Once a rewrite lacks room, compactions leave new index settings to the rebuild. Under settings
+   * that took six times the room, no compaction shrank before five sixths of its rows were deleted,
+   * and the deletes had filled their own room long before ({@code GrowingRewriteTest}).
+   */
+  private boolean keepsSettings(Situation now) {
+    return !now.conditions().lackingRoom().isEmpty() || hasOutdated(now, lackedRoom);
+  }
+
+  private static boolean hasOutdated(Situation now, Collection<Long> segments) {
+    return segments.stream()
+        .flatMap(id -> now.state().current().piece(id).stream())
+        .anyMatch(piece -> !now.outdatedSettings(piece).isEmpty());
   }
 
   /** A split keeps hidden rows as a rule, so no delete would make it any smaller. */
@@ -186,7 +205,7 @@ final class Surveyor {
       indexes = now.rules().spec().indexes();
       coarser.clear();
     }
-    now.unfit().forEach(this::remember);
+    now.unfit().forEach(each -> remember(now, each));
     for (ReplicaReport.Waste news : now.waste()) {
       ReplicaReport.Waste old = waste.get(news.segment());
       if (old == null || news.hiddenRows() > old.hiddenRows()) {
@@ -211,7 +230,7 @@ final class Surveyor {
     coarser.values().removeIf(its -> its.room() <= now.room());
   }
 
-  private void remember(Situation.Unfit unfit) {
+  private void remember(Situation now, Situation.Unfit unfit) {
     List<Segment> outputs = unfit.change().added();
     if (outputs.stream().anyMatch(segment -> segment.content().isSummary())) {
       summaryRoom = unfit.room();
@@ -219,6 +238,13 @@ final class Surveyor {
     }
     List<Long> inputs = Footprint.inputs(unfit.change()).toList();
     lackedRoom.addAll(inputs);
+    boolean rebuilt =
+        outputs.stream()
+            .flatMap(segment -> segment.content().indexes().stream())
+            .allMatch(now.rules().spec()::wants);
+    if (rebuilt && hasOutdated(now, inputs)) {
+      return; // The same cut may fit with the old settings.
+    }
     Cut tried =
         outputs.size() < 2
             ? Cut.WHOLE
@@ -231,7 +257,8 @@ final class Surveyor {
   }
 
   /** A collection that is {@code behind} keeps the quick lane for its minor compactions. */
-  private static Job job(Situation now, Run run, boolean behind) {
+  private static Job job(Segments segments, Run run, boolean behind) {
+    Situation now = segments.situation;
     List<Piece> context = null;
     if (run.cleans()) {
       Set<Long> ids = run.inputs().stream().map(Piece::id).collect(Collectors.toSet());
@@ -256,8 +283,13 @@ final class Surveyor {
     boolean spans =
         largest > Segments.maxRunBytes(usual)
             && run.parts().stream().anyMatch(part -> part.size() > 1);
+    CollectionSpec spec = now.rules().spec();
+    for (var kept : segments.keptSettings(run.inputs().getFirst()).entrySet()) {
+      spec = spec.withIndex(kept.getKey(), kept.getValue());
+    }
     return new Job.Compact(
         now.rules()
+            .withSpec(spec)
             .withMaxSegmentBytes(!spans ? usual : 2 * (run.parts().size() == 1 ? largest : usual)),
         run.inputs(),
         context,

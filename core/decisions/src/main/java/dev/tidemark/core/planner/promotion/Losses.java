@@ -190,9 +190,14 @@ public final class Losses {
   }
 
   private boolean hasOutdatedIndex(Waiting change) {
-    return change.added().stream()
-        .flatMap(segment -> segment.content().indexes().stream())
-        .anyMatch(index -> !collection.state().spec().wants(index));
+    CollectionState state = collection.state();
+    return change instanceof Waiting.Compaction compaction
+        && change.added().stream()
+            .flatMap(segment -> segment.content().indexes().stream())
+            .anyMatch(
+                index ->
+                    !state.spec().wants(index)
+                        && !ChangeRules.keepsSettings(state, compaction.inputs(), index));
   }
 
   /** Its inputs are still in current, so the work can be done again. */
