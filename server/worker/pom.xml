@@ -23,5 +23,10 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

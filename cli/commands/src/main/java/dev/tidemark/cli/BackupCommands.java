@@ -76,7 +76,7 @@ abstract class BackupCommands implements Callable<Integer> {
   @Override
   public final Integer call() throws IOException {
     try (Wire wire = group.connect();
-        ObjectStore objects = ObjectStore.open(store)) {
+        ObjectStore objects = ObjectStore.openExisting(store)) {
       report(transfer(new RemoteCatalog(wire, group.coordinators), objects, this::copied));
     }
     return 0;

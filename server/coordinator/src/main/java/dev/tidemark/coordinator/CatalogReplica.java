@@ -82,7 +82,7 @@ final class CatalogReplica implements Replica {
       }
       case LogEntry.Forced(long base) -> {
         if (catalog.term() < base) {
-          catalog = Breaks.forced(catalog.image(), base);
+          catalog = Breaks.forced(catalog.image(), base, format);
           restores.incrementAndGet();
         }
         yield true;

@@ -9,20 +9,25 @@ import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
 import dev.tidemark.coordinator.backup.Recovery;
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +80,7 @@ class BackupTest {
   }
 
   private Shop cluster(String store) throws IOException {
-    return new Shop(ObjectStore.open(dir.resolve(store).toString()));
+    return new Shop(ObjectStore.open(dir.resolve(store).toString())).markStore();
   }
 
   private Manifest take(LiveCatalog catalog) throws IOException {
@@ -224,6 +229,11 @@ class BackupTest {
     shop.compact("busy");
     restore(cluster("store"), NOON);
     assertThat(copied).hasValue(4);
+
+    shop.store.confineTo(() -> new StoreId(shop.group(), 1));
+    assertThatIOException()
+        .as("the old cluster, should it wake")
+        .isThrownBy(() -> shop.store.delete(shop.state("busy").files()));
   }
 
   @Test
@@ -243,15 +253,82 @@ class BackupTest {
   }
 
   @Test
-  void aBackupThatNamesNoClusterIsReplacedOnlyByALaterStateOfItself() throws IOException {
+  void aBackupThatNamesNoClusterIsReplacedOnlyByAClusterRestoredFromIt() throws IOException {
     var ofFormatOne = new Manifest(take(shop).catalog(), NOON, null);
     Files.write(backup.resolve("manifest"), Format.pack(ofFormatOne));
     Shop lookAlike = cluster("alike");
     lookAlike.create("busy");
-    assertThatThrownBy(() -> take(lookAlike)).hasMessageContaining("backup of another cluster");
+    for (Shop other : List.of(lookAlike, shop)) {
+      assertThatThrownBy(() -> take(other)).hasMessageContaining("backup of another cluster");
+    }
 
+    Shop restored = restore(cluster("new"), NOON);
+    assertThat(take(restored).cluster()).isEqualTo(restored.group());
+  }
+
+  @Test
+  void aClusterRestoredFromAnyOtherBackupMayNotReplaceIt() throws IOException {
+    Shop staging = cluster("staging");
+    staging.create("busy");
+    Backup.take(staging, staging.store, dir.resolve("stranger"), NOON, _ -> {});
+    Backup.take(shop, shop.store, dir.resolve("older"), NOON, _ -> {});
     shop.seal("busy");
-    assertThat(take(shop).cluster()).isEqualTo(shop.group());
+    take(shop);
+
+    for (String from : List.of("stranger", "older")) {
+      Shop other = cluster("from-" + from);
+      Recovery.restore(other, other.store, dir.resolve(from), () -> NOON + 1, _ -> {});
+      assertThatThrownBy(() -> take(other)).as(from).hasMessageContaining("would erase");
+    }
+  }
+
+  @Test
+  void aClusterThatHasLostWhatItsBackupHoldsMayNotReplaceIt() throws IOException {
+    CatalogImage oldDisk = shop.image();
+    shop.seal("busy");
+    take(shop);
+    CatalogImage wholeDisk = shop.image();
+
+    shop.catalog = Breaks.forced(oldDisk, Restore.base(NOON + 1));
+    shop.seal("quiet");
+    shop.seal("quiet");
+    assertThatThrownBy(() -> take(shop)).hasMessageContaining("would erase");
+
+    shop.catalog = Breaks.forced(wholeDisk, Restore.base(NOON + 1));
+    take(shop);
+    assertThat(take(shop).catalog().position()).isEqualTo(shop.catalog.position());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void objectsThatStartAtOneByteAreBothRestored(boolean headerFirst) throws IOException {
+    Content upload = shop.upload("quiet");
+    StoredObject rows = upload.rows();
+    var start = ByteBuffer.wrap(shop.store.read(rows), 0, 4);
+    var header = new StoredObject(rows.file(), 0, 4, StoredObject.checksum(start));
+    for (StoredObject object : headerFirst ? List.of(header, rows) : List.of(rows, header)) {
+      shop.save(
+          "quiet",
+          new Change.Seal(List.of(new Content(upload.shards(), 3, 1, object, upload.indexes()))));
+      take(shop);
+    }
+    Shop restored = restore(cluster("new"), NOON);
+    assertThat(restored.store.read(header)).isEqualTo(shop.store.read(header));
+    assertThat(restored.store.read(rows)).isEqualTo(shop.store.read(rows));
+  }
+
+  @Test
+  void aRestoreIntoAnyStoreButTheClustersWritesNothingAndCanBeRunAgain() throws IOException {
+    take(shop);
+    Shop fresh = cluster("new");
+    try (ObjectStore mistyped = ObjectStore.open(dir.resolve("mistyped").toString())) {
+      assertThatThrownBy(() -> Recovery.restore(fresh, mistyped, backup, () -> NOON, _ -> {}))
+          .hasMessageContaining("not the new cluster's store");
+      assertThat(mistyped.list(null, 10).files()).isEmpty();
+      assertThatThrownBy(() -> restore(new Shop(mistyped), NOON))
+          .hasMessageContaining("Start a worker");
+    }
+    assertThat(restore(fresh, NOON).catalog.collections()).hasSize(2);
   }
 
   @Test

@@ -23,6 +23,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
+import dev.tidemark.store.StoreId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -49,6 +50,13 @@ final class Shop implements LiveCatalog {
   void apply(CatalogRecord... records) {
     batches.add(new Batch(catalog.position(), List.of(records)));
     catalog.apply(batches.getLast());
+  }
+
+  /** As its first worker would. */
+  Shop markStore() throws IOException {
+    store.mark(new StoreId(group, 1));
+    apply(new CatalogRecord.StoreMarked(1));
+    return this;
   }
 
   CollectionState state(String name) {

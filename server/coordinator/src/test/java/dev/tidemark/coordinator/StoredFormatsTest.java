@@ -148,10 +148,11 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
 
   @Test
   void restoresABackup() throws IOException {
-    var fresh = new Shop(ObjectStore.open(dir.resolve("new").toString()));
+    var fresh = new Shop(ObjectStore.open(dir.resolve("new").toString())).markStore();
+    CatalogImage empty = fresh.image();
     Recovery.restore(fresh, fresh.store, SAMPLES.resolve("backup"), () -> TAKEN_AT_MS, _ -> {});
-    assertThat(fresh.image())
-        .isEqualTo(Restore.into(CatalogImage.EMPTY, shop.image(), Restore.base(TAKEN_AT_MS)));
+    assertThat(fresh.image().with(empty.provenance()))
+        .isEqualTo(Restore.into(empty, shop.image(), Restore.base(TAKEN_AT_MS)));
   }
 
   @Test

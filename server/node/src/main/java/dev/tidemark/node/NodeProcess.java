@@ -69,7 +69,8 @@ public final class NodeProcess implements AutoCloseable {
     Closer data = parts.own(new Closer());
     wire = parts.own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
     ObjectStore store = data.own(ObjectStore.open(config.store()));
-    wire.health().require(parts.own(new StoreCheck(store))::obstacle).warn(store::trouble);
+    StoreCheck storeCheck = parts.own(new StoreCheck(store));
+    wire.health().require(storeCheck::obstacle).warn(store::trouble);
     wire.faults()
         .watch(
             plan ->
@@ -84,6 +85,7 @@ public final class NodeProcess implements AutoCloseable {
     entry = new QueryRouter(config.id(), incarnation, new EntryIo(), wire.nowMs());
     shell = parts.own(new KeeperShell(config, wire, loader, events, engines, entry, incarnation));
     shell.link.keepNotes(store::exchangeNotes);
+    storeCheck.start(wire, shell.link);
     Directory directory = shell.keeper.directory();
     shards = new ShardServer(config.id(), shell.keeper, engines, loader.parkedSlices(), threads);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());

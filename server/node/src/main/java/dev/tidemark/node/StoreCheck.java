@@ -1,29 +1,52 @@
 package dev.tidemark.node;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
+import dev.tidemark.wire.CoordinatorLink;
+import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a node from being ready until it has once reached its store. A new node holds nothing, so
  * it would look caught up, and a rollout with a wrong bucket or key would go on to replace them
- * all.
+ * all. It also learns which store is the cluster's, and confines the node to that one.
  */
 final class StoreCheck implements AutoCloseable {
   private static final Duration RETRY = Duration.ofSeconds(1);
 
-  private final Thread thread;
+  private static final long CALL_MS = 10_000;
+
+  private volatile @Nullable Thread thread;
   private volatile @Nullable String obstacle = "it has yet to reach the store";
 
+  private final ObjectStore store;
+  private volatile @Nullable StoreId id;
+
   StoreCheck(ObjectStore store) {
-    thread = Thread.ofPlatform().daemon().name("store-check").start(() -> untilReached(store));
+    this.store = store;
+    store.confineTo(this::id);
   }
 
-  private void untilReached(ObjectStore store) {
+  void start(Wire wire, CoordinatorLink link) {
+    thread = Thread.ofPlatform().daemon().name("store-check").start(() -> untilProven(wire, link));
+  }
+
+  private StoreId id() throws IOException {
+    StoreId known = id;
+    if (known == null) {
+      throw new IOException("this node has yet to hear which store is the cluster's");
+    }
+    return known;
+  }
+
+  private void untilProven(Wire wire, CoordinatorLink link) {
     try {
-      while (!reaches(store)) {
+      while (!proves(wire, link)) {
         Thread.sleep(RETRY);
       }
     } catch (InterruptedException _) {
@@ -31,14 +54,25 @@ final class StoreCheck implements AutoCloseable {
     }
   }
 
-  private boolean reaches(ObjectStore store) {
+  /** A cluster has no mark until its first worker starts, and any store will do until then. */
+  private boolean proves(Wire wire, CoordinatorLink link) throws InterruptedException {
     try {
       store.check();
+      if (id == null) {
+        long mark = link.call(new Call.WhichStore(0), CALL_MS).get().mark();
+        id = mark == 0 ? null : new StoreId(wire.cluster(), mark);
+      }
+      if (id != null) {
+        store.prove();
+      }
       obstacle = null;
+      return id != null;
     } catch (IOException e) {
       obstacle = "cannot use the store: " + e.getMessage();
+    } catch (ExecutionException _) {
+      // No coordinator leads, which the node reports by itself.
     }
-    return obstacle == null;
+    return false;
   }
 
   Optional<String> obstacle() {
@@ -47,6 +81,6 @@ final class StoreCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.interrupt();
+    Optional.ofNullable(thread).ifPresent(Thread::interrupt);
   }
 }

@@ -35,6 +35,7 @@ import dev.tidemark.model.status.Memory;
 import dev.tidemark.node.http.HttpConfig;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
+import dev.tidemark.store.StoreId;
 import dev.tidemark.wire.Connection;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.PeerServer;
@@ -70,6 +71,8 @@ final class Rig implements PeerServer.Events, AutoCloseable {
           List.of(Field.of("title", FieldType.TEXT), Field.of("price", FieldType.LONG)),
           Map.of("title", new IndexSettings.Text("standard")));
 
+  private static final long MARK = 1;
+
   final ObjectStore store;
   final Map<String, NodeProcess> nodes = new ConcurrentHashMap<>();
   private final Path dir;
@@ -95,6 +98,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
   Rig(Path dir) throws IOException {
     this.dir = dir;
     store = ObjectStore.open(dir.resolve("store").toString());
+    store.mark(new StoreId(wire.cluster(), MARK));
   }
 
   NodeConfig config(String id) {
@@ -314,6 +318,9 @@ final class Rig implements PeerServer.Events, AutoCloseable {
 
   @Override
   public <R> CompletableFuture<R> call(Call<R> call) {
+    if (call instanceof Call.WhichStore) {
+      return CompletableFuture.completedFuture(call.replyType().cast(new Call.Store(MARK, true)));
+    }
     return call instanceof Call.Confirm
         ? CompletableFuture.completedFuture(
             call.replyType()

@@ -2,8 +2,12 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -29,6 +33,17 @@ final class CatalogClient {
 
   <R> R call(Call<R> call) {
     return Failures.await(ask(call));
+  }
+
+  List<String> collections() {
+    return call(new Call.ListCollections()).collections().stream()
+        .map(CollectionSummary::name)
+        .toList();
+  }
+
+  /** What the store must have for a collection and its drafts, by the name of each. */
+  Map<String, List<StoredObject>> objectsInUse(String collection) {
+    return call(new Call.InUse(collection)).byUser();
   }
 
   /** Rules under which to name the files that were built with {@code used}, however long ago. */

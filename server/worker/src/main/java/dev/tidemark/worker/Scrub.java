@@ -5,21 +5,23 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.PutBack;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,13 +31,18 @@ import org.slf4j.LoggerFactory;
  * once, so its copy could otherwise be the last for months, and go with its disk (ScrubTest).
  *
  * <p>Each round finds every missing file. Damage inside a file shows only when it is read, so a
- * round also reads a random sample.
+ * round also reads some objects, and the next goes on from there. What fails for one file or
+ * collection is reported, and stops the work for no other.
  */
 final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
 
   private static final long SAMPLE_BYTES = 256 << 20;
   private static final int SAMPLE_OBJECTS = 200;
+  private static final Comparator<StoredObject> ORDER =
+      Comparator.comparing(StoredObject::file)
+          .thenComparingLong(StoredObject::offset)
+          .thenComparingLong(StoredObject::length);
 
   /** The next round may be another worker's. */
   private static final long WARNING_MS = 15 * 60_000;
@@ -45,6 +52,9 @@ final class Scrub {
   private final Wire wire;
   private volatile @Nullable Finding finding;
 
+  /** The object that was read last. Only one round runs at a time. */
+  private volatile @Nullable StoredObject cursor;
+
   private record Finding(String warning, long atMs) {}
 
   Scrub(CatalogClient catalog, ObjectStore store, Wire wire) {
@@ -53,83 +63,128 @@ final class Scrub {
     this.wire = wire;
   }
 
-  /** The objects of each collection's current version. */
-  Map<String, List<StoredObject>> objectsInUse() {
+  /** What the store must have for each collection and draft. */
+  Map<String, List<StoredObject>> objectsInUse() throws IOException {
     var objects = new HashMap<String, List<StoredObject>>();
-    for (CollectionSummary each : catalog.call(new Call.ListCollections()).collections()) {
-      objects.put(each.name(), objectsOf(each.name()));
+    for (String collection : catalog.collections()) {
+      forOne(collection, () -> objects.putAll(catalog.objectsInUse(collection)));
     }
     return objects;
   }
 
-  private List<StoredObject> objectsOf(String collection) {
-    try {
-      return catalog
-          .call(new Call.GetVersion(collection, Call.GetVersion.CURRENT))
-          .pieces()
-          .stream()
-          .flatMap(piece -> piece.content().objects().stream())
-          .filter(object -> !object.inLog())
-          .distinct()
-          .toList();
-    } catch (TidemarkException e) {
-      if (e.code() != ErrorCode.NOT_FOUND) {
-        throw e;
-      }
-      return List.of();
-    }
-  }
-
   /** Checks objects that were in use against a listing that began later. */
   void run(Map<String, List<StoredObject>> inUse, Set<String> listed) throws IOException {
-    Set<StoredObject> damaged =
-        damagedInSample(inUse.values().stream().flatMap(List::stream).toList());
-
-    for (Map.Entry<String, List<StoredObject>> collection : inUse.entrySet()) {
-      var lost = new HashSet<StoredObject>();
-      for (StoredObject object : collection.getValue()) {
-        if (damaged.contains(object)
-            || (!listed.contains(object.file()) && !store.isRestored(object))) {
-          lost.add(object);
-        }
-      }
-      if (!lost.isEmpty()) {
-        // What is no longer in use was deleted, and not lost.
-        putBack(
-            collection.getKey(),
-            objectsOf(collection.getKey()).stream().filter(lost::contains).toList());
-      }
-    }
-  }
-
-  private Set<StoredObject> damagedInSample(List<StoredObject> all) throws IOException {
-    var shuffled = new ArrayList<>(all);
-    Collections.shuffle(shuffled);
     var damaged = new HashSet<StoredObject>();
-    long bytes = 0;
-    for (int i = 0; i < Math.min(SAMPLE_OBJECTS, all.size()) && bytes < SAMPLE_BYTES; i++) {
-      StoredObject object = shuffled.get(i);
-      bytes += object.length();
+    var unreadable = new HashSet<String>();
+    for (StoredObject object : nextToRead(inUse)) {
       try {
         store.read(object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
       } catch (LostObjectException _) {
         damaged.add(object);
+      } catch (IOException e) {
+        requireToGoOn(e);
+        LOG.warn("Scrub: cannot read {}: {}", object.id(), e.toString());
+        unreadable.add(object.file());
       }
     }
-    return damaged;
+    for (Map.Entry<String, List<StoredObject>> collection : inUse.entrySet()) {
+      var lost = new HashSet<StoredObject>();
+      for (StoredObject object : collection.getValue()) {
+        boolean gone = unreadable.contains(object.file()) || !listed.contains(object.file());
+        if (damaged.contains(object) || (gone && !isRestored(object))) {
+          lost.add(object);
+        }
+      }
+      if (!lost.isEmpty()) {
+        forOne(collection.getKey(), () -> putBack(collection.getKey(), lost));
+      }
+    }
+    if (!unreadable.isEmpty()) {
+      report(
+          "the store cannot read %d files, such as %s; mend them, or delete those whose objects the nodes have put back under restored/"
+              .formatted(unreadable.size(), Collections.min(unreadable)));
+    }
   }
 
-  private void putBack(String collection, List<StoredObject> lost) {
+  /**
+   * A worker starts at a random place, so that restarts do not keep it from ever reading the last.
+   */
+  private List<StoredObject> nextToRead(Map<String, List<StoredObject>> inUse) {
+    List<StoredObject> all =
+        inUse.values().stream().flatMap(List::stream).distinct().sorted(ORDER).toList();
+    StoredObject last = cursor;
+    long start =
+        last == null
+            ? ThreadLocalRandom.current().nextInt(all.size() + 1)
+            : all.stream().takeWhile(each -> ORDER.compare(each, last) <= 0).count();
+    var chosen = new ArrayList<StoredObject>();
+    long bytes = 0;
+    while (chosen.size() < Math.min(SAMPLE_OBJECTS, all.size()) && bytes < SAMPLE_BYTES) {
+      StoredObject object = all.get((int) ((start + chosen.size()) % all.size()));
+      chosen.add(object);
+      bytes += object.length();
+      cursor = object;
+    }
+    return chosen;
+  }
+
+  private boolean isRestored(StoredObject object) throws IOException {
+    try {
+      return store.isRestored(object);
+    } catch (IOException e) {
+      requireToGoOn(e);
+      return false;
+    }
+  }
+
+  /** Ends the round if it was called off, or if the whole store fails and not just one file. */
+  private void requireToGoOn(IOException failure) throws IOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw failure;
+    }
+    var _ = store.list(null, 1);
+  }
+
+  private void forOne(String collection, Runnable step) throws IOException {
+    try {
+      step.run();
+    } catch (TidemarkException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException();
+      }
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        var _ = catalog.collections(); // It ends the round if no coordinator answers at all.
+        report("the files of %s could not be checked: %s".formatted(collection, e.getMessage()));
+      }
+    }
+  }
+
+  private void putBack(String collection, Set<StoredObject> missing) {
+    // What is no longer in use was deleted, and not lost.
+    List<StoredObject> lost =
+        catalog.objectsInUse(collection).getOrDefault(collection, List.of()).stream()
+            .filter(missing::contains)
+            .toList();
     if (lost.isEmpty()) {
       return;
     }
-    String warning =
+    report(
         "the store had lost %d objects of %s, such as %s; its nodes were asked to put them back"
-            .formatted(lost.size(), collection, lost.getFirst().id());
-    LOG.warn("Scrub: {}", warning);
-    finding = new Finding(warning, wire.nowMs());
+            .formatted(lost.size(), collection, lost.getFirst().id()));
     for (NodeInfo node : catalog.call(new Call.Locate(collection)).entries()) {
       wire.connection(node.address()).send(PutBack.TOPIC, new PutBack(lost));
+    }
+  }
+
+  private void report(String warning) {
+    LOG.warn("Scrub: {}", warning);
+    finding = new Finding(warning, wire.nowMs());
+  }
+
+  /** Reports a round that could not be finished. */
+  void failed(IOException cause) {
+    if (!Thread.currentThread().isInterrupted()) {
+      report("the last sweep of the store failed: " + cause.getMessage());
     }
   }
 

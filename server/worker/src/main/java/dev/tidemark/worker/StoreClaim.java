@@ -1,80 +1,153 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps clusters that were given one store by mistake from sweeping each other's files, which look
- * just like abandoned uploads. Each leaves a claim there. Writing it also shows that this worker
- * can use the store.
+ * Makes sure that this worker's store is the cluster's, and lets other clusters know.
+ *
+ * <p>The first worker leaves a random <em>mark</em> in its store, and the catalog records it. No
+ * place without that mark is used from then on. A bare mount point would otherwise take uploads
+ * that vanish when the volume is mounted (StoreClaimTest).
+ *
+ * <p>A <em>claim</em> says that the cluster is not gone, and is renewed if it is deleted. Clusters
+ * that were given one store by mistake thus spare each other's files, which look just like
+ * abandoned uploads.
  */
 final class StoreClaim implements AutoCloseable {
   private static final long RETRY_MS = 100;
-  private static final long LOOK_MS = 60_000;
+
+  /**
+   * How long an upload waits for the mark, which a worker that has just started must first learn.
+   */
+  private static final long MARK_MS = 2_000;
 
   private final ObjectStore store;
   private final Wire wire;
+  private final CatalogClient catalog;
+  private final long proposed = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final CompletableFuture<StoreId> id = new CompletableFuture<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Threads.named("claim"));
-  private volatile @Nullable String whyUnclaimed = "it has yet to claim the store";
+  private volatile boolean claimed;
+  private volatile @Nullable String trouble = "has yet to claim the store";
   private volatile List<String> others = List.of();
 
-  /** Claims the store in the background, as soon as the cluster is known. */
-  StoreClaim(ObjectStore store, Wire wire) {
+  /** Confines the store at once, and claims it in the background. */
+  StoreClaim(ObjectStore store, Wire wire, CatalogClient catalog) {
     this.store = store;
     this.wire = wire;
+    this.catalog = catalog;
+    store.confineTo(this::awaitId);
     thread.execute(this::round);
+  }
+
+  private StoreId awaitId() throws IOException {
+    try {
+      return id.get(MARK_MS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("this worker " + trouble, e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   private void round() {
     long pauseMs = RETRY_MS;
     if (wire.cluster() != Wire.NO_CLUSTER) {
       try {
-        if (whyUnclaimed != null) {
-          store.claim(wire.cluster());
-        }
-        var _ = isShared();
-        whyUnclaimed = null;
-        pauseMs = LOOK_MS;
+        claim();
+        trouble = null;
+        claimed = true;
+        pauseMs = ObjectStore.CLAIM_PERIOD.toMillis();
+      } catch (TidemarkException e) {
+        trouble = "has yet to hear which store is the cluster's: " + e.getMessage();
       } catch (IOException | RuntimeException e) {
-        failed("cannot use the store: " + e.getMessage());
+        trouble = "cannot use the store: " + e.getMessage();
         pauseMs = 10 * RETRY_MS;
       }
     }
     var _ = thread.schedule(this::round, pauseMs, TimeUnit.MILLISECONDS);
   }
 
-  private void failed(String why) {
-    if (whyUnclaimed != null) {
-      whyUnclaimed = why;
+  private void claim() throws IOException {
+    if (!id.isDone()) {
+      Call.Store known = catalog.call(new Call.WhichStore(0));
+      if (known.mark() == 0 && known.used()) {
+        requireOldFiles();
+      }
+      id.complete(new StoreId(wire.cluster(), known.mark() != 0 ? known.mark() : markStore()));
+    }
+    if (!claimed) {
+      store.claim(wire.cluster()); // It shows that this worker can write.
+    }
+    others = store.renewClaim(wire.cluster());
+  }
+
+  /** A cluster of an earlier release has files and no mark, and its store is where those are. */
+  private void requireOldFiles() throws IOException {
+    var files = new HashSet<String>();
+    for (String collection : catalog.collections()) {
+      catalog.objectsInUse(collection).values().stream()
+          .flatMap(List::stream)
+          .forEach(object -> files.add(object.file()));
+    }
+    if (!files.isEmpty() && !store.hasTraceOf(wire.cluster(), files)) {
+      throw new IOException(
+          "it has none of the cluster's files. Mount its volume, or correct --store");
     }
   }
 
-  /** Why this worker has yet to show that it can write and list the store. */
-  Optional<String> whyUnclaimed() {
-    return Optional.ofNullable(whyUnclaimed);
+  private long markStore() throws IOException {
+    var own = new StoreId(wire.cluster(), proposed);
+    store.mark(own);
+    long first = catalog.call(new Call.WhichStore(proposed)).mark();
+    if (first != proposed) {
+      store.removeMark(own);
+    }
+    return first;
   }
 
-  /** Looks whether another cluster has claimed the store. */
+  /** Why this worker has yet to show that it can write and list the cluster's store. */
+  Optional<String> whyUnclaimed() {
+    return claimed ? Optional.empty() : Optional.ofNullable(trouble);
+  }
+
+  /**
+   * Looks whether another cluster may have files here. Its claim may have been deleted in error.
+   */
   boolean isShared() throws IOException {
-    List<String> found = store.otherClaims(wire.cluster());
-    others = found;
-    return !found.isEmpty();
+    return !store.otherClaims(wire.cluster()).isEmpty()
+        || !store.otherMarks(wire.cluster()).isEmpty();
   }
 
   Optional<String> warning() {
+    String failure = trouble;
+    if (claimed && failure != null) {
+      return Optional.of(failure);
+    }
     List<String> known = others;
     return known.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "another cluster has used this store, so only files with this one's mark are swept; if it is gone for good, delete "
+            "another cluster has used this store, so only files that this one named are swept; if it is gone for good, delete "
                 + known
                 + " from the store");
   }

@@ -17,8 +17,11 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.PutBack;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.util.List;
@@ -28,8 +31,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -45,6 +50,8 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   /** It also poses as the collection's one node. */
   final BlockingQueue<Delivery> deliveries = new LinkedBlockingQueue<>();
 
+  final Set<StoredObject> putBack = ConcurrentHashMap.newKeySet();
+
   /** Each stands in for one Submit. */
   final BlockingQueue<Function<Call.Submit, CompletableFuture<Object>>> overrides =
       new LinkedBlockingQueue<>();
@@ -56,12 +63,17 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           "127.0.0.1:0",
           server
               .handlers()
+              .receive(PutBack.TOPIC, (_, lost) -> putBack.addAll(lost.objects()))
               .serve(
                   Delivery.METHOD,
                   (_, delivery) -> {
                     deliveries.add(delivery);
                     return CompletableFuture.completedFuture(new byte[0]);
                   }));
+  final AtomicLong mark = new AtomicLong();
+  private volatile List<CollectionSummary> summaries = List.of();
+  private volatile Map<String, List<StoredObject>> inUse = Map.of();
+
   volatile BuildRules rules = rules(1, 1);
   private final Map<Long, Segment> segments = new TreeMap<>();
 
@@ -125,7 +137,10 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
     Object reply =
         switch (call) {
           case Call.Describe _ -> rules;
-          case Call.ListCollections _ -> new Call.Summaries(List.of());
+          case Call.ListCollections _ -> new Call.Summaries(summaries);
+          case Call.InUse _ -> new Call.ObjectLists(inUse);
+          case Call.WhichStore(long proposed) ->
+              new Call.Store(mark.updateAndGet(old -> old == 0 ? proposed : old), true);
           case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules, 0);
           case Call.Locate _ ->
               new Call.Located(
@@ -138,6 +153,12 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           default -> throw new TidemarkException(ErrorCode.METHOD_NOT_ALLOWED, call.toString());
         };
     return CompletableFuture.completedFuture(call.replyType().cast(reply));
+  }
+
+  /** Has the catalog say that its collection needs these. */
+  void uses(List<StoredObject> objects) {
+    inUse = Map.of(NAME, objects);
+    summaries = List.of(Cbor.read(Cbor.write(Map.of("name", NAME)), CollectionSummary.class));
   }
 
   /** The files of every saved change. */

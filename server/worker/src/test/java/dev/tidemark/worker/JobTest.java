@@ -24,7 +24,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 class JobTest extends WorkerFixture {
-  private long lastId;
 
   private void give(Job job) {
     coordinator.server.send("w1", new ToPeer.Work(1, ++lastId, job));

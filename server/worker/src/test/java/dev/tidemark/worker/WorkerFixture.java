@@ -3,8 +3,11 @@ package dev.tidemark.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ErrorCode;
@@ -20,6 +23,7 @@ import dev.tidemark.wire.WireOptions;
 import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,6 +32,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +46,7 @@ abstract class WorkerFixture {
   private final Wire node = new Wire("n1", 1, WireOptions.DEFAULT);
   private WorkerProcess worker;
   ObjectStore store;
+  long lastId;
 
   String storeLocation() {
     return dir.resolve("store").toString();
@@ -112,6 +118,19 @@ abstract class WorkerFixture {
                     FakeCoordinator.NAME, key, WriteToken.FIRST, Lines.of(body)),
                 PATIENCE_MS))
         .saved();
+  }
+
+  /** Runs a job, and says why it failed, or null. */
+  @Nullable String failureOf(Job job) throws InterruptedException {
+    coordinator.server.send("w1", new ToPeer.Work(1, ++lastId, job));
+    return next(coordinator.ended).failure();
+  }
+
+  /** Waits until the worker has a warning with these words. */
+  void awaitWarning(String words) {
+    await()
+        .atMost(Duration.ofMillis(PATIENCE_MS))
+        .untilAsserted(() -> assertThat(coordinator.server.reports().toString()).contains(words));
   }
 
   Connection dialWorker() {

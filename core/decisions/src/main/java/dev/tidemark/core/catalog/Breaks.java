@@ -47,7 +47,18 @@ public final class Breaks {
    * that they hold for the new one of that number.
    */
   public static Catalog forced(CatalogImage live, long base) {
-    var catalog = new Catalog(Restore.into(live, live, base));
+    return forced(live, base, Catalog.FORMAT);
+  }
+
+  /** With the meaning that it had when it was logged in {@code format}. */
+  public static Catalog forced(CatalogImage live, long base, int format) {
+    CatalogImage restored = Restore.into(live, live, base);
+    var catalog =
+        new Catalog(
+            format < 4
+                ? restored
+                : restored.with(
+                    live.provenance().forked(new Provenance.Fork(live.position(), base))));
     for (CollectionState state : live.collections()) {
       catalog.replay(new CatalogRecord.Placed(state.spec().name(), state.placement()));
     }

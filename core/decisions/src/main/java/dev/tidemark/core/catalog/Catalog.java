@@ -46,6 +46,7 @@ public final class Catalog {
   private final Receipts receipts;
   private final CellDirectory directory;
   private final Revisions revisions;
+  private Provenance provenance;
   private long loggedBytes;
 
   public Catalog() {
@@ -65,6 +66,7 @@ public final class Catalog {
     receipts = new Receipts(image.receipts());
     directory = new CellDirectory(image.directory());
     revisions = new Revisions(image.revisions());
+    provenance = image.provenance();
     loggedBytes = image.collections().stream().mapToLong(CollectionState::loggedBytes).sum();
   }
 
@@ -81,7 +83,8 @@ public final class Catalog {
         receipts.image(),
         directory.image(),
         revisions.image(),
-        skippedEpochs);
+        skippedEpochs,
+        provenance);
   }
 
   /**
@@ -144,6 +147,7 @@ public final class Catalog {
           nodes.put(node.info().id(), new Registration(node.info(), node.draining(), ++revision));
       case CatalogRecord.NodeForgotten(String node) -> nodes.remove(node);
       case CatalogRecord.FloorRaised raised -> floor = raised.floor();
+      case CatalogRecord.StoreMarked(long store) -> provenance = provenance.inStore(store);
       case CatalogRecord.OfCells r -> directory.replay(r);
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec, floor, null);
       case CatalogRecord.Drafted r -> draft(r, format);
@@ -338,6 +342,10 @@ public final class Catalog {
 
   public long floor() {
     return floor;
+  }
+
+  public Provenance provenance() {
+    return provenance;
   }
 
   public CellDirectory directory() {

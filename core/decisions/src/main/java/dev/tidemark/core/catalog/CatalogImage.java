@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,48 @@ public record CatalogImage(
     List<Receipts.Packed> receipts,
     CellDirectory.@Nullable Image directory,
     Revisions.@Nullable Image revisions,
-    long skippedEpochs) {
+    long skippedEpochs,
+    Provenance provenance) {
+  public CatalogImage {
+    provenance = Objects.requireNonNullElse(provenance, Provenance.NONE); // Formats 1 to 3.
+  }
+
+  /** What a backup keeps: no nodes, no revisions, and these collections and receipts. */
+  public CatalogImage cut(List<CollectionState> kept, List<Receipts.Packed> keptReceipts) {
+    return new CatalogImage(
+        position,
+        term,
+        uploadEpoch,
+        floor,
+        lastCollectionId,
+        revision,
+        List.of(),
+        kept,
+        keptReceipts,
+        directory,
+        null,
+        skippedEpochs,
+        provenance);
+  }
+
+  public CatalogImage with(Provenance other) {
+    return new CatalogImage(
+        position,
+        term,
+        uploadEpoch,
+        floor,
+        lastCollectionId,
+        revision,
+        nodes,
+        collections,
+        receipts,
+        directory,
+        revisions,
+        skippedEpochs,
+        other);
+  }
+
   public static final CatalogImage EMPTY =
-      new CatalogImage(0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), null, null, 0);
+      new CatalogImage(
+          0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), null, null, 0, Provenance.NONE);
 }

@@ -39,6 +39,9 @@ public sealed interface CatalogRecord {
   /** Has the numbers of collections that are created from now on start above this one. */
   record FloorRaised(long floor) implements CatalogRecord {}
 
+  /** From now on, only a store with this mark is the cluster's. */
+  record StoreMarked(long store) implements CatalogRecord {}
+
   /**
    * A call has been carried out. It gets a receipt, and its subjects a new revision.
    *

@@ -113,7 +113,8 @@ public final class CellDirectory {
     return new Cells(new CellId(source.name(), origin, base), live.revision(), live.all());
   }
 
-  private static CellId idOf(CatalogImage image) {
+  /** The cell that a catalog is of. */
+  public static CellId idOf(CatalogImage image) {
     return image.directory() == null ? CellId.FIRST : image.directory().cells().self();
   }
 

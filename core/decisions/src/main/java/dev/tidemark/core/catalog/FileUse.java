@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.StoredObject;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,5 +57,22 @@ public final class FileUse {
       }
       return List.copyOf(unused);
     };
+  }
+
+  /**
+   * The objects in the store that current, waiting changes, checkpoints and a trail are made of.
+   */
+  public static List<StoredObject> needed(CollectionState state) {
+    Stream<StoredObject> ofPieces =
+        Stream.of(
+                state.current().pieces().stream(),
+                state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()),
+                state.trail().stream().flatMap(Trail::pieces))
+            .flatMap(pieces -> pieces)
+            .flatMap(piece -> piece.content().objects().stream());
+    return Stream.concat(ofPieces, state.waiting().stream().flatMap(it -> it.objects().stream()))
+        .filter(object -> !object.inLog())
+        .distinct()
+        .toList();
   }
 }

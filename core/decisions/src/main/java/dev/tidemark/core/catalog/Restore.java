@@ -80,7 +80,8 @@ public final class Restore {
         backup.receipts(),
         CellDirectory.restored(live, backup, base),
         null,
-        backup.skippedEpochs() + base - backup.uploadEpoch());
+        backup.skippedEpochs() + base - backup.uploadEpoch(),
+        backup.provenance().inStore(live.provenance().store()));
   }
 
   private static CollectionState renumbered(CollectionState state, long base, long skippedEpochs) {

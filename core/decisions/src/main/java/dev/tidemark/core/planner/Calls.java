@@ -130,8 +130,10 @@ final class Calls {
           Call.ListCheckpoints _,
           Call.ListNodes _,
           Call.Cluster _,
+          Call.InUse _,
           Call.LookUp _ ->
           true;
+      case Call.WhichStore(long proposed) -> proposed == 0;
       default -> false;
     };
   }
@@ -144,6 +146,8 @@ final class Calls {
       case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
       case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
       case Call.Unused c -> planner.garbage().judge(planner.catalog(), c.files(), outcome::answer);
+      case Call.InUse c ->
+          planner.garbage().listUsed(planner.catalog(), c.collection(), outcome::answer);
       case Call.Drain c -> {
         lifecycle.drain(planner.node(c.node()), c.draining());
         listings.list(CellView::nodes, outcome);
@@ -186,6 +190,14 @@ final class Calls {
     return new Call.Fenced();
   }
 
+  private Call.Store store(long proposed) {
+    if (proposed != 0 && planner.catalog().provenance().store() == 0) {
+      planner.record(new CatalogRecord.StoreMarked(proposed));
+    }
+    return new Call.Store(
+        planner.catalog().provenance().store(), planner.catalog().lastCollectionId() > 0);
+  }
+
   private static Version version(CollectionState state, Call.GetVersion call) {
     long number =
         call.version() == Call.GetVersion.CURRENT ? state.current().number() : call.version();
@@ -213,6 +225,7 @@ final class Calls {
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);
       case Call.Status _,
           Call.Unused _,
+          Call.InUse _,
           Call.ListCollections _,
           Call.Cluster _,
           Call.ListNodes _,
@@ -256,6 +269,7 @@ final class Calls {
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
+      case Call.WhichStore c -> store(c.proposed());
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.ReportCell c -> membership.report(c);
       case Call.Join c -> registrar.join(c.report());

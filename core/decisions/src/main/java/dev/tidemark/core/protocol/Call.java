@@ -11,6 +11,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.SourcePosition;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
@@ -22,6 +23,7 @@ import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.SlowChanges;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -444,6 +446,40 @@ public sealed interface Call<R> {
   }
 
   record FileList(List<String> files) {}
+
+  /**
+   * Asks for every object in the store that a collection or one of its drafts cannot do without.
+   */
+  record InUse(String collection) implements Call<ObjectLists> {
+    @Override
+    public Class<ObjectLists> replyType() {
+      return ObjectLists.class;
+    }
+  }
+
+  /** Objects, by the name of the collection or draft that uses them. */
+  record ObjectLists(Map<String, List<StoredObject>> byUser) {}
+
+  /**
+   * Asks which mark the cluster's store has.
+   *
+   * @param proposed a mark that the caller has left in its store, which counts if it is the first,
+   *     or 0 only to ask
+   */
+  record WhichStore(long proposed) implements Call<Store> {
+    @Override
+    public Class<Store> replyType() {
+      return Store.class;
+    }
+  }
+
+  /**
+   * The cluster's store.
+   *
+   * @param mark 0 if it has none yet
+   * @param used whether the cluster has ever had a collection
+   */
+  record Store(long mark, boolean used) {}
 
   /** A call about the cells of a service that answers with them. */
   sealed interface OnCells extends Call<Cells> {

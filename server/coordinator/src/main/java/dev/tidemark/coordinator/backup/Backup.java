@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.DraftName;
@@ -10,9 +11,11 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,6 +49,9 @@ public final class Backup {
   private final LongConsumer progress;
   private final Set<StoredObject> held = ConcurrentHashMap.newKeySet();
 
+  /** A lock for each file, since objects that start at one byte share theirs. */
+  private final Map<Path, Object> turns = new ConcurrentHashMap<>();
+
   /** Each collection whose objects are all held, with its drafts, by its id. */
   private final Map<Long, List<CollectionState>> copied = new HashMap<>();
 
@@ -74,7 +80,7 @@ public final class Backup {
         throw new TidemarkException(
             ErrorCode.CONFLICT,
             to
-                + " holds the backup of another cluster, which this would erase. Restore it first, or back up to another directory");
+                + " holds the backup of another cluster, or one with changes that this cluster has lost, which this would erase. Back up to another directory");
       }
       CatalogImage copied = new Backup(store, directory, progress).copy(catalog, first);
       var manifest = new Manifest(copied, unixTimeMs, cluster);
@@ -110,23 +116,13 @@ public final class Backup {
 
   private CatalogImage withCopies(CatalogImage last, Collection<List<CollectionState>> all) {
     Set<Long> names = namesOf(all);
-    return new CatalogImage(
-        last.position(),
-        last.term(),
-        last.uploadEpoch(),
-        last.floor(),
-        last.lastCollectionId(),
-        last.revision(),
-        List.of(),
+    return last.cut(
         all.stream()
             .flatMap(family -> Objects.requireNonNull(copied.get(idOf(family))).stream())
             .toList(),
         last.receipts().stream()
             .map(it -> it.where((key, family) -> !names.contains(family) || calls.contains(key)))
-            .toList(),
-        last.directory(),
-        null,
-        last.skippedEpochs());
+            .toList());
   }
 
   private static long idOf(List<CollectionState> family) {
@@ -154,7 +150,7 @@ public final class Backup {
   /** The smallest go first, as they are the soonest to be compacted away. */
   private List<StoredObject> missing(List<CollectionState> collections) {
     return collections.stream()
-        .flatMap(state -> Manifest.objectsOf(state).stream())
+        .flatMap(state -> FileUse.needed(state).stream())
         .filter(object -> !held.contains(object))
         .distinct()
         .sorted(Comparator.comparingLong(StoredObject::length))
@@ -162,15 +158,23 @@ public final class Backup {
   }
 
   private boolean fetch(StoredObject object) throws IOException {
-    if (!directory.holds(object)) {
-      Path file = directory.path(object);
-      Files.createDirectories(file.getParent());
-      try {
-        store.download(object, file, _ -> {});
-      } catch (LostObjectException _) {
-        return false;
+    Path file = directory.path(object);
+    synchronized (turns.computeIfAbsent(file, _ -> new Object())) {
+      if (!directory.holds(object)) {
+        // The previous backup may have a shorter object there, which a failure must leave whole.
+        Path partial =
+            Files.createDirectories(file.getParent()).resolve(file.getFileName() + ".part");
+        try {
+          store.download(object, partial, _ -> {});
+        } catch (LostObjectException _) {
+          return false;
+        }
+        if (Files.exists(file)) {
+          DurableFiles.sync(partial);
+        }
+        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        progress.accept(object.length());
       }
-      progress.accept(object.length());
     }
     held.add(object);
     return true;
@@ -180,7 +184,7 @@ public final class Backup {
   private static void checkNoneIsLost(List<CollectionState> collections, Set<StoredObject> gone)
       throws IOException {
     for (CollectionState state : collections) {
-      for (StoredObject object : Manifest.objectsOf(state)) {
+      for (StoredObject object : FileUse.needed(state)) {
         if (gone.contains(object)) {
           throw new IOException(
               "object %s of collection %s is missing or corrupt. Is this the cluster's store?"

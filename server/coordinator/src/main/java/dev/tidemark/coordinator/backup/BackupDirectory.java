@@ -49,6 +49,7 @@ record BackupDirectory(Path root) {
     }
   }
 
+  /** Objects that start at the same byte share a file, which holds the longest. */
   Path path(StoredObject object) {
     // Parsing keeps a name from reaching outside the directory.
     FileName name = FileName.parse(object.file()).orElseThrow();
@@ -57,7 +58,7 @@ record BackupDirectory(Path root) {
 
   /** Whether it has the object, with the right checksum. */
   boolean holds(StoredObject object) throws IOException {
-    return Files.exists(path(object)) && Checksums.matches(object, path(object));
+    return Files.exists(path(object)) && Checksums.begins(object, path(object));
   }
 
   /** Makes {@code manifest} the backup, and deletes the objects that it does not use. */

@@ -1,15 +1,15 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.FileUse;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
-import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,54 +26,37 @@ public record Manifest(CatalogImage catalog, long takenAtMs, @Nullable Long clus
    * only copy of the data, just when it is needed (BackupTest).
    */
   boolean isContinuedBy(CatalogImage live, long liveCluster) {
-    if (catalog.collections().isEmpty() || Objects.equals(cluster, liveCluster)) {
+    if (catalog.collections().isEmpty()) {
       return true;
     }
-    boolean restoredSince = Restore.happened(live, Restore.base(takenAtMs));
-    boolean maybeSame =
-        cluster == null
-            && live.position() >= catalog.position()
-            && live.uploadEpoch() >= catalog.uploadEpoch();
-    return (restoredSince || maybeSame) && sharesACollectionWith(live);
+    if (Objects.equals(cluster, liveCluster)) {
+      return Provenance.continues(live, catalog);
+    }
+    return id().equals(live.provenance().restoredFrom())
+        && CellDirectory.idOf(live).name().equals(CellDirectory.idOf(catalog).name())
+        && sharesACollectionWith(live);
+  }
+
+  Provenance.BackupId id() {
+    return new Provenance.BackupId(
+        Objects.requireNonNullElse(cluster, 0L), catalog.position(), takenAtMs);
   }
 
   private boolean sharesACollectionWith(CatalogImage live) {
-    Map<Long, CollectionState> byId =
-        live.collections().stream()
-            .collect(Collectors.toMap(state -> state.spec().id(), state -> state));
-    return catalog.collections().stream()
-        .anyMatch(
-            old -> {
-              CollectionState now = byId.get(old.spec().id());
-              return now != null
-                  && now.spec().name().equals(old.spec().name())
-                  && now.current().number() >= old.current().number();
-            });
+    Set<Long> ids =
+        live.collections().stream().map(state -> state.spec().id()).collect(Collectors.toSet());
+    return catalog.collections().stream().anyMatch(old -> ids.contains(old.spec().id()));
   }
 
   /** Every object that the catalog uses, but for those whose bytes it holds itself. */
   public List<StoredObject> objects() {
     return catalog.collections().stream()
-        .flatMap(state -> objectsOf(state).stream())
+        .flatMap(state -> FileUse.needed(state).stream())
         .distinct()
         .toList();
   }
 
   public long bytes() {
     return objects().stream().mapToLong(StoredObject::length).sum();
-  }
-
-  static List<StoredObject> objectsOf(CollectionState state) {
-    Stream<StoredObject> ofPieces =
-        Stream.of(
-                state.current().pieces().stream(),
-                state.checkpoints().stream().flatMap(kept -> kept.rows().pieces().stream()),
-                state.trail().stream().flatMap(Trail::pieces))
-            .flatMap(pieces -> pieces)
-            .flatMap(piece -> piece.content().objects().stream());
-    return Stream.concat(ofPieces, state.waiting().stream().flatMap(it -> it.objects().stream()))
-        .filter(object -> !object.inLog())
-        .distinct()
-        .toList();
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -7,7 +9,9 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
+import dev.tidemark.store.StoreId;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -54,20 +58,15 @@ public final class Recovery {
       throw new TidemarkException(
           ErrorCode.CONFLICT, "this machine's clock is behind the time of the backup");
     }
+    CatalogImage live = catalog.image();
     Optional<String> obstacle =
-        Restore.obstacle(catalog.image(), manifest.catalog(), Restore.base(unixTimeMs.getAsLong()));
+        Restore.obstacle(live, manifest.catalog(), Restore.base(unixTimeMs.getAsLong()));
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }
-    // Two clusters with the same files would each delete what the other still needs.
-    List<String> claims = store.otherClaims(catalog.group());
-    if (!claims.isEmpty()) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT,
-          "another cluster has used this store. Give the new cluster a store of its own or, if the other is gone for good, delete "
-              + claims
-              + " from the store");
-    }
+    long cluster = catalog.group();
+    requireOwn(store, new StoreId(cluster, live.provenance().store()));
+    takeOver(store, cluster);
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
 
@@ -78,8 +77,55 @@ public final class Recovery {
           "the backup is damaged: %d of its files, such as %s, are missing or fail their checksums"
               .formatted(damaged.size(), damaged.getFirst().getFirst().file()));
     }
-    catalog.restore(manifest.catalog(), Restore.base(unixTimeMs.getAsLong()));
+    catalog.restore(
+        manifest.catalog().with(Provenance.ofRestore(manifest.id())),
+        Restore.base(unixTimeMs.getAsLong()));
     return manifest;
+  }
+
+  /** The catalog would otherwise name files that its nodes cannot find, and take no second try. */
+  private static void requireOwn(ObjectStore store, StoreId id) throws IOException {
+    if (id.mark() == 0) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "the cluster has no store yet. Start a worker, and run this again once it is ready");
+    }
+    if (!store.hasMark(id)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "that is not the new cluster's store, which has the file %s. Give --store as its workers have it"
+              .formatted(id.key()));
+    }
+    store.confineTo(() -> id);
+  }
+
+  /**
+   * Two clusters with the same files would each delete what the other still needs. One that runs
+   * has a claim, or soon renews it. One that does not loses its mark, and so cannot come back.
+   */
+  private static void takeOver(ObjectStore store, long cluster) throws IOException {
+    requireNoOtherClaim(store, cluster);
+    if (!store.otherMarks(cluster).isEmpty()) {
+      try {
+        Thread.sleep(ObjectStore.CLAIM_PERIOD.multipliedBy(2));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException();
+      }
+      requireNoOtherClaim(store, cluster);
+      store.removeOtherMarks(cluster);
+    }
+  }
+
+  private static void requireNoOtherClaim(ObjectStore store, long cluster) throws IOException {
+    List<String> claims = store.otherClaims(cluster);
+    if (!claims.isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "another cluster has used this store. Give the new cluster a store of its own or, if the other is stopped for good, delete "
+              + claims
+              + " from the store");
+    }
   }
 
   /** Puts one file's objects in the store, unless they are there. False if the backup lacks one. */

@@ -88,7 +88,11 @@ public final class CellFence {
 
   private @Nullable TidemarkException obstacle(Call<?> call) {
     // An operator needs these to see what is wrong, and to write off a cell that will never answer.
-    if (isAlone() || call instanceof Call.Cluster || call instanceof Call.ForgetCell) {
+    // A cell that is refused must still be able to take a restore, for which it needs a store.
+    if (isAlone()
+        || call instanceof Call.WhichStore
+        || call instanceof Call.Cluster
+        || call instanceof Call.ForgetCell) {
       return null;
     }
     synchronized (this) {

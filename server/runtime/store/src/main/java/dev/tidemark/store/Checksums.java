@@ -15,9 +15,11 @@ public final class Checksums {
 
   /** Whether {@code file} holds the object's bytes and nothing else. */
   public static boolean matches(StoredObject object, Path file) throws IOException {
-    if (Files.size(file) != object.length()) {
-      return false;
-    }
+    return Files.size(file) == object.length() && begins(object, file);
+  }
+
+  /** Whether the first bytes of {@code file} are the object's. */
+  public static boolean begins(StoredObject object, Path file) throws IOException {
     try (InputStream in = verifying(object, Files.newInputStream(file), _ -> {})) {
       in.transferTo(OutputStream.nullOutputStream());
       return true;

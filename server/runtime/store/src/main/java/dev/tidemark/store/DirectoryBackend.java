@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -121,8 +122,16 @@ final class DirectoryBackend implements Backend {
 
   @Override
   public void delete(List<String> keys) throws IOException {
+    IOException failure = null;
     for (String key : keys) {
-      Files.deleteIfExists(root.resolve(key));
+      try {
+        Files.deleteIfExists(root.resolve(key));
+      } catch (IOException e) {
+        failure = e; // One file that cannot be deleted must not keep the rest.
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
     for (Path folder : keys.stream().map(key -> parent(root.resolve(key))).distinct().toList()) {
       deleteIfEmpty(folder);
@@ -148,10 +157,10 @@ final class DirectoryBackend implements Backend {
     for (String folder : only.isEmpty() ? sortedNames(root, "/", firstFolder) : List.of(only)) {
       Path path = root.resolve(folder);
       if (keys.size() < limit && !path.equals(uploads) && Files.isDirectory(path)) {
-        List<String> names = sortedNames(path, "", "");
-        if (names.isEmpty() && COLLECTION_FOLDER.matcher(folder).matches()) {
-          deleteIfEmpty(path);
-        }
+        List<String> names =
+            COLLECTION_FOLDER.matcher(folder).matches()
+                ? filesOfCollection(path)
+                : sortedNames(path, "", "");
         names.stream()
             .map(name -> folder + name)
             .filter(key -> key.compareTo(after) > 0)
@@ -160,6 +169,19 @@ final class DirectoryBackend implements Backend {
       }
     }
     return keys;
+  }
+
+  /** A folder that cannot be read shows no files, so the scrub reports them and goes on. */
+  private static List<String> filesOfCollection(Path folder) {
+    try {
+      List<String> names = sortedNames(folder, "", "");
+      if (names.isEmpty()) {
+        deleteIfEmpty(folder);
+      }
+      return names;
+    } catch (IOException | UncheckedIOException _) {
+      return List.of();
+    }
   }
 
   @Override

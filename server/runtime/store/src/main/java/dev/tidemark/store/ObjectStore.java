@@ -16,6 +16,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -45,7 +46,10 @@ public final class ObjectStore implements Closeable {
   /** Holds one file for each coordinator that has been replaced. */
   private static final String GROUPS = "groups/";
 
-  private static final int PAGE = 1_000;
+  /** A running cluster renews its claim this often, should it have been deleted. */
+  public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
+
+  static final int PAGE = 1_000;
 
   /** With fewer, damage on the way would too often hit the same byte of a short object. */
   private static final int BAD_READS = 4;
@@ -54,7 +58,8 @@ public final class ObjectStore implements Closeable {
 
   private final ConditionedBackend conditioned;
   private final Backend plain;
-  private final HedgedBackend backend;
+  private final HedgedBackend unconfined;
+  private final ConfinedBackend backend;
 
   /** Consumes an object's bytes, to their end. It is called anew if they turn out to be corrupt. */
   public interface Reader<T> {
@@ -72,7 +77,9 @@ public final class ObjectStore implements Closeable {
   private ObjectStore(Backend backend, StoreObserver observer) {
     this.conditioned = new ConditionedBackend(backend);
     this.plain = backend;
-    this.backend = new HedgedBackend(new ObservedBackend(conditioned, observer));
+    this.unconfined = new HedgedBackend(new ObservedBackend(conditioned, observer));
+    boolean mountable = backend instanceof DirectoryBackend;
+    this.backend = new ConfinedBackend(unconfined, mountable ? backend : unconfined, mountable);
   }
 
   /**
@@ -88,10 +95,73 @@ public final class ObjectStore implements Closeable {
   /** As {@link #open(String)}, with every request timed. */
   public static ObjectStore open(String location, StoreObserver observer) throws IOException {
     return new ObjectStore(
-        location.contains("://")
+        isBucket(location)
             ? new S3Backend(S3Location.parse(location))
             : new DirectoryBackend(Path.of(location)),
         observer);
+  }
+
+  /** As {@link #open(String)}, but a directory that is not there is taken for a typing mistake. */
+  public static ObjectStore openExisting(String location) throws IOException {
+    if (!isBucket(location) && !Files.isDirectory(Path.of(location))) {
+      throw new IOException("there is no store at " + Path.of(location).toAbsolutePath());
+    }
+    return open(location);
+  }
+
+  private static boolean isBucket(String location) {
+    return location.contains("://");
+  }
+
+  /**
+   * From now on, saves, deletes, lists and finds files missing only while this is that store. A
+   * process of a cluster calls it before any of those.
+   */
+  public void confineTo(StoreId.Source wanted) {
+    backend.confineTo(wanted);
+  }
+
+  /** Throws unless this is the store that it is confined to. */
+  public void prove() throws IOException {
+    backend.prove();
+  }
+
+  public boolean hasMark(StoreId id) throws IOException {
+    return backend.hasMark(id);
+  }
+
+  public void mark(StoreId id) throws IOException {
+    byte[] note =
+        "A Tidemark cluster knows its store by this file.\n".getBytes(StandardCharsets.UTF_8);
+    unconfined.put(id.key(), Payload.of(note));
+  }
+
+  public void removeMark(StoreId id) throws IOException {
+    unconfined.delete(List.of(id.key()));
+  }
+
+  /** The keys of the marks of all other clusters. */
+  public List<String> otherMarks(long cluster) throws IOException {
+    return unconfined.list(StoreId.FOLDER, "", PAGE).stream()
+        .filter(key -> !key.startsWith(StoreId.prefix(cluster)))
+        .toList();
+  }
+
+  /** Shuts every other cluster out of this store. */
+  public void removeOtherMarks(long cluster) throws IOException {
+    backend.delete(otherMarks(cluster));
+  }
+
+  /** Whether the place has a cluster's claim or one of its files. It need not have a mark. */
+  public boolean hasTraceOf(long cluster, Set<String> files) throws IOException {
+    for (List<String> page = unconfined.list("", "", PAGE);
+        !page.isEmpty();
+        page = unconfined.list("", page.getLast(), PAGE)) {
+      if (page.stream().anyMatch(key -> files.contains(key) || key.equals(claimKey(cluster)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Slows or breaks this process's calls from now on, for benchmarks and fault tests. */
@@ -106,7 +176,7 @@ public final class ObjectStore implements Closeable {
 
   /** Why some kind of request keeps failing, if one does. */
   public Optional<String> trouble() {
-    return backend.trouble().map(why -> "the object store fails: " + why);
+    return unconfined.trouble().map(why -> "the object store fails: " + why);
   }
 
   /** Saves a whole file, and returns once it is durable. */
@@ -202,7 +272,7 @@ public final class ObjectStore implements Closeable {
    * @throws LostObjectException if the copy is bad too. Nothing is then written.
    */
   public void restore(StoredObject object, Path copy) throws IOException {
-    if (!Checksums.matches(object, copy)) {
+    if (!Checksums.begins(object, copy)) {
       throw new LostObjectException(object, Reason.CORRUPT, "is corrupt in " + copy);
     }
     String key = restoredKey(object);
@@ -218,7 +288,14 @@ public final class ObjectStore implements Closeable {
 
   /** Whether the object has been put back, which is cheaper to tell than to read it. */
   public boolean isRestored(StoredObject object) throws IOException {
-    return hasByte(restoredKey(object), 0);
+    // Its last byte, since a shorter object that starts where it does is put back under one name.
+    Optional<InputStream> last = backend.open(restoredKey(object), object.length() - 1, 1);
+    if (last.isEmpty()) {
+      return false;
+    }
+    try (InputStream in = last.get()) {
+      return in.read() >= 0;
+    }
   }
 
   /** Whether neither the object's file nor a copy that was put back exists. */
@@ -270,6 +347,20 @@ public final class ObjectStore implements Closeable {
         keys.size() < limit ? null : keys.getLast());
   }
 
+  /**
+   * Records that the cluster with this coordinator group keeps its files here, unless that is
+   * recorded already.
+   *
+   * @return the keys of the claims of all other clusters
+   */
+  public List<String> renewClaim(long group) throws IOException {
+    var claims = new ArrayList<>(backend.list(CLUSTERS, "", PAGE));
+    if (!claims.remove(claimKey(group))) {
+      claim(group);
+    }
+    return claims;
+  }
+
   /** Records that the cluster with this coordinator group keeps its files here. */
   public void claim(long group) throws IOException {
     byte[] note = "A Tidemark cluster keeps its files here.\n".getBytes(StandardCharsets.UTF_8);
@@ -288,15 +379,17 @@ public final class ObjectStore implements Closeable {
    * can overwrite another.
    */
   public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
+    // A group that has restarted needs its notes before it can say which store is its own. A place
     String prefix = GROUPS + Long.toHexString(group) + ".";
+    Backend keeper = backend.wasProven() ? backend : unconfined;
     var all = new TreeSet<String>();
-    backend.list(GROUPS, prefix, PAGE).stream()
+    keeper.list(GROUPS, prefix, PAGE).stream()
         .filter(key -> key.startsWith(prefix))
         .map(key -> URLDecoder.decode(key.substring(prefix.length()), StandardCharsets.UTF_8))
         .forEach(all::add);
     for (String note : notes) {
       if (all.add(note)) {
-        backend.put(
+        keeper.put(
             prefix + URLEncoder.encode(note, StandardCharsets.UTF_8),
             Payload.of((note + "\n").getBytes(StandardCharsets.UTF_8)));
       }

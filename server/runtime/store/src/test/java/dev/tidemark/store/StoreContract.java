@@ -184,4 +184,37 @@ abstract class StoreContract {
     assertThat(store.otherClaims(0xa)).containsExactly("clusters/b");
     assertThat(store.list(null, 10).files()).noneMatch(file -> file.startsWith("clusters"));
   }
+
+  @Test
+  void aConfinedStoreIsUsedOnlyWhileItHasItsMark() throws IOException {
+    var id = new StoreId(0xa, 1);
+    var absent = new StoredObject("12/1-absent", 0, 1, 0);
+    store.mark(new StoreId(0xa, 2));
+    store.confineTo(() -> id);
+    assertThatThrownBy(() -> store.put("1/1-a", Payload.of(new byte[1])))
+        .hasMessageContaining("stores/a.1");
+    assertThatThrownBy(() -> store.delete(List.of(FILE))).hasMessageContaining("stores/a.1");
+    assertThatThrownBy(() -> store.read(absent)).hasMessageContaining("stores/a.1");
+    assertThat(store.read(ROWS)).isEqualTo(bytesOf(ROWS));
+
+    store.mark(id);
+    assertThat(store.isMissing(absent)).isTrue();
+    assertThat(listAll(10)).containsExactly(FILE);
+    assertThat(store.otherMarks(0xa)).isEmpty();
+    assertThat(store.otherMarks(0xb)).hasSize(2);
+  }
+
+  @Test
+  void objectsThatStartAtOneByteAreBothPutBack() throws IOException {
+    byte[] bytes = {1, 2, 3, 4};
+    var whole = new StoredObject("12/1-gone", 0, 4, StoredObject.checksum(ByteBuffer.wrap(bytes)));
+    var header =
+        new StoredObject("12/1-gone", 0, 2, StoredObject.checksum(ByteBuffer.wrap(bytes, 0, 2)));
+    store.restore(header, Files.write(temp.resolve("header"), new byte[] {1, 2}));
+    assertThat(store.isRestored(whole)).isFalse();
+    store.restore(whole, Files.write(temp.resolve("whole"), bytes));
+    assertThat(store.isRestored(whole)).isTrue();
+    assertThat(store.read(whole)).isEqualTo(bytes);
+    assertThat(store.read(header)).containsExactly(1, 2);
+  }
 }

@@ -80,4 +80,16 @@ public final class Garbage {
     Supplier<List<String>> unused = FileUse.unused(catalog, files);
     adviser.ask(() -> new Call.FileList(unused.get()), reply::accept);
   }
+
+  /** Tells a scrub which objects the store must have. */
+  public void listUsed(Catalog catalog, String collection, Consumer<@Nullable Object> reply) {
+    List<CollectionState> kin = FileUse.kin(catalog, collection);
+    adviser.ask(
+        () -> {
+          var byUser = new LinkedHashMap<String, List<StoredObject>>();
+          kin.forEach(state -> byUser.put(state.spec().name(), FileUse.needed(state)));
+          return new Call.ObjectLists(byUser);
+        },
+        reply::accept);
+  }
 }

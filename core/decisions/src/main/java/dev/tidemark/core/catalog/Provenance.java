@@ -1,0 +1,46 @@
+package dev.tidemark.core.catalog;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which store a catalog's files are in, and where its history comes from. Processes and commands
+ * compare these, and infer none of them from times or names.
+ *
+ * @param store the random number that marks its store, or 0 until a worker has marked one
+ * @param restoredFrom the backup that it was filled from
+ * @param forks each time that its group was forced since, and so may have lost its log's end
+ */
+public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork> forks) {
+  /** Of a catalog that has recorded nothing, which none before format 4 has. */
+  public static final Provenance NONE = new Provenance(0, null, List.of());
+
+  /** Tells one backup from every other, those of the same cluster too. */
+  public record BackupId(long cluster, long position, long takenAtMs) {}
+
+  /** The catalog went on from {@code position}, with its numbers at {@code base}. */
+  public record Fork(long position, long base) {}
+
+  /** What a restore puts into the image that it sends. */
+  public static Provenance ofRestore(BackupId backup) {
+    return new Provenance(0, backup, List.of());
+  }
+
+  Provenance inStore(long number) {
+    return new Provenance(number, restoredFrom, forks);
+  }
+
+  Provenance forked(Fork fork) {
+    return new Provenance(
+        store, restoredFrom, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+  }
+
+  /** Whether {@code later} has all that {@code earlier} had. Both are images of one cluster. */
+  public static boolean continues(CatalogImage later, CatalogImage earlier) {
+    return later.position() >= earlier.position()
+        && later.provenance().forks().stream()
+            .filter(fork -> !earlier.provenance().forks().contains(fork))
+            .allMatch(fork -> fork.position() >= earlier.position());
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tidemark.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.Payload;
+import dev.tidemark.store.StoreId;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Which place a worker takes for its cluster's store. */
+class StoreClaimTest extends WorkerFixture {
+  private Path root;
+  private Path volume;
+
+  @BeforeEach
+  void write() {
+    root = Path.of(storeLocation());
+    volume = dir.resolve("volume");
+    seal(rows(0, 10));
+  }
+
+  private void restartUnmounted() throws Exception {
+    Files.move(root, volume);
+    Files.createDirectory(root);
+    restart("");
+  }
+
+  private void mount() throws Exception {
+    Files.move(root, dir.resolve("hidden"));
+    Files.move(volume, root);
+  }
+
+  private void assertUploadsAreRefused() throws Exception {
+    assertThatThrownBy(() -> seal(rows(10, 20))).isInstanceOf(TidemarkException.class);
+    assertThat(coordinator.saved).hasSize(1);
+  }
+
+  private void assertUploadsGoOn() throws Exception {
+    await().ignoreExceptions().untilAsserted(() -> seal(rows(20, 30)));
+    assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void aBareMountPointTakesNoUploadUntilTheVolumeIsMounted() throws Exception {
+    restartUnmounted();
+    assertUploadsAreRefused();
+    awaitWarning("Mount its volume");
+    assertThat(storedFiles()).isEmpty();
+    mount();
+    assertUploadsGoOn();
+  }
+
+  @Test
+  void norDoesItOnceAnotherProcessHasOpenedIt() throws Exception {
+    Files.move(root, volume);
+    ObjectStore.open(storeLocation()).close();
+    assertUploadsAreRefused();
+    assertThat(failureOf(new Job.Sweep(2))).contains("not the cluster's store");
+  }
+
+  @Test
+  void aClusterOfAnEarlierReleaseMarksOnlyTheStoreThatHasItsFiles() throws Exception {
+    List<StoredObject> objects = coordinator.saved.getFirst().change().objects();
+    store.removeMark(new StoreId(FakeCoordinator.GROUP, coordinator.mark.getAndSet(0)));
+    coordinator.uses(objects);
+    restartUnmounted();
+    awaitWarning("none of the cluster's files");
+    assertUploadsAreRefused();
+    assertThat(coordinator.mark).hasValue(0);
+    mount();
+    assertUploadsGoOn();
+  }
+
+  @Test
+  void aMarkThatWasLostIsMadeAgainAsTheWarningSays() throws Exception {
+    String key = new StoreId(FakeCoordinator.GROUP, coordinator.mark.get()).key();
+    Files.delete(root.resolve(key));
+    assertUploadsAreRefused();
+    awaitWarning(key);
+    Files.createFile(root.resolve(key));
+    assertUploadsGoOn();
+  }
+
+  @Test
+  void aClaimThatIsDeletedInErrorComesBack() throws Exception {
+    Path claim = root.resolve("clusters/7");
+    await().until(() -> Files.deleteIfExists(claim));
+    await().until(() -> Files.exists(claim));
+    assertUploadsGoOn();
+  }
+
+  @Test
+  void theFilesOfAClusterWhoseClaimWasDeletedAreNotSwept() throws Exception {
+    store.mark(new StoreId(FakeCoordinator.GROUP + 1, 1));
+    String theirs = new FileNames(() -> FakeCoordinator.GROUP + 1).fresh(coordinator.rules);
+    for (String file : List.of(theirs, "1/1-pipeline")) {
+      store.put(file, Payload.of(new byte[1]));
+    }
+    assertThat(failureOf(new Job.Sweep(2))).isNull();
+    assertThat(storedFiles()).contains(theirs, "1/1-pipeline");
+  }
+}
