@@ -53,6 +53,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Cells behind one address](cells.md) †: several groups, and one directory of names.
 - [Fencing a cell that has been replaced](ghost-cells.md) †: what a cell must learn before it acknowledges anything. See [A reply is final, and a name says which one it means](final-replies.md).
 - [Stopping one request, and a drop under a stream of writes](stopping-one-request.md): why a hang-up does not fence the whole call.
+- [When two cells have one name](two-cells-one-name.md): refuse before a restore, and let the operator choose after one.
 - [Backup under compaction, and numbers after a restore](backup.md): copy each collection alone, and jump the numbers.
 - [What a cut holds, and what it costs](cuts-of-what-was-saved.md): what goes into checkpoints, drafts and backups.
 
@@ -86,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What S3, the SDK and Kubernetes really do](hedges-and-rollouts.md): 409s for hedges, interrupted refreshes, and rollouts by eviction.
 - [Slow saves on an S3 store](saving-on-s3.md) †: which part was the store's, and which ours.
 - [When a worker may delete its own upload](uploads-in-doubt.md) †: only when no change can name it.
+- [Recording which store, and which backup](recorded-identity.md): a mark in the store, and descent in the catalog.
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
 - [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
 

@@ -911,6 +911,22 @@ paths:
         '200': {$ref: '#/components/responses/NodeList'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/collections/{collection}/cells/{cell}:
+    parameters:
+      - $ref: '#/components/parameters/collection'
+      - $ref: '#/components/parameters/cell'
+    delete:
+      operationId: drop_in_cell
+      tags: [Cluster]
+      summary: Drop one of two collections that two cells have under one name
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/write_token'
+      responses:
+        '200': {$ref: '#/components/responses/CollectionStatus'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/cells/{cell}:
     parameters:
       - $ref: '#/components/parameters/cell'

@@ -45,5 +45,9 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-known</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -56,6 +56,10 @@
       <version>3.0.9</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-known</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

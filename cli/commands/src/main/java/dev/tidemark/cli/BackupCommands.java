@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.Manifest;
@@ -75,6 +76,9 @@ abstract class BackupCommands implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
+    if (directory.toString().matches("[a-z][a-z0-9]+:/.*")) {
+      throw Checks.bad("a backup is a directory on this machine, and not a URL");
+    }
     try (Wire wire = group.connect();
         ObjectStore objects = ObjectStore.openExisting(store)) {
       report(transfer(new RemoteCatalog(wire, group.coordinators), objects, this::copied));

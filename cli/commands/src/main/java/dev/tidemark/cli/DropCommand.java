@@ -2,6 +2,7 @@ package dev.tidemark.cli;
 
 import dev.tidemark.api.Checks;
 import dev.tidemark.client.TidemarkClient;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -14,16 +15,27 @@ final class DropCommand extends ClientCommand {
   @Option(names = "--yes", description = "Don't ask first. Only a terminal is ever asked.")
   boolean confirmed;
 
+  @Option(
+      names = "--cell",
+      paramLabel = "NAME",
+      description = "Where two cells have the name: the one to drop it from.")
+  @Nullable String cell;
+
   @Override
   void run(TidemarkClient client) {
 
     if (!confirmed && Output.isTerminal()) {
-      String size = ByteSize.format(client.admin().status(collection).bytes());
-      String answer = IO.readln("Drop %s (%s)? Type its name: ".formatted(collection, size));
+      String which =
+          cell != null
+              ? "in cell " + cell
+              : ByteSize.format(client.admin().status(collection).bytes());
+      String answer = IO.readln("Drop %s (%s)? Type its name: ".formatted(collection, which));
       if (!collection.equals(answer)) {
         throw Checks.bad("nothing was dropped");
       }
     }
-    output.result(client.admin().drop(collection), () -> "Dropped " + collection + ".");
+    output.result(
+        cell == null ? client.admin().drop(collection) : client.admin().drop(collection, cell),
+        () -> "Dropped " + collection + ".");
   }
 }

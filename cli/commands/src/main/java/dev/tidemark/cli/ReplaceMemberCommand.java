@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.coordinator.cells.CellFlags;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Replacement;
@@ -33,19 +34,27 @@ final class ReplaceMemberCommand implements Runnable {
     try (Wire wire = group.connect()) {
       Replacement.Outcome outcome =
           Replacement.replace(Network.over(wire), group.coordinators, wanted, force);
+      String survivor =
+          outcome.members().stream()
+              .filter(each -> outcome.told().contains(each.id()))
+              .findFirst()
+              .orElseThrow()
+              .address();
+      CellFlags cell = CellFlags.of(wire, survivor);
       output.result(
           outcome,
           () ->
               """
               Told %s. If the new member is not running, start it on an empty directory, with:
-                --id %s --members %s
+                --id %s --members %s%s
               """
                   .formatted(
                       String.join(", ", outcome.told()),
                       wanted.id(),
                       outcome.members().stream()
                           .map(Member::toString)
-                          .collect(Collectors.joining(","))));
+                          .collect(Collectors.joining(",")),
+                      cell.text()));
     }
   }
 }

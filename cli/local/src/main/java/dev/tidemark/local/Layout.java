@@ -33,11 +33,7 @@ final class Layout {
       members.put(member.id(), member);
       taken.addAll(List.of(member.port(), member.httpPort()));
     }
-    long cells = members.values().stream().map(Member::cell).distinct().count();
-    if (cells > options.cells) {
-      throw new LocalClusterException(
-          "%s holds %d cells, not %d".formatted(options.dir, cells, options.cells));
-    }
+
     long group =
         members.values().stream()
             .filter(m -> m.role() == Role.COORDINATOR && m.cell().equals(Member.FIRST_CELL))
@@ -78,6 +74,16 @@ final class Layout {
   /** Records a member whose ports are given. */
   void keep(Member member) {
     members.put(member.id(), member);
+  }
+
+  /** The cells that have run here, and have not been removed. */
+  List<String> cells() {
+    return members.values().stream().map(Member::cell).distinct().toList();
+  }
+
+  void remove(String cell) {
+    members.values().removeIf(member -> member.cell().equals(cell));
+    save();
   }
 
   List<Member> coordinators(String cell) {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
   private final ClusterOptions options;
   private final DirectoryLock lock;
   private final Layout layout;
+  private final List<String> oldCells;
   private final Commands commands;
   private final Probe probe = new Probe();
   private final List<LocalProcess> processes = new CopyOnWriteArrayList<>();
@@ -55,6 +58,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     Runtime.getRuntime().addShutdownHook(cluster.onExit);
     try {
+      cluster.removeForgottenCells();
       cluster.startAll();
       return cluster;
     } catch (RuntimeException e) {
@@ -74,14 +78,63 @@ public final class LocalCluster implements AutoCloseable {
       Files.createDirectories(faults);
     }
     layout = new Layout(options);
+    oldCells = options.share == null ? layout.cells() : List.of();
     commands = new Commands(options, layout);
     if (options.share != null) {
       enlistShare(options.share);
     } else {
-      for (int number = 1; number <= options.cells; number++) {
-        enlistCell(Member.cellName(number));
+      Stream.concat(wantedCells().stream(), oldCells.stream()).distinct().forEach(this::enlistCell);
+    }
+  }
+
+  private List<String> wantedCells() {
+    return IntStream.rangeClosed(1, options.cells).mapToObj(Member::cellName).toList();
+  }
+
+  /**
+   * A cell that was forgotten can never be ready again, and only its own processes can tell. Its
+   * data is set aside, and a new cell takes its name if that is still wanted (CellCuresTest).
+   */
+  private void removeForgottenCells() {
+    processes.forEach(this::launch);
+    for (String cell : oldCells) {
+      if (cell.equals(Member.FIRST_CELL)) {
+        continue;
+      }
+      if (processes(cell, Role.NODE).stream()
+          .findFirst()
+          .filter(node -> node.turnsOutForgotten(processes()))
+          .isPresent()) {
+        setAside(cell);
+        if (wantedCells().contains(cell)) {
+          enlistCell(cell);
+        }
+      } else if (!wantedCells().contains(cell)) {
+        throw new LocalClusterException(
+            "%s holds %d cells, not %d".formatted(options.dir, oldCells.size(), options.cells));
       }
     }
+  }
+
+  private void setAside(String cell) {
+    List<LocalProcess> gone = processes.stream().filter(each -> each.cell().equals(cell)).toList();
+    LocalProcess.stop(gone);
+    processes.removeAll(gone);
+    try {
+      Path aside = Files.createTempDirectory(options.dir, "forgotten-" + cell + "-");
+      Stream<Path> disks =
+          Layout.membersIn(options.dir).stream()
+              .filter(member -> member.cell().equals(cell))
+              .map(member -> options.dir.resolve(member.id()));
+      for (Path old : Stream.concat(disks, Stream.of(Path.of(store(cell)))).toList()) {
+        if (old.startsWith(options.dir) && Files.exists(old)) {
+          Files.move(old, aside.resolve(old.getFileName()));
+        }
+      }
+    } catch (IOException e) {
+      throw new LocalClusterException("cannot set the forgotten cell " + cell + " aside: " + e, e);
+    }
+    layout.remove(cell);
   }
 
   private void enlistShare(Share share) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,17 +123,33 @@ public final class LocalProcess {
   static void awaitReady(List<LocalProcess> processes) {
     long deadline = System.nanoTime() + START_LIMIT.toNanos();
     for (LocalProcess process : processes) {
-      while (!process.probe.isReady(process.url())) {
-        for (LocalProcess other : processes) {
-          if (!other.isAlive()) {
-            throw other.failure("stopped while starting");
-          }
+      process.await(() -> process.probe.isReady(process.url()), processes, deadline);
+    }
+  }
+
+  /**
+   * Waits until this node is either in service or known to be of a forgotten cell, and says which.
+   */
+  boolean turnsOutForgotten(List<LocalProcess> starting) {
+    BooleanSupplier forgotten = () -> probe.isForgotten(url(), cell());
+    await(
+        () -> probe.isInService(url()) || forgotten.getAsBoolean(),
+        starting,
+        System.nanoTime() + START_LIMIT.toNanos());
+    return forgotten.getAsBoolean();
+  }
+
+  private void await(BooleanSupplier started, List<LocalProcess> starting, long deadline) {
+    while (!started.getAsBoolean()) {
+      for (LocalProcess other : starting) {
+        if (!other.isAlive()) {
+          throw other.failure("stopped while starting");
         }
-        if (System.nanoTime() - deadline > 0) {
-          throw process.failure("was not ready after " + START_LIMIT.toSeconds() + " s");
-        }
-        Os.sleep(POLL);
       }
+      if (System.nanoTime() - deadline > 0) {
+        throw failure("was not ready after " + START_LIMIT.toSeconds() + " s");
+      }
+      Os.sleep(POLL);
     }
   }
 

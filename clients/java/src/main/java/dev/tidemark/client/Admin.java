@@ -60,6 +60,11 @@ public final class Admin {
     return changed(collection, onCollection("DELETE", collection, "", null));
   }
 
+  /** Where two cells have a collection of this name, drops the one in {@code cell}. */
+  public CollectionStatus drop(String collection, String cell) {
+    return changed(collection, onCollection("DELETE", collection, "/cells/" + segment(cell), null));
+  }
+
   /** The next search then confirms its version, and so cannot land on a dropped predecessor. */
   private CollectionStatus changed(String collection, CollectionStatus status) {
     forget.accept(collection);

@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
@@ -14,11 +15,13 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -29,6 +32,7 @@ final class BackupService {
   private final Inbox inbox;
   private final CatalogReplica replica;
   private final Function<byte[], CompletableFuture<Boolean>> log;
+  private final Consumer<Call.Reserve> firstCell;
   private final Spool spool;
   private final Semaphore turns = new Semaphore(2);
 
@@ -36,7 +40,9 @@ final class BackupService {
       Inbox inbox,
       CatalogReplica replica,
       Function<byte[], CompletableFuture<Boolean>> log,
+      Consumer<Call.Reserve> firstCell,
       Spool spool) {
+    this.firstCell = firstCell;
     this.inbox = inbox;
     this.replica = replica;
     this.log = log;
@@ -101,14 +107,25 @@ final class BackupService {
 
   private void restore(RemoteCatalog.Import request) {
     CatalogImage live = confirmedImage();
-    if (!Restore.happened(live, request.base())) {
-      Optional<String> obstacle = Restore.obstacle(live, request.backup(), request.base());
+    // A repeat is known by its backup. Another's restore may have come first.
+    if (!Objects.requireNonNull(request.backup().provenance().restoredFrom())
+        .equals(live.provenance().restoredFrom())) {
+      // Numbers would be used twice only if both this clock and the operator's were behind.
+      long base = Math.max(request.base(), Restore.base(System.currentTimeMillis()));
+      Optional<String> obstacle = Restore.obstacle(live, request.backup(), base);
       if (obstacle.isPresent()) {
         throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
       }
       // Fails here, and not on every member, if the backup is not one that can be applied.
-      var _ = new Catalog(Restore.into(live, request.backup(), request.base()));
-      var entry = new LogEntry.Restored(request.backup(), request.base());
+      CatalogImage restored = new Catalog(Restore.into(live, request.backup(), base)).image();
+      if (!CellDirectory.idOf(live).isFirst()) {
+        firstCell.accept(
+            new Call.Reserve(
+                CellDirectory.idOf(live),
+                CellDirectory.idOf(restored),
+                CellDirectory.namesOf(restored)));
+      }
+      var entry = new LogEntry.Restored(request.backup(), base);
       if (!log.apply(Format.encodeSharing(entry)).exceptionally(_ -> false).join()) {
         throw new TidemarkException(ErrorCode.UNAVAILABLE, "the restore may not have committed");
       }

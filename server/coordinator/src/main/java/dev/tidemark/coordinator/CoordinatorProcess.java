@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.coordinator.cells.CellFence;
+import dev.tidemark.coordinator.cells.CellFlags;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
@@ -32,6 +33,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,12 @@ public final class CoordinatorProcess implements AutoCloseable {
           List.of(() -> System.nanoTime() / 1_000_000, System::currentTimeMillis));
   private final CatalogReplica replica = new CatalogReplica(this::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
+  private final CellFlags flags;
+
+  /** The highest base of the clashes that this cell has been part of. */
+  private final AtomicLong clashBase = new AtomicLong();
+
+  private volatile boolean failed;
   private final Tracer tracer;
   private final Wire wire;
   private final Roster roster;
@@ -65,6 +73,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private CoordinatorProcess(CoordinatorConfig config) throws IOException {
+    flags = new CellFlags(config.joining());
     synchronized (parts) {
       try {
         tracer = parts.own(new Tracer(config.id()));
@@ -97,8 +106,10 @@ public final class CoordinatorProcess implements AutoCloseable {
                     inbox, config.planner(), new Surroundings(config.joining()), this::fail));
         parts.own(new Understudy(replica, config.planner(), () -> leadingTerm() > 0));
         metrics.watch(log, inbox, planner, replica);
-        listen(config);
-        parts.own(new CellHeartbeat(config.joining(), fence, wire, roster, peers, inbox::call));
+        CellHeartbeat heartbeat =
+            parts.own(new CellHeartbeat(config.joining(), fence, wire, roster, peers, inbox::call));
+        wire.health().warn(heartbeat::warning);
+        listen(config, heartbeat);
       } catch (IOException | RuntimeException e) {
         close();
         throw e;
@@ -106,13 +117,18 @@ public final class CoordinatorProcess implements AutoCloseable {
     }
   }
 
-  private void listen(CoordinatorConfig config) throws IOException {
+  private void listen(CoordinatorConfig config, CellHeartbeat heartbeat) throws IOException {
     roster.watch(this::announce);
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
-            new BackupService(inbox, replica, log::append, parts.own(new Spool(config.directory())))
-                .addTo(CellHeartbeat.addTo(peers.handlers(), fence))
+            new BackupService(
+                    inbox,
+                    replica,
+                    log::append,
+                    heartbeat::reserve,
+                    parts.own(new Spool(config.directory())))
+                .addTo(CellHeartbeat.addTo(flags.addTo(peers.handlers()), fence))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
     if (config.admin() != null) {
@@ -126,12 +142,19 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private void announce(Cells cells) {
+    flags.mismatch(cells.self()).ifPresent(why -> fail(new IOException(why)));
+    cells.clashes().stream()
+        .filter(clash -> clash.involves(cells.self().name()))
+        .forEach(clash -> clashBase.accumulateAndGet(clash.base(), Math::max));
     fence.learn(cells);
     peers.announce(cells);
   }
 
   /** Whoever starts nodes only once the coordinators are ready must not wait for ever. */
   private boolean isReady() {
+    if (failed) {
+      return false;
+    }
     return log.isReady()
         || (log.poller().awaitsWitness() && !peers.hasKeeperOfNotes() && !roster.isBlank());
   }
@@ -153,6 +176,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private void fail(Throwable cause) {
+    failed = true;
     LOG.error("The coordinator is stopping: {}", cause.getMessage(), cause);
     // The caller is one of the threads that closing waits for.
     Thread.ofPlatform()
@@ -256,8 +280,8 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     private CompletableFuture<Boolean> breaking = CompletableFuture.completedFuture(true);
 
-    /** The latest force that the catalog is known to have. */
-    private long brokenAtMs;
+    /** The base of the latest break that the catalog is known to have. */
+    private long broken;
 
     Surroundings(CoordinatorConfig.@Nullable Joining joining) {
       this.joining = joining;
@@ -269,20 +293,20 @@ public final class CoordinatorProcess implements AutoCloseable {
           .map(to -> new Call.Enrol(new CellId(to.cell(), roster.group(), 0)));
     }
 
-    /** A group that was forced plans nothing until its catalog has the break. */
+    /** A group that was forced, or is in a clash, plans nothing until its catalog has the break. */
     @Override
     public long leadingTerm() {
       long term = log.leadingTerm();
-      long forcedAtMs = roster.forcedAtMs();
-      if (term > 0 && forcedAtMs > brokenAtMs) {
-        if (replica.term() < Restore.base(forcedAtMs)) {
+      long base = Math.max(Restore.base(roster.forcedAtMs()), clashBase.get());
+      if (term > 0 && base > broken) {
+        if (replica.term() < base) {
           if (breaking.isDone()) {
-            breaking = log.append(Format.encode(new LogEntry.Forced(Restore.base(forcedAtMs))));
+            breaking = log.append(Format.encode(new LogEntry.Forced(base)));
             var _ = breaking.whenComplete((_, _) -> inbox.wake());
           }
           return 0;
         }
-        brokenAtMs = forcedAtMs;
+        broken = base;
       }
       return term;
     }

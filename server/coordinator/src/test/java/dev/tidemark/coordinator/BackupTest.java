@@ -19,6 +19,7 @@ import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -362,5 +363,15 @@ class BackupTest {
     try (Stream<Path> paths = Files.walk(backup.resolve("objects"))) {
       return paths.filter(Files::isRegularFile).toList();
     }
+  }
+
+  @Test
+  @KnownBug(id = "STORE-7", fails = "the second restore's version")
+  void numbersRiseEvenIfEveryClockIsBehindAnEarlierRestores() throws IOException {
+    take(shop);
+    long seen = restore(cluster("new"), NOON + 60_000).state("busy").current().number();
+    assertThat(restore(cluster("newer"), NOON + 1).state("busy").current().number())
+        .as("the second restore's version")
+        .isGreaterThan(seen);
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.api.Sort;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -294,5 +295,15 @@ class NodeProcessTest {
       }
     }
     assertThat(total("n2")).isEqualTo(10);
+  }
+
+  @Test
+  @KnownBug(id = "STORE-6", fails = "copies of small objects")
+  void aSmallObjectOutlivesARestartSoThatItCanBePutBack() throws Exception {
+    rig.start("n1");
+    rig.seal(0, 10);
+    rig.serve(List.of(WHOLE));
+    rig.stop("n1");
+    assertThat(cached("n1")).as("copies of small objects on the node's disk").isNotEmpty();
   }
 }

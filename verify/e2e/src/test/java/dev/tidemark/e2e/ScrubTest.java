@@ -3,6 +3,8 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
+import dev.tidemark.api.DraftRequest;
+import dev.tidemark.api.PublishRequest;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The store loses files that no node has any reason to read again. */
@@ -72,6 +75,31 @@ class ScrubTest {
 
       http.call("DELETE", SHOP, "").ok();
       Eventually.holds(() -> assertThat(root.resolve(files.getFirst()).getParent()).doesNotExist());
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void whatOnlyACheckpointNeedsIsMissedToo() throws IOException {
+    try (LocalCluster cluster =
+            Clusters.named("scrub-checkpoint")
+                .nodes(1)
+                .arguments(Role.COORDINATOR, "--epoch-ms=1000")
+                .start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      var http = new Http(cluster.url());
+      http.put(SHOP, "{\"fields\": {}}").ok();
+      Eventually.holds(() -> http.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
+      client.admin().compact("shop");
+      Eventually.settled(client, "shop");
+      StoredObject rows = client.admin().currentPieces("shop").pieces().getFirst().content().rows();
+      client.admin().createDraft("shop", "none", DraftRequest.EMPTY);
+      client.admin().publish("shop", "none", new PublishRequest(null, 0.0));
+      Eventually.settled(client, "shop");
+
+      Files.delete(Path.of(cluster.store("first"), rows.file()));
+      Eventually.holds(
+          () -> assertThat(Cli.of(cluster).ok("status")).contains("the store had lost"));
     }
   }
 }

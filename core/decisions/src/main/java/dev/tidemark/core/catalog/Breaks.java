@@ -52,13 +52,16 @@ public final class Breaks {
 
   /** With the meaning that it had when it was logged in {@code format}. */
   public static Catalog forced(CatalogImage live, long base, int format) {
-    CatalogImage restored = Restore.into(live, live, base);
-    var catalog =
-        new Catalog(
-            format < 4
-                ? restored
-                : restored.with(
-                    live.provenance().forked(new Provenance.Fork(live.position(), base))));
+    Catalog catalog;
+    if (format < 4) {
+      catalog = new Catalog(Restore.into(live, live, base));
+    } else {
+      // A clock that is behind must not lower a number.
+      long above = Math.max(base, Restore.highest(live) + 1);
+      var fork = new Provenance.Fork(live.position(), above);
+      catalog = new Catalog(Restore.into(live, live, above).with(live.provenance().forked(fork)));
+      catalog.directory().awaitOthers();
+    }
     for (CollectionState state : live.collections()) {
       catalog.replay(new CatalogRecord.Placed(state.spec().name(), state.placement()));
     }

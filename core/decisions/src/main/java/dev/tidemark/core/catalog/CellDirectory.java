@@ -77,7 +77,7 @@ public final class CellDirectory {
     CellId source = idOf(backup);
     if (!source.isFirst()) {
       // Into a cluster that joins nothing, any cell's backup is restored as a cluster of its own.
-      return here == null ? null : new Image(successor(here.cells(), source, base), Map.of());
+      return here == null ? null : new Image(successor(here.cells(), backup, base), Map.of());
     }
     Image saved = backup.directory();
     if (here == null && saved == null) {
@@ -103,14 +103,31 @@ public final class CellDirectory {
             source,
             base,
             new ArrayList<>(members.values()),
-            saved == null ? List.of() : saved.cells().forgotten()),
+            saved == null ? List.of() : saved.cells().forgotten(),
+            here == null ? List.of() : here.cells().clashes()),
         homes);
   }
 
-  /** A cell that has joined by itself stays who it is. One that was refused becomes its source. */
-  private static Cells successor(Cells live, CellId source, long base) {
-    long origin = live.all().isEmpty() ? source.origin() : live.self().origin();
-    return new Cells(new CellId(source.name(), origin, base), live.revision(), live.all());
+  /**
+   * The cell becomes the backup's, so that the same backup can take its place again. Before format
+   * 4, whose restores name their backups, one that had joined by itself stayed who it was.
+   */
+  private static Cells successor(Cells live, CatalogImage backup, long base) {
+    CellId source = idOf(backup);
+    boolean stays = !live.all().isEmpty() && backup.provenance().restoredFrom() == null;
+    var self = new CellId(source.name(), stays ? live.self().origin() : source.origin(), base);
+    return new Cells(self, live.revision(), live.all(), live.forgotten(), live.clashes());
+  }
+
+  /** Has a first cell that may have lost names hear every other cell's before it gives out any. */
+  void awaitOthers() {
+    if (cells != null && cells.self().isFirst()) {
+      List<Cells.Member> all =
+          cells.all().stream()
+              .map(each -> new Cells.Member(each.id(), each.gateways(), !each.id().isFirst()))
+              .toList();
+      cells = new Cells(cells.self(), cells.revision(), all, cells.forgotten(), cells.clashes());
+    }
   }
 
   /** The cell that a catalog is of. */
@@ -118,7 +135,8 @@ public final class CellDirectory {
     return image.directory() == null ? CellId.FIRST : image.directory().cells().self();
   }
 
-  private static List<String> namesOf(CatalogImage image) {
+  /** The names of a catalog's collections. */
+  public static List<String> namesOf(CatalogImage image) {
     return image.collections().stream()
         .map(state -> DraftName.owner(state.spec().name()))
         .distinct()

@@ -59,11 +59,6 @@ public final class Restore {
     return CellDirectory.obstacle(live, backup);
   }
 
-  /** Whether {@code live} descends from the restore at {@code base}, or from a later one. */
-  public static boolean happened(CatalogImage live, long base) {
-    return live.lastCollectionId() >= base;
-  }
-
   /** The backup's collections on the live catalog's nodes. There must be no {@link #obstacle}. */
   public static CatalogImage into(CatalogImage live, CatalogImage backup, long base) {
     return new CatalogImage(
@@ -101,7 +96,7 @@ public final class Restore {
         state.sources());
   }
 
-  private static long highest(CatalogImage image) {
+  static long highest(CatalogImage image) {
     long highest = Math.max(image.floor(), Math.max(image.term(), image.revision()));
     for (CollectionState state : image.collections()) {
       highest = Math.max(highest, Math.max(state.counters().version(), state.counters().change()));

@@ -178,6 +178,7 @@ final class Calls {
 
   private void create(
       Call.Create create, Consumer<Object> reply, Consumer<TidemarkException> refuse) {
+    membership.cells().requireNoClash(create.spec().name());
     membership.admit(create.home());
     CollectionRuntime runtime = lifecycle.create(create.spec(), create.expectedBytes());
     lifecycle.whenSearchable(runtime, () -> reply.accept(statuses.status(runtime)), refuse);
@@ -272,7 +273,8 @@ final class Calls {
       case Call.WhichStore c -> store(c.proposed());
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.ReportCell c -> membership.report(c);
-      case Call.Join c -> registrar.join(c.report());
+      case Call.Join c -> registrar.join(c.report(), c.base());
+      case Call.Reserve c -> registrar.reserve(c);
       case Call.ForgetCell c -> registrar.forget(c);
       case Call.LookUp c -> registrar.lookUp(c.collection());
       case Call.Bind c -> registrar.bind(c);

@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Call<R> {
   Class<R> replyType();
 
+  /** The call itself, which may have come {@link Guarded}. */
+  static Call<?> unguarded(Call<?> call) {
+    return call instanceof Guarded<?> guarded ? guarded.call() : call;
+  }
+
   /**
    * The collection that a call is about. Those about nodes, cells or all of them share one name.
    */
@@ -501,8 +506,20 @@ public sealed interface Call<R> {
     }
   }
 
-  /** To the first cell. It refuses with NOT_FOUND if it needs a report with names. */
-  record Join(CellReport report) implements OnCells {}
+  /**
+   * To the first cell. It refuses with NOT_FOUND if it needs a report with names.
+   *
+   * @param base above every number that any cell has given out so far
+   */
+  record Join(CellReport report, long base) implements OnCells {}
+
+  /**
+   * To the first cell, before a restore into a later one: makes {@code restored} the cell, and the
+   * home of {@code names}, or refuses.
+   *
+   * @param live who its coordinators are until then
+   */
+  record Reserve(CellId live, CellId restored, List<String> names) implements OnCells {}
 
   /**
    * To the first cell: forgets a cell that is down, and frees its names.

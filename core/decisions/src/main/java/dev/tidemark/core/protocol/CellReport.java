@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision of the list of cells that it has
  * @param known the cells on that list
+ * @param forgotten those that were written off, which a restored directory may not know
  * @param budgetBytes the sum over its nodes that take copies
  * @param usedBytes how much of that its collections take or are expected to
  * @param floor above every number of the collections that it has dropped
@@ -17,6 +18,7 @@ public record CellReport(
     Cells.Member cell,
     long revision,
     List<CellId> known,
+    List<CellId> forgotten,
     long budgetBytes,
     long usedBytes,
     long floor,

@@ -1,5 +1,8 @@
 package dev.tidemark.core.protocol;
 
+import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -10,15 +13,46 @@ import java.util.Optional;
  *
  * @param revision rises with each change of the list
  * @param all with the first cell first. It is empty in a cell that has yet to join.
- * @param forgotten the cells that were written off, which only the first cell keeps
+ * @param forgotten the cells that were written off
+ * @param clashes the names that two cells have, and that none serves
  */
-public record Cells(CellId self, long revision, List<Member> all, List<CellId> forgotten) {
+public record Cells(
+    CellId self, long revision, List<Member> all, List<CellId> forgotten, List<Clash> clashes) {
   public Cells {
     forgotten = Objects.requireNonNullElse(forgotten, List.of()); // Format 1 has none.
+    clashes = Objects.requireNonNullElse(clashes, List.of()); // Nor have formats 2 and 3.
+  }
+
+  /**
+   * A directory that has lost its end gave a name out again. Both collections may have acknowledged
+   * writes, so only an operator can choose between them.
+   *
+   * @param base where the numbers of both cells resume, so that whichever collection stays is above
+   *     every version that a client has seen of the other
+   */
+  public record Clash(String name, String home, String rival, long base) {
+    public boolean involves(String cell) {
+      return home.equals(cell) || rival.equals(cell);
+    }
+
+    /** What is wrong, and its cure. */
+    public String describe() {
+      return "cells %s and %s each have a collection %s, so neither serves it. Back up both cells, and drop one with: tidemark drop %s --cell CELL"
+          .formatted(home, rival, name, name);
+    }
+  }
+
+  /** Refuses a call about a collection, or one of its drafts, whose name two cells have. */
+  public void requireNoClash(String collection) {
+    for (Clash clash : clashes) {
+      if (clash.name().equals(DraftName.owner(collection))) {
+        throw new TidemarkException(ErrorCode.CONFLICT, clash.describe());
+      }
+    }
   }
 
   public Cells(CellId self, long revision, List<Member> all) {
-    this(self, revision, all, List.of());
+    this(self, revision, all, List.of(), List.of());
   }
 
   /** Whether that cell was written off, and has not been restored since. */
@@ -55,7 +89,8 @@ public record Cells(CellId self, long revision, List<Member> all, List<CellId> f
     boolean restored = other.isSelf(self.name()) && other.self.generation() > self.generation();
     Cells newer = other.revision > revision ? other : this;
     return restored || other.revision > revision
-        ? new Cells(restored ? other.self : self, newer.revision, newer.all)
+        ? new Cells(
+            restored ? other.self : self, newer.revision, newer.all, newer.forgotten, newer.clashes)
         : this;
   }
 }

@@ -75,9 +75,7 @@ class ReceiptSharesTest {
     var epoch = new Receipts.Packed(new long[3 * PER_EPOCH]);
     var receipts = new ArrayList<>(Collections.nCopies(Receipts.KEPT_EPOCHS, epoch));
     receipts.add(new Receipts.Packed(new long[0]));
-    var catalog =
-        new Catalog(
-            new CatalogImage(0, 0, 0, 0, 0, 0, List.of(), List.of(), receipts, null, null, 0));
+    var catalog = new Catalog(CatalogImage.EMPTY.cut(List.of(), receipts));
     for (String name : List.of("mine", "shop")) {
       catalog.replay(
           new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));

@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Batch;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
@@ -39,7 +40,8 @@ class AgeTest implements Planner.Io {
                 List.of(),
                 null,
                 null,
-                skippedEpochs));
+                skippedEpochs,
+                Provenance.NONE));
     for (int i = 0; i < EPOCHS; i++) {
       catalog.replay(new CatalogRecord.EpochStarted());
     }

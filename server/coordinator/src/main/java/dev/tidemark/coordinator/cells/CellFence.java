@@ -87,12 +87,7 @@ public final class CellFence {
   }
 
   private @Nullable TidemarkException obstacle(Call<?> call) {
-    // An operator needs these to see what is wrong, and to write off a cell that will never answer.
-    // A cell that is refused must still be able to take a restore, for which it needs a store.
-    if (isAlone()
-        || call instanceof Call.WhichStore
-        || call instanceof Call.Cluster
-        || call instanceof Call.ForgetCell) {
+    if (isAlone() || isNeededToMend(Call.unguarded(call))) {
       return null;
     }
     synchronized (this) {
@@ -108,10 +103,24 @@ public final class CellFence {
                         ? "another cell"
                         : "the first cell"));
       }
-      // The first cell still takes it for itself, and a drop is the cure for a name that two have.
-      boolean cure = call instanceof Call.Drop && refusal.code() == ErrorCode.CONFLICT;
-      return cure ? null : new TidemarkException(ErrorCode.UNAVAILABLE, refusal.getMessage());
+      return new TidemarkException(ErrorCode.UNAVAILABLE, refusal.getMessage());
     }
+  }
+
+  /**
+   * With these an operator sees what is wrong, writes off a cell that will never answer, and
+   * restores into a cell that is refused, for which it needs a store.
+   */
+  private static boolean isNeededToMend(Call<?> call) {
+    return call instanceof Call.Cluster
+        || call instanceof Call.ForgetCell
+        || call instanceof Call.WhichStore;
+  }
+
+  /** The names that two cells have. */
+  List<Cells.Clash> clashes() {
+    Cells known = cells;
+    return known == null ? List.of() : known.clashes();
   }
 
   /** The present spell. To be called well within every {@link #SLEEP_MS}. */

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
@@ -15,10 +16,12 @@ import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Wire;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,9 @@ public final class CellHeartbeat implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cell-heartbeat").factory());
+
+  private volatile boolean leading;
+  private volatile @Nullable String absence;
 
   // Confined to the thread.
   private @Nullable FirstCell first;
@@ -92,6 +98,7 @@ public final class CellHeartbeat implements AutoCloseable {
       return;
     }
     CellFence.Spell spell = fence.spell();
+    leading = spell.term() > 0;
     boolean waiting =
         spell.term() > 0 && !fence.isCleared() && fence.testimony() != CellFence.Testimony.REFUSED;
     if (waiting || !spell.equals(lastSpell) || wire.nowMs() >= dueMs) {
@@ -135,16 +142,48 @@ public final class CellHeartbeat implements AutoCloseable {
     CellReport report = ownReport(cell, null, false);
     Cells heard;
     try {
-      heard = to.join(report, TIMEOUT_MS);
+      heard = to.call(join(report), TIMEOUT_MS);
     } catch (TidemarkException e) {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      heard = to.join(ownReport(cell, null, true), JOIN_TIMEOUT_MS);
+      heard = to.call(join(ownReport(cell, null, true)), JOIN_TIMEOUT_MS);
     }
     if (heard.revision() > report.revision()) {
       ownReport(cell, heard, false);
     }
+  }
+
+  private static Call.Join join(CellReport report) {
+    return new Call.Join(report, Restore.base(System.currentTimeMillis()));
+  }
+
+  /** Has the first cell agree to a restore into this one, or throws. It blocks. */
+  public void reserve(Call.Reserve call) {
+    Supplier<Cells> ask =
+        () -> {
+          if (first == null) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "no line to it is open yet");
+          }
+          return first.call(call, JOIN_TIMEOUT_MS);
+        };
+    try {
+      Failures.await(CompletableFuture.supplyAsync(ask, thread));
+    } catch (TidemarkException e) {
+      throw new TidemarkException(
+          e.code(), "the first cell has not agreed to this restore: " + e.getMessage(), e);
+    }
+  }
+
+  /** What the leader has to say of its cell's place in the service. */
+  public Optional<String> warning() {
+    if (!leading) {
+      return Optional.empty();
+    }
+    String why = absence;
+    return why != null && joining != null
+        ? Optional.of("this cell is not in touch with the first: " + why)
+        : fence.clashes().stream().findFirst().map(Cells.Clash::describe);
   }
 
   private CellReport ownReport(String cell, @Nullable Cells heard, boolean withNames) {
@@ -183,6 +222,8 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   private void log(@Nullable TidemarkException failure) {
+    absence =
+        failure == null || failure.code() == ErrorCode.NOT_LEADER ? null : failure.getMessage();
     String now = failure == null ? "recognised" : failure.getMessage();
     if (now.equals(news)) {
       return;

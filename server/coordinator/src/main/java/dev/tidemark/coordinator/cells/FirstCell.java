@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
@@ -33,14 +32,14 @@ final class FirstCell implements AutoCloseable {
     link = new CoordinatorLink(wire, addresses, _ -> {});
   }
 
-  Cells join(CellReport report, long timeoutMs) {
+  Cells call(Call.OnCells call, long timeoutMs) {
     if (link.isAmongStrangers()) {
       // The first cell has been made anew at the same addresses, as for a restore.
       close();
       wire = new Wire(id, 1, options);
       link = new CoordinatorLink(wire, addresses, _ -> {});
     }
-    return Failures.await(link.call(new Call.Join(report), timeoutMs));
+    return Failures.await(link.call(call, timeoutMs));
   }
 
   @Override

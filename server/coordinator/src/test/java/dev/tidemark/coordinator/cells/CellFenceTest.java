@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,5 +100,15 @@ class CellFenceTest {
     assertThat(answers()).isFalse();
     fence.learn(new Cells(CellId.FIRST, 2, List.of(self)));
     assertThat(answers()).isTrue();
+  }
+
+  @Test
+  void aClosedFenceLetsAnOperatorForgetACellAsTheCallReallyArrives() {
+    steadyMs += CellFence.SLEEP_MS;
+    var forget = new Call.Guarded<>(new Call.ForgetCell("west", 1), "key", WriteToken.FIRST);
+    var left = new Cells(CellId.FIRST, 2, List.of());
+    assertThat(answers()).isFalse();
+    assertThat(fence.guard(forget, () -> CompletableFuture.completedFuture(left)))
+        .isCompletedWithValue(left);
   }
 }

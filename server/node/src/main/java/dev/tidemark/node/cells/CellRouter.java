@@ -174,7 +174,9 @@ public final class CellRouter implements HttpService {
 
   @Override
   public <R> CompletableFuture<R> changeCell(String cell, Call<R> call, Arrival arrival) {
-    return changeIn(Home.in(cell), call, arrival);
+    return cell.equals(FIRST) || cells().contains(cell)
+        ? changeIn(Home.in(cell), call, arrival)
+        : failedFuture(new TidemarkException(ErrorCode.NOT_FOUND, "there is no cell " + cell));
   }
 
   private <R> CompletableFuture<R> changeIn(Home home, Call<R> call, Arrival arrival) {
@@ -236,6 +238,11 @@ public final class CellRouter implements HttpService {
                           ? route(collection, here, there)
                           : failedFuture(failure))
           : here.get();
+    }
+    try {
+      cells.requireNoClash(collection);
+    } catch (TidemarkException clash) {
+      return failedFuture(clash);
     }
     Function<Home, CompletableFuture<T>> send =
         home -> cells.isSelf(home.cell()) ? here.get() : naming(home.cell(), there.apply(home));

@@ -93,7 +93,7 @@ public final class Gateway {
   }
 
   private Home home(Addressee cell, String collection) {
-    requireToBe(cell);
+    requireToBe(cell).requireNoClash(collection);
     return new Home(
         cell.cell(),
         directory.entries(collection).stream()

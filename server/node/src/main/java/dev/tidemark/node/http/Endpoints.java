@@ -145,6 +145,11 @@ final class Endpoints {
             MANAGE_CLUSTER,
             r -> overview.onNode(r, new Call.Forget(r.item()))),
         Endpoint.of("forget_cell", "DELETE /v1/cells/{cell}", MANAGE_CLUSTER, overview::forgetCell),
+        Endpoint.of(
+            "drop_in_cell",
+            "DELETE " + COLLECTION + "/cells/{cell}",
+            MANAGE_CLUSTER,
+            overview::dropInCell),
         Endpoint.of("metrics", "GET /metrics", CLUSTER_STATUS, _ -> metrics.scrape()),
         Endpoint.of(
             "collection_metrics",

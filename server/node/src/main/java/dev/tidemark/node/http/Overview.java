@@ -148,10 +148,36 @@ final class Overview {
     var call =
         new Call.ForgetCell(
             Checks.cellName(request.item()), Restore.base(System.currentTimeMillis()));
-    return service
-        .changeCell(CellId.FIRST.name(), call, request.arrival())
+    return requireSilence(call.cell())
+        .thenCompose(_ -> service.changeCell(CellId.FIRST.name(), call, request.arrival()))
         .thenApply(
             left -> Reply.json(new CellList(left.all().stream().map(Cells.Member::name).toList())));
+  }
+
+  /** A cell whose coordinators cannot reach the first cell's is silent there, and takes writes. */
+  private CompletableFuture<Boolean> requireSilence(String cell) {
+    if (cell.equals(CellId.FIRST.name()) || !service.cells().contains(cell)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return service
+        .callCell(cell, new Call.Cluster(), PARTIAL_TIMEOUT_MS)
+        .handle(
+            (_, silence) -> {
+              if (silence == null) {
+                throw new TidemarkException(
+                    ErrorCode.CONFLICT, "cell " + cell + " is up; stop it first");
+              }
+              return true;
+            });
+  }
+
+  /** Drops what one cell has under a name, whichever cell is that name's home. */
+  CompletableFuture<Reply> dropInCell(Request request) {
+    String cell = Checks.cellName(request.item());
+
+    return service
+        .changeCell(cell, new Call.Drop(request.collection()), request.arrival())
+        .thenApply(Reply::json);
   }
 
   private <R> CompletableFuture<Reply> reply(

@@ -157,10 +157,7 @@ final class DirectoryBackend implements Backend {
     for (String folder : only.isEmpty() ? sortedNames(root, "/", firstFolder) : List.of(only)) {
       Path path = root.resolve(folder);
       if (keys.size() < limit && !path.equals(uploads) && Files.isDirectory(path)) {
-        List<String> names =
-            COLLECTION_FOLDER.matcher(folder).matches()
-                ? filesOfCollection(path)
-                : sortedNames(path, "", "");
+        List<String> names = only.isEmpty() ? filesIfReadable(path) : sortedNames(path, "", "");
         names.stream()
             .map(name -> folder + name)
             .filter(key -> key.compareTo(after) > 0)
@@ -171,11 +168,14 @@ final class DirectoryBackend implements Backend {
     return keys;
   }
 
-  /** A folder that cannot be read shows no files, so the scrub reports them and goes on. */
-  private static List<String> filesOfCollection(Path folder) {
+  /**
+   * One folder that cannot be read, such as a volume's {@code lost+found}, must not fail a listing
+   * of all. If it is a collection's, the scrub reports its files (DirectoryStoreTest).
+   */
+  private static List<String> filesIfReadable(Path folder) {
     try {
       List<String> names = sortedNames(folder, "", "");
-      if (names.isEmpty()) {
+      if (names.isEmpty() && COLLECTION_FOLDER.matcher(folder.getFileName() + "/").matches()) {
         deleteIfEmpty(folder);
       }
       return names;

@@ -2,6 +2,7 @@ package dev.tidemark.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
@@ -87,5 +89,13 @@ class DirectoryStoreTest extends StoreContract {
       assertThatThrownBy(() -> StoreConditions.parse(text))
           .isInstanceOf(IllegalArgumentException.class);
     }
+  }
+
+  @Test
+  void aFolderThatCannotBeReadDoesNotFailAListing() throws IOException {
+    Path foreign = Files.createDirectory(Path.of(location(), "lost+found"));
+    Files.setPosixFilePermissions(foreign, Set.of());
+    assumeFalse(Files.isReadable(foreign), "root may read every folder");
+    assertThat(listAll(10)).containsExactly(FILE);
   }
 }

@@ -61,6 +61,7 @@ public final class Membership {
         new Cells.Member(cells().self(), gateways(), false),
         cells().revision(),
         cells().all().stream().map(Cells.Member::id).toList(),
+        cells().forgotten(),
         open.stream().mapToLong(node -> node.info().budgetBytes()).sum(),
         planner.nodes().stream().mapToLong(node -> ledgers.of(node).total().planned()).sum()
             + planner.catalog().collections().size() * COLLECTION_BYTES,

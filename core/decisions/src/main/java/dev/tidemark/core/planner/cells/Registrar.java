@@ -9,12 +9,16 @@ import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.ForgottenCell;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link CellDirectory} in the first cell: admits cells, and gives each name a home. */
@@ -45,9 +49,13 @@ public final class Registrar {
     this.directory = planner.catalog().directory();
   }
 
-  public Cells join(CellReport report) {
+  public Cells join(CellReport report, long base) {
     membership.requireToBe(FIRST);
+
     CellId id = report.cell().id();
+    if (!id.isFirst()) {
+      takeInLosses(report);
+    }
     Cells cells = membership.cells();
     Optional<Cells.Member> known = cells.find(id.name());
     if (id.isFirst() || known.filter(member -> !id.succeeds(member.id())).isPresent()) {
@@ -58,17 +66,18 @@ public final class Registrar {
               + "; stop these, or restore its backup into them if they are new");
     }
     if (cells.hasForgotten(id)) {
-      throw new TidemarkException(
-          ErrorCode.FORBIDDEN,
-          "cell " + id.name() + " was forgotten; stop it, or restore its backup into a new cell");
+      throw new TidemarkException(ErrorCode.FORBIDDEN, ForgottenCell.notice(id.name()));
     }
     if (known.isEmpty() && cells.all().size() >= MAX_CELLS) {
       throw conflict("a service has at most " + MAX_CELLS + " cells");
     }
     boolean isNew = known.filter(member -> member.id().equals(id) && !member.awaited()).isEmpty();
+
+    var clashes = new ArrayList<>(cells.clashes());
     if (isNew) {
-      adopt(report);
+      adopt(report, base, clashes);
     }
+    settle(report, clashes);
     var members = new LinkedHashMap<String, Cells.Member>();
     cells.all().forEach(member -> members.put(member.name(), member));
     for (CellReport each : List.of(membership.report(false), report)) {
@@ -77,37 +86,156 @@ public final class Registrar {
     }
     if (isNew) {
       // A directory that was restored or started afresh may never have heard of some cells.
-      report
-          .known()
-          .forEach(
-              other -> members.putIfAbsent(other.name(), new Cells.Member(other, List.of(), true)));
+      for (CellId other : report.known()) {
+        Cells.Member listed = members.get(other.name());
+        boolean news =
+            listed == null
+                || (listed.awaited() && other.succeeds(listed.id()) && !other.equals(listed.id()));
+        if (news && !cells.hasForgotten(other)) {
+          members.put(other.name(), new Cells.Member(other, List.of(), true));
+        }
+      }
     }
     List<Cells.Member> all = List.copyOf(members.values());
     // A cell is ahead of a first cell that was started afresh.
-    if (!all.equals(cells.all()) || report.revision() > cells.revision()) {
-      set(all, cells.forgotten(), Math.max(report.revision(), cells.revision()));
+    if (!all.equals(cells.all())
+        || !clashes.equals(cells.clashes())
+        || report.revision() > cells.revision()) {
+      set(all, cells.forgotten(), clashes, Math.max(report.revision(), cells.revision()));
     }
     return membership.cells();
   }
 
-  /** Takes in the names of a cell that is new here, or that either side has since been restored. */
-  private void adopt(CellReport report) {
-    String name = report.cell().name();
-    List<String> names = report.names();
-    if (names == null) {
-      throw new TidemarkException(ErrorCode.NOT_FOUND, "the names of " + name + " are not known");
-    }
-    for (String each : names) {
-      if (planner.catalog().collection(each).isPresent()
-          || !directory.home(each).orElse(name).equals(name)) {
-        throw conflict("another cell has the name " + each + "; drop it from cell " + name);
-      }
-    }
+  /** A directory that was restored may list cells that have since been forgotten. */
+  private void takeInLosses(CellReport report) {
     if (directory.cells().isEmpty()) {
+      var _ = namesIn(report); // Nothing is recorded for a report that must be sent again.
       planner.record(new CatalogRecord.Bound(FIRST, membership.names()));
     }
-    planner.record(new CatalogRecord.Bound(name, names));
+    for (CellId gone : report.forgotten()) {
+      if (!membership.cells().hasForgotten(gone)) {
+        writeOff(gone);
+      }
+    }
+  }
+
+  /** Takes in the names of a cell that is new here, or that either side has since been restored. */
+  private void adopt(CellReport report, long base, List<Cells.Clash> clashes) {
+    String cell = report.cell().name();
+    List<String> names = namesIn(report);
+    var free = new ArrayList<String>();
+    for (String name : names) {
+      String home = directory.home(name).orElse(cell);
+      if (home.equals(cell)) {
+        free.add(name);
+      } else if (clashes.stream().noneMatch(it -> it.name().equals(name) && it.involves(cell))) {
+        clashes.add(new Cells.Clash(name, home, cell, base));
+      }
+    }
+    planner.record(new CatalogRecord.Bound(cell, free));
     membership.raiseFloor(report.floor());
+  }
+
+  private static List<String> namesIn(CellReport report) {
+    List<String> names = report.names();
+    if (names == null) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND, "the names of " + report.cell().name() + " are not known");
+    }
+    return names;
+  }
+
+  /**
+   * Ends each clash in which this cell or the reporting one no longer has the collection. A cell
+   * that has yet to hear of the clash may be about to create it, so its word does not count.
+   */
+  private void settle(CellReport report, List<Cells.Clash> clashes) {
+    String cell = report.cell().name();
+    if (clashes.stream().anyMatch(clash -> clash.involves(cell))
+        && report.revision() == membership.cells().revision()) {
+      Set<String> held = Set.copyOf(namesIn(report));
+      List<Cells.Clash> heard = membership.cells().clashes();
+      withdraw(cell, clash -> heard.contains(clash) && !held.contains(clash.name()), clashes);
+    }
+    List<Cells.Clash> known = membership.cells().clashes();
+    withdraw(
+        FIRST,
+        clash -> known.contains(clash) && planner.catalog().collection(clash.name()).isEmpty(),
+        clashes);
+  }
+
+  /** Takes a cell out of some clashes. A name that it was the home of passes to its rival. */
+  private void withdraw(String cell, Predicate<Cells.Clash> lost, List<Cells.Clash> clashes) {
+    for (Cells.Clash clash : List.copyOf(clashes)) {
+      if (clash.involves(cell)
+          && lost.test(clash)
+          && clashes.remove(clash)
+          && clash.home().equals(cell)) {
+        planner.record(new CatalogRecord.Bound(clash.rival(), List.of(clash.name())));
+        clashes.replaceAll(
+            third ->
+                third.name().equals(clash.name())
+                    ? new Cells.Clash(third.name(), clash.rival(), third.rival(), third.base())
+                    : third);
+      }
+    }
+  }
+
+  /**
+   * Decides on a restore before it is made. Nodes answer searches that carry a version without
+   * asking anyone, so a collection that was restored under a taken name would be served at once.
+   */
+  public Cells reserve(Call.Reserve call) {
+    membership.requireToBe(FIRST);
+    CellId restored = call.restored();
+    String cell = restored.name();
+    Cells cells = membership.cells();
+    if (cells.find(cell).isEmpty()) {
+      throw cells.hasForgotten(call.live())
+          ? conflict("these coordinators were forgotten; restore into new ones")
+          : new TidemarkException(ErrorCode.UNAVAILABLE, "cell " + cell + " has yet to join");
+    }
+    Cells.Member known = cells.find(cell).orElseThrow();
+    requireToSucceed(known.id(), call);
+    for (String name : call.names()) {
+      String home = directory.home(name).orElse(cell);
+      if (!home.equals(cell)) {
+        throw conflict(
+            "cell %s has taken the name %s. Restore this backup into a new cluster that joins nothing"
+                .formatted(home, name));
+      }
+    }
+    planner.record(new CatalogRecord.Bound(cell, call.names()));
+    membership.raiseFloor(restored.generation());
+    var heir = new Cells.Member(restored, List.of(), known.awaited());
+    set(
+        cells.all().stream().map(each -> each.equals(known) ? heir : each).toList(),
+        cells.forgotten(),
+        cells.clashes(),
+        cells.revision());
+    rooms.remove(cell);
+    return membership.cells();
+  }
+
+  private void requireToSucceed(CellId known, Call.Reserve call) {
+    CellId restored = call.restored();
+    if (known.origin() != restored.origin() && !known.equals(call.live())) {
+      throw conflict(
+          "other coordinators are cell %s, and this is not their backup. To put it in their place, stop them, run forget-cell %s, and restore again"
+              .formatted(known.name(), known.name()));
+    }
+    if (known.generation() > restored.generation() || membership.cells().hasForgotten(restored)) {
+      throw conflict("this machine's clock is behind that of an earlier restore");
+    }
+    if (!known.equals(call.live()) && !known.equals(restored) && mayBeUp(known.name())) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE,
+          "the old cell " + known.name() + " may still be up; stop it first");
+    }
+  }
+
+  private boolean mayBeUp(String cell) {
+    return planner.now() < SILENCE_MS || !isSilent(cell, SILENCE_MS);
   }
 
   private void note(CellReport report) {
@@ -115,8 +243,11 @@ public final class Registrar {
         report.cell().name(), new Room(report.budgetBytes(), report.usedBytes(), planner.now()));
   }
 
-  private void set(List<Cells.Member> all, List<CellId> forgotten, long after) {
-    planner.record(new CatalogRecord.CellsSet(new Cells(CellId.FIRST, after + 1, all, forgotten)));
+  private void set(
+      List<Cells.Member> all, List<CellId> forgotten, List<Cells.Clash> clashes, long after) {
+    planner.record(
+        new CatalogRecord.CellsSet(
+            new Cells(CellId.FIRST, after + 1, all, forgotten, List.copyOf(clashes))));
   }
 
   public Call.Home lookUp(String collection) {
@@ -133,6 +264,7 @@ public final class Registrar {
 
   public Call.Home bind(Call.Bind call) {
     requireDirectory();
+    membership.cells().requireNoClash(call.collection());
     String wanted = call.cell();
     if (wanted != null) {
       requireMember(wanted);
@@ -187,20 +319,29 @@ public final class Registrar {
     if (name.equals(FIRST)) {
       throw conflict("the first cell holds the directory, and cannot be forgotten");
     }
-    if (planner.now() < SILENCE_MS || !isSilent(name, SILENCE_MS)) {
+    if (mayBeUp(name)) {
       throw conflict("cell " + name + " may still be up; stop it first");
     }
-    Cells cells = membership.cells();
-    var forgotten = new ArrayList<>(cells.forgotten());
-    forgotten.add(cells.find(name).orElseThrow().id());
-    set(
-        cells.all().stream().filter(each -> !each.name().equals(name)).toList(),
-        forgotten,
-        cells.revision());
-    planner.record(new CatalogRecord.Unbound(name));
+    writeOff(membership.cells().find(name).orElseThrow().id());
     membership.raiseFloor(call.floor());
-    rooms.remove(name);
     return membership.cells();
+  }
+
+  /** Frees a cell's names, unless another has taken its place since, and never admits it again. */
+  private void writeOff(CellId gone) {
+    Cells cells = membership.cells();
+    var left = new ArrayList<>(cells.all());
+    var clashes = new ArrayList<>(cells.clashes());
+    if (left.removeIf(each -> each.name().equals(gone.name()) && gone.succeeds(each.id()))) {
+      withdraw(gone.name(), _ -> true, clashes);
+      planner.record(new CatalogRecord.Unbound(gone.name()));
+      rooms.remove(gone.name());
+    }
+    set(
+        List.copyOf(left),
+        Stream.concat(cells.forgotten().stream(), Stream.of(gone)).toList(),
+        clashes,
+        cells.revision());
   }
 
   private void requireDirectory() {

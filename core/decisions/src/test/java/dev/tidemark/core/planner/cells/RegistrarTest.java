@@ -1,12 +1,17 @@
 package dev.tidemark.core.planner.cells;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.output.OutputBuffer;
@@ -19,16 +24,22 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Memory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The directory, with the calls between cells made by hand. */
 class RegistrarTest {
@@ -70,7 +81,7 @@ class RegistrarTest {
     }
 
     Group join(Group first) {
-      Cells heard = first.registrar.join(membership.report(true));
+      Cells heard = first.registrar.join(membership.report(true), 2 * BASE);
       membership.report(new Call.ReportCell(membership.cells().self().name(), heard, false));
       return this;
     }
@@ -89,6 +100,36 @@ class RegistrarTest {
 
     CatalogImage image() {
       return cell.catalog().image();
+    }
+
+    /** As the leader of a later cell does it. */
+    Group restore(CatalogImage backup, Group first, long base) {
+      CatalogImage sent = backup.with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1)));
+      CatalogImage restored = Restore.into(image(), sent, base);
+      first.registrar.reserve(
+          new Call.Reserve(
+              membership.cells().self(),
+              CellDirectory.idOf(restored),
+              CellDirectory.namesOf(restored)));
+      return new Group(restored, 1 << 30);
+    }
+
+    Group forced(long base) {
+      return new Group(Breaks.forced(image(), base).image(), 1 << 30);
+    }
+
+    void drop(String name) {
+      cell.record(new CatalogRecord.Dropped(name));
+    }
+
+    boolean serves(String name) {
+      return membership.names().contains(name)
+          && membership.cells().clashes().stream().noneMatch(clash -> clash.name().equals(name));
+    }
+
+    void forget(String name, long base) {
+      cell.pass(Registrar.SILENCE_MS);
+      registrar.forget(new Call.ForgetCell(name, base));
     }
 
     Group restore(CatalogImage backup) {
@@ -117,7 +158,7 @@ class RegistrarTest {
   void aClusterOnItsOwnKeepsNoDirectoryUntilACellJoins() {
     first.create("shop", null);
     assertThat(first.image().directory()).isNull();
-    assertThat(refusal(() -> first.registrar.join(east.membership.report(false))))
+    assertThat(refusal(() -> first.registrar.join(east.membership.report(false), BASE)))
         .isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(first.image().directory()).isNull();
 
@@ -219,5 +260,195 @@ class RegistrarTest {
     assertThat(refusal(() -> east.join(first))).isEqualTo(ErrorCode.FORBIDDEN);
     assertThat(first.create("shop", first.bind("shop", null))).isGreaterThan(BASE);
     assertThat(refusal(() -> east.join(first))).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void aForgottenCellsBackupIsNotRestoredBesideOneOfItsNames() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    first.forget("east", BASE);
+    first.create("shop", first.bind("shop", "first"));
+    Group fresh = Group.cell("east", 8).join(first);
+
+    assertThatThrownBy(() -> fresh.restore(east.image(), first, 2 * BASE))
+        .hasMessageContaining("cell first has taken the name shop");
+    assertThat(fresh.join(first).membership.cells().clashes()).isEmpty();
+  }
+
+  @Test
+  void aRestoreHasItsNamesBeforeItIsMade() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    first.forget("east", BASE);
+    Group restored = Group.cell("east", 8).join(first).restore(east.image(), first, 2 * BASE);
+
+    assertThat(refusal(() -> first.bind("shop", "first"))).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(restored.join(first).serves("shop")).isTrue();
+  }
+
+  @Test
+  void aCellThatStillReportsIsNotRestoredOver() {
+    first.cell.pass(Registrar.SILENCE_MS);
+    east.join(first);
+    assertThatThrownBy(() -> Group.cell("east", 8).restore(east.image(), first, BASE))
+        .hasMessageContaining("stop it first");
+  }
+
+  @Test
+  void aBackupIsRestoredAgainAfterTheWholeServiceWas() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    Group fresh = Group.alone();
+    Group second = Group.cell("east", 8).join(fresh);
+    Group directory = fresh.restore(first.image());
+    second.restore(east.image(), directory, 2 * BASE).join(directory);
+
+    directory.cell.pass(Registrar.SILENCE_MS);
+    Group third = Group.cell("east", 9).restore(east.image(), directory, 3 * BASE);
+    assertThat(third.join(directory).serves("shop")).isTrue();
+  }
+
+  @Test
+  void anotherCellsBackupTakesItsPlaceOnceThatIsForgotten() {
+    CatalogImage stranger = Group.cell("east", 8).image();
+    east.join(first);
+    Group fresh = Group.cell("east", 9);
+    assertThatThrownBy(() -> fresh.restore(stranger, first, BASE))
+        .hasMessageContaining("forget-cell east");
+    first.forget("east", BASE);
+    fresh.join(first).restore(stranger, first, 2 * BASE).join(first);
+    assertThat(first.membership.cells().find("east").orElseThrow().id().origin()).isEqualTo(8);
+  }
+
+  @Test
+  void aFirstCellThatWasForcedGivesOutNoNameUntilItHasEveryCellsNames() {
+    east.join(first);
+    var oldDisk = new Group(first.image(), 1 << 30);
+    east.create("shop", first.bind("shop", "east"));
+
+    Group forced = oldDisk.forced(BASE);
+    assertThat(refusal(() -> forced.bind("shop", null))).isEqualTo(ErrorCode.UNAVAILABLE);
+    east.join(forced);
+    assertThat(forced.bind("shop", null).cell()).isEqualTo("east");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "east"})
+  void aNameThatTwoCellsHaveStopsOnlyItselfUntilOneDropsIt(String keeper) {
+    CatalogImage backup = first.image();
+    east.join(first).create("shop", first.bind("shop", "east"));
+    east.create("orders", first.bind("orders", "east"));
+    Group restored = Group.alone().restore(backup);
+    restored.create("shop", null);
+
+    east.join(restored).join(restored);
+    assertThat(east.serves("orders")).isTrue();
+    assertThat(List.of(east, restored)).noneMatch(cell -> cell.serves("shop"));
+    assertThatThrownBy(() -> restored.bind("shop", null)).hasMessageContaining("drop shop --cell");
+
+    (keeper.equals("east") ? restored : east).drop("shop");
+    east.join(restored);
+    assertThat(restored.bind("shop", null).cell()).isEqualTo(keeper);
+    assertThat((keeper.equals("east") ? east : restored).serves("shop")).isTrue();
+  }
+
+  /** Once every cell has reported, each collection is served by one cell, or is in a clash. */
+  @Test
+  void noNameIsServedTwiceWhateverIsLostForgottenForcedOrRestored() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new SplittableRandom(seed);
+      var cells = new TreeMap<String, Group>(Map.of("first", Group.alone()));
+      var backups = new ArrayList<CatalogImage>();
+      for (int step = 1; step <= 60; step++) {
+        try {
+          act(random, cells, backups, (2 + step) * BASE);
+        } catch (TidemarkException _) {
+          // A refusal changes nothing.
+        }
+        var members = new ArrayList<>(List.of(cells.get("first")));
+        for (int round = 0; round < 2; round++) {
+          members.subList(1, members.size()).clear();
+          for (Group cell : cells.headMap("first").values()) {
+            if (catchThrowable(() -> cell.join(cells.get("first"))) == null) {
+              members.add(cell);
+            }
+          }
+        }
+        for (String name : List.of("a", "b", "c")) {
+          long holders =
+              members.stream().filter(it -> it.membership.names().contains(name)).count();
+          long servers = members.stream().filter(it -> it.serves(name)).count();
+          assertThat(servers)
+              .as("%s at step %d of seed %d", name, step, seed)
+              .isLessThanOrEqualTo(holders == 1 ? 1 : 0);
+        }
+      }
+    }
+  }
+
+  private static void act(
+      SplittableRandom random, Map<String, Group> cells, List<CatalogImage> backups, long base) {
+    Group directory = cells.get("first");
+    String cell = List.of("first", "cell2", "cell3").get(random.nextInt(3));
+    String name = List.of("a", "b", "c").get(random.nextInt(3));
+    Group group = cells.get(cell);
+    List<CatalogImage> own =
+        backups.stream().filter(it -> CellDirectory.idOf(it).name().equals(cell)).toList();
+    CatalogImage backup = own.isEmpty() ? null : own.get(random.nextInt(own.size()));
+    int action = random.nextInt(8);
+    if (group == null) {
+      cells.put(cell, Group.cell(cell, base));
+    } else if (action < 3 && !group.membership.names().contains(name)) {
+      group.create(name, group.image().directory() == null ? null : directory.bind(name, cell));
+    } else if (action == 2) {
+      group.drop(name);
+    } else if (action == 3 || action == 4) {
+      backups.add(group.image());
+    } else if (action == 5) {
+      directory.forget(cell, base);
+      cells.remove(cell);
+    } else if (backup != null && action == 6 && cell.equals("first")) {
+      cells.put(cell, new Group(backup, 1 << 30).forced(base));
+    } else if (backup != null && cell.equals("first")) {
+      cells.put(cell, new Group(Restore.into(Group.alone().image(), backup, base), 1 << 30));
+    } else if (backup != null) {
+      directory.cell.pass(Registrar.SILENCE_MS);
+      cells.put(cell, Group.cell(cell, base).restore(backup, directory, base));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredDirectoryHearsFromTheOthersWhichCellsWereForgotten(boolean itWakesFirst) {
+    Group west = Group.cell("west", 8).join(first);
+    east.join(first).create("shop", first.bind("shop", "east"));
+    CatalogImage backup = first.image();
+    first.forget("east", BASE / 2);
+    west.join(first).create("shop", first.bind("shop", "west"));
+
+    Group restored = Group.alone().restore(backup);
+    if (itWakesFirst) {
+      east.join(restored);
+    }
+    assertThat(west.join(restored).serves("shop")).isTrue();
+    assertThat(restored.bind("shop", null).cell()).isEqualTo("west");
+    assertThat(refusal(() -> east.join(restored))).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  @KnownBug(id = "CELL-8", fails = "a silent cell that nobody has seen stop")
+  void aCellThatRunsOnCutOffIsNotForgotten() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    Throwable refusal = catchThrowable(() -> first.forget("east", BASE));
+    assertThat(refusal != null || !east.serves("shop"))
+        .as("a silent cell that nobody has seen stop is kept, or serves no more")
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "CELL-9", fails = "the directory has its 100000 names")
+  void aDroppedNameDoesNotCountTowardsTheLimit() {
+    east.join(first).create("gone", first.bind("gone", "east"));
+    east.drop("gone");
+    east.join(first);
+    IntStream.range(1, Registrar.MAX_NAMES).forEach(i -> first.bind("c" + i, "east"));
+    assertThat(first.bind("more", "east").cell()).isEqualTo("east");
   }
 }

@@ -1,0 +1,45 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.coordinator.backup.RemoteCatalog;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Provenance;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WireOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A backup or restore that says that it is done has done what was asked. */
+class RestoreChecksTest {
+  @Test
+  void aBackupToAUrlIsRefused() {
+    assertThat(
+            Cli.OFFLINE.fails(
+                "backup", "s3://bucket/backups", "--coordinators=127.0.0.1:1", "--store=."))
+        .contains("not a URL");
+  }
+
+  @Test
+  void onlyTheRestoreThatWonIsConfirmedAndItsNumbersGoByTheLeadersClockToo() {
+    try (LocalCluster cluster = Clusters.named("restores").nodes(1).start();
+        var wire = new Wire("operator", 1, WireOptions.DEFAULT)) {
+      var catalog = new RemoteCatalog(wire, List.of(cluster.process("c1").address()));
+      CatalogImage monday =
+          CatalogImage.EMPTY.with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1)));
+      CatalogImage friday =
+          CatalogImage.EMPTY.with(Provenance.ofRestore(new Provenance.BackupId(1, 5, 5)));
+      long now = Restore.base(System.currentTimeMillis());
+      long behind = now / 2;
+
+      catalog.restore(monday, behind);
+      catalog.restore(monday, behind);
+      assertThat(catalog.image().floor()).isGreaterThanOrEqualTo(now);
+      assertThatThrownBy(() -> catalog.restore(friday, behind))
+          .hasMessageContaining("needs a new one");
+    }
+  }
+}
