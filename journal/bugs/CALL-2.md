@@ -8,6 +8,6 @@
 
 **Fix.** Every call that changes a collection or its draft marks both as in use. Writes make no marks, so `DropGuard` keeps the revision of the last one. See [Stopping one request](../stopping-one-request.md#a-drop-and-a-stream-of-writes).
 
-**Test.** `LateDropTest`. Without the fix, eleven of its twelve cases failed with "the drop's refusal: Expecting actual not to be null". `CallRulesTest` had asserted that a setting leaves an older drop valid, and now asserts the opposite.
+**Test.** `LateDropTest`. Without the fix, eleven of its twelve cases failed with "the drop's refusal: Expecting actual not to be null". `CallRulesTest` had asserted that a setting leaves an older drop valid, and now asserts the opposite. The first version gave a new drop a token that was already too old, which `FinalRepliesTest` found.
 
-**Cost.** A drop of a collection that was written lately takes one more round trip and log entry, during which its writes wait. If the drop's caller has gone they wait for 2 s. A caller that is more than 2 s away cannot drop a collection that is written all the time.
+**Cost.** A drop of a collection that was written lately takes one more log entry, and its writes wait for a round trip. If the drop's caller has gone they wait for 2 s. A caller that is more than 2 s away cannot drop a collection that is written all the time.

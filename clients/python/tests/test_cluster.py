@@ -115,6 +115,10 @@ class ClusterTest(unittest.TestCase):
         late = {"Idempotency-Key": "late", "Tidemark-Write-Token": hasty._write_tokens[self.name]}
         os.kill(self.nodes[0]["pid"], signal.SIGSTOP)
         try:
+            # On a busy machine the node may run on for a moment, and save the write.
+            state = ["ps", "-o", "state=", "-p", str(self.nodes[0]["pid"])]
+            while not subprocess.check_output(state).startswith(b"T"):
+                time.sleep(0.01)
             with self.assertRaises(TidemarkError):
                 hasty.write(self.name, [{"id": "a", "größe": 1}], key="late")
         finally:

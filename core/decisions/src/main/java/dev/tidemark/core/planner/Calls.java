@@ -86,7 +86,7 @@ final class Calls {
         carryOut(call, reply, refuse);
       } else if (guarded.call() instanceof Call.Steer) {
         drafts.handle(guarded, new Outcome<>(reply, refuse));
-      } else if (CallRules.isRepeat(planner.catalog(), guarded)) {
+      } else if (isRepeat(guarded)) {
         answerRepeat(guarded.call(), reply, afterEffect);
       } else {
         if (guarded.call() instanceof Call.Drop drop) {
@@ -99,6 +99,21 @@ final class Calls {
       }
     } catch (TidemarkException refusal) {
       refuse.accept(refusal);
+    }
+  }
+
+  /** The fresh token that a drop is given must be good for it, if nothing is written meanwhile. */
+  private boolean isRepeat(Call.Guarded<?> guarded) {
+    try {
+      return CallRules.isRepeat(planner.catalog(), guarded);
+    } catch (TidemarkException refusal) {
+      if (guarded.call() instanceof Call.Drop drop
+          && refusal.freshToken() instanceof WriteToken fresh
+          && refusal.code() == ErrorCode.STALE_TOKEN) {
+        drafts.requireRightToDiscard(drop);
+        requireNoWriteSince(fresh, drop.collection());
+      }
+      throw refusal;
     }
   }
 

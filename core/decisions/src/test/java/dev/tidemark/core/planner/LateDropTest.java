@@ -107,4 +107,15 @@ class LateDropTest {
     assertThat(refusal.code()).isEqualTo(ErrorCode.STALE_TOKEN);
     return refusal.freshToken();
   }
+
+  @Test
+  void theFirstTokenThatADropIsGivenIsGoodForIt() {
+    rig.call(write(SHOP));
+    var drop = new Call.Drop(SHOP);
+
+    rig.call(
+        new Call.Guarded<>(drop, "k", assertStale(new Call.Guarded<>(drop, "k", WriteToken.NONE))));
+
+    assertThat(rig.log.collection(SHOP)).isEmpty();
+  }
 }
