@@ -14,4 +14,4 @@
 
 ## The first fix made two new bugs
 
-It recorded a break after every cut. A model that tested the fix wrote two scripts against that. A break gives a cell a new generation, so a cell that was killed in a write, replaced from its backup and switched on again could displace its successor. And a break looks like a restore, so a restore whose entry was torn could be reported as done. An entry that was cut short was never acknowledged, so it now causes no break. With the first fix, the test above printed `[a break] expected: 0L but was: 1799356582320L`.
+It recorded a break after every cut. A model that tested the fix showed two results of that on real processes. A break gives a cell a new generation, so a cell that was killed in a write, replaced from its backup and switched on again displaced its successor. And a break looks like a restore, so a restore whose entry was torn was reported as done. An entry that was cut short was never acknowledged, so it now causes no break. See [LOG-13](LOG-13.md) and [LOG-14](LOG-14.md). With the first fix, the test above printed `[a break] expected: 0L but was: 1799356582320L`.

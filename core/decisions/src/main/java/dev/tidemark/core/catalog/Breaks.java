@@ -61,6 +61,7 @@ public final class Breaks {
       var fork = new Provenance.Fork(live.position(), above);
       catalog = new Catalog(Restore.into(live, live, above).with(live.provenance().forked(fork)));
       catalog.directory().awaitOthers();
+      catalog.directory().remain(CellDirectory.idOf(live));
     }
     for (CollectionState state : live.collections()) {
       catalog.replay(new CatalogRecord.Placed(state.spec().name(), state.placement()));

@@ -119,6 +119,18 @@ public final class CellDirectory {
     return new Cells(self, live.revision(), live.all(), live.forgotten(), live.clashes());
   }
 
+  /**
+   * A cell that has had a break is still the one that it was. If it counted as just restored, one
+   * that had been replaced would displace its successor ({@code RegistrarTest}).
+   */
+  void remain(CellId self) {
+    if (cells != null && !self.isFirst()) {
+      cells =
+          new Cells(
+              self.afterBreak(), cells.revision(), cells.all(), cells.forgotten(), cells.clashes());
+    }
+  }
+
   /** Has a first cell that may have lost names hear every other cell's before it gives out any. */
   void awaitOthers() {
     if (cells != null && cells.self().isFirst()) {

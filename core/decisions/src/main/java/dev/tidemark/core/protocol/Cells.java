@@ -57,7 +57,7 @@ public record Cells(
 
   /** Whether that cell was written off, and has not been restored since. */
   public boolean hasForgotten(CellId id) {
-    return forgotten.stream().anyMatch(gone -> gone.succeeds(id));
+    return forgotten.stream().anyMatch(gone -> gone.succeeds(id.beforeBreaks()));
   }
 
   /**

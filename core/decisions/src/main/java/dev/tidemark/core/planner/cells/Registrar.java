@@ -332,7 +332,8 @@ public final class Registrar {
     Cells cells = membership.cells();
     var left = new ArrayList<>(cells.all());
     var clashes = new ArrayList<>(cells.clashes());
-    if (left.removeIf(each -> each.name().equals(gone.name()) && gone.succeeds(each.id()))) {
+    if (left.removeIf(
+        each -> each.name().equals(gone.name()) && gone.succeeds(each.id().beforeBreaks()))) {
       withdraw(gone.name(), _ -> true, clashes);
       planner.record(new CatalogRecord.Unbound(gone.name()));
       rooms.remove(gone.name());

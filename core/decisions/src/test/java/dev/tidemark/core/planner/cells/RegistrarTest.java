@@ -216,6 +216,26 @@ class RegistrarTest {
   }
 
   @Test
+  void aBreakDoesNotLetAReplacedCellDisplaceItsSuccessor() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    Group successor = Group.cell("east", 8).restore(east.image()).join(first);
+
+    assertThatThrownBy(() -> east.forced(3 * BASE).join(first)).hasMessageContaining("other coord");
+    Group forced = successor.forced(4 * BASE).join(first);
+    assertThat(first.membership.cells().find("east").orElseThrow().id())
+        .isEqualTo(forced.membership.cells().self());
+  }
+
+  @Test
+  void aBreakDoesNotLetAForgottenCellBackIn() {
+    east.join(first);
+    first.forget("east", BASE);
+
+    assertThatThrownBy(() -> east.forced(3 * BASE).forced(4 * BASE).join(first))
+        .hasMessageContaining("forgotten");
+  }
+
+  @Test
   void aRestoredDirectoryGivesOutNoNameUntilItHasEveryCellsNames() {
     east.join(first);
     CatalogImage backup = first.image();
