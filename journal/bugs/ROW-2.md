@@ -8,7 +8,7 @@
 
 **Fix.** A condition is saved as it was written, and checked each time that it is read. One that an earlier release saved may have been rounded, so it is never run under another type: that publish gets 409. See [the design](../conditions-as-written.md).
 
-My first fix missed a draft in which 0.4.0 had already run the rounded filter, because it followed or had had a publish refused. A model that tested the fix found that. Any draft of 0.4.0 that changes a type now gets 409 after a delete by filter. `TrailEditTest.aWidenedDraftOf040IsRefusedOnceItHasRunADeleteByFilter` printed `Expecting Optional to contain a value but it was empty`.
+My first fix missed a draft in which 0.4.0 had already run the rounded filter: see [ROW-21](ROW-21.md).
 
 **Test.** All six cases of `RetypedDraftTest.aDeleteRunsAgainOnAWidenedFieldWithTheBoundThatWasSent` failed. For `< 12.5` it printed `Expecting actual: {"13"=1L} to contain only following keys: ["12.5", "12.75", "13"]`.
 

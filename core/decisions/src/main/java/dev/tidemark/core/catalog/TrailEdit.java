@@ -146,15 +146,19 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
 
   /**
    * Whether a seal's lines do in the draft just what they did in the collection, so that no worker
-   * need read any rows to find out. All do in a copy with no writes of its own, and that stays so
-   * only if it takes a delete by filter as it is. Run again, the filter could take a row that was
-   * written beside it and spared ({@code TrailEditTest}). If the copy has changed or dropped a
-   * field, only the collection's rows can say what a condition did ({@code RetypedDraftTest}).
+   * need read any rows to find out. All do in a copy with no writes of its own, unless it has
+   * changed or dropped a field ({@code RetypedDraftTest}).
+   *
+   * <p>Such a copy takes the outcome of a delete by filter. Run again, the filter could take a row
+   * that was written beside it and spared. Taken as lines, it is repeated for each row once they
+   * are rewritten, and fifty long ones ended the workers ({@code TrailEditTest}).
    */
   private boolean meansTheSameHere(Trail.Entry entry) {
     Draft draft = edit.draft();
     boolean judgesAlike =
-        !trail().inFormat4() || before.newestSpec().fields().containsAll(trail().source().fields());
+        !trail().inFormat4()
+            || (!entry.byFilter()
+                && before.newestSpec().fields().containsAll(trail().source().fields()));
     return entry.segments().stream()
         .allMatch(
             segment ->

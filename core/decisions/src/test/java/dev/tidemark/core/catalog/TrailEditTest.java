@@ -151,4 +151,19 @@ class TrailEditTest {
     CollectionState draft = catalog.collection("days/new").orElseThrow();
     assertThat(draft.draft().obstacle(catalog.collection("days").orElseThrow(), draft)).isPresent();
   }
+
+  /** Its lines share one filter, and each gets its own once they are rewritten or merged. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "3, false"})
+  void aCopyNeverTakesTheLinesOfADeleteByFilter(int shards, boolean follow) {
+    var spec = new CollectionSpec("shop/new", 0, shards, 1, List.of(), Map.of());
+    catalog.replay(new CatalogRecord.Drafted(spec, true, follow));
+    save("shop", 1);
+    catalog.replay(new CatalogRecord.Followed("shop/new", Map.of(), true));
+    if (!follow) {
+      catalog.replay(new CatalogRecord.Carried("shop/new", false, false));
+    }
+    assertThat(catalog.collection("shop/new").orElseThrow().sealsBehindNext().getLast().transfer())
+        .hasFieldOrPropertyWithValue("kind", Transfer.Kind.CARRIED);
+  }
 }
