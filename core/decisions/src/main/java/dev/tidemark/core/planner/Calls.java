@@ -107,8 +107,9 @@ final class Calls {
     try {
       return CallRules.isRepeat(planner.catalog(), guarded);
     } catch (TidemarkException refusal) {
+      WriteToken fresh = refusal.freshToken();
       if (guarded.call() instanceof Call.Drop drop
-          && refusal.freshToken() instanceof WriteToken fresh
+          && fresh != null
           && refusal.code() == ErrorCode.STALE_TOKEN) {
         drafts.requireRightToDiscard(drop);
         requireNoWriteSince(fresh, drop.collection());
