@@ -10,4 +10,6 @@
 
 **Tests.** `SmallHeapTest` with `OPEN_PATCHES_OF_LARGE_TEXTS` printed `OutOfMemoryError` without the fix. `HeapLimitsTest` patches the three worst rows that we know on a real node in 428 MiB. It already passed with the first half of the fix, on an empty node. The second half is for one whose heap also holds small objects and requests.
 
+A related case came from reading the code. A node that opened a row afresh held all its unsettled patches at once, so 40 batches of 5 MB for one row ran it out of heap (`OPEN_MANY_BATCHES_FOR_ONE_ROW`). `Write` now reads them in place, one at a time. A worker that joins such batches without their row still holds them.
+
 **Cost.** Large patches of different collections are indexed one after another on a small node.

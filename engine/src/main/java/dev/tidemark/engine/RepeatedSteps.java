@@ -1,8 +1,10 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Row;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,16 +24,16 @@ public final class RepeatedSteps {
   }
 
   /** Empty unless the {@link SealedRow#steps} of this id are one delete. */
-  public static Optional<RepeatedSteps> of(byte[] id, byte[] steps) {
-    List<Step> all = Step.unpack(steps, SealedRow.UNNUMBERED);
-    if (all.size() != 1 || !all.getFirst().deletes()) {
+  public static Optional<RepeatedSteps> of(byte[] id, ByteBuffer steps) {
+    Iterator<Step> all = Step.read(steps, SealedRow.UNNUMBERED);
+    Step first = all.hasNext() ? all.next() : null;
+    if (first == null || all.hasNext() || !first.deletes()) {
       return Optional.empty();
     }
     byte[] head = headOf(id);
-    byte[] line = all.getFirst().line();
+    byte[] line = first.line();
     return Arrays.mismatch(head, line) == head.length
-        ? Optional.of(
-            new RepeatedSteps(all.getFirst(), Arrays.copyOfRange(line, head.length, line.length)))
+        ? Optional.of(new RepeatedSteps(first, Arrays.copyOfRange(line, head.length, line.length)))
         : Optional.empty();
   }
 

@@ -7,7 +7,6 @@ import dev.tidemark.api.RowParser;
 import dev.tidemark.api.RowValues;
 import dev.tidemark.engine.IdWalk.Entry;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,12 +25,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class RowHistory {
-  /** A write, which is either a stored row or delete, or a line. */
-  private record Write(long seal, RowMark mark, @Nullable Entry stored, @Nullable Step step) {
-    static final Comparator<Write> ORDER =
-        Comparator.comparingLong(Write::seal).thenComparing(write -> write.mark.isSettled());
-  }
-
   final LastRevision revision = new LastRevision();
   private final RowParser parser;
 
@@ -44,7 +37,7 @@ final class RowHistory {
   /** {@code entries} are all the rows of one id, in order. */
   RowHistory(List<Entry> entries, RowParser parser) {
     this.parser = parser;
-    writesOf(entries).forEach(this::carryOut);
+    Write.forEach(entries, this::carryOut);
   }
 
   /** Whether the last of {@code entries} is the outcome, whatever the others are. */
@@ -54,7 +47,7 @@ final class RowHistory {
 
   /** The writes that may still matter, as steps. That needs none of the id's other rows. */
   static List<Step> stepsOf(List<Entry> entries, String id, RowParser parser) {
-    return writesOf(entries).stream().map(write -> stepOf(write, id, parser)).toList();
+    return Write.allOf(entries).stream().map(write -> stepOf(write, id, parser)).toList();
   }
 
   /**
@@ -67,11 +60,11 @@ final class RowHistory {
     RowHistory history =
         through(after, entries.stream().filter(entry -> !entry.leads()).toList(), parser);
     var steps = new ArrayList<Step>();
-    for (Write write : writesOf(entries.stream().filter(Entry::leads).toList())) {
+    for (Write write : Write.allOf(entries.stream().filter(Entry::leads).toList())) {
       if (history.carryOut(write)) {
         steps.add(stepOf(write, id, parser));
-        if (write.mark.kind() == RowMark.Kind.PLAIN) {
-          history.tombstone(write.seal, epoch, id).ifPresent(steps::add);
+        if (write.mark().kind() == RowMark.Kind.PLAIN) {
+          history.tombstone(write.seal(), epoch, id).ifPresent(steps::add);
         }
       }
     }
@@ -81,7 +74,7 @@ final class RowHistory {
   /** What an id's writes had come to by a seal. */
   static RowHistory through(long seal, List<Entry> entries, RowParser parser) {
     var history = new RowHistory(List.of(), parser);
-    writesOf(entries).stream().filter(write -> write.seal <= seal).forEach(history::carryOut);
+    Write.allOf(entries).stream().filter(write -> write.seal() <= seal).forEach(history::carryOut);
     return history;
   }
 
@@ -114,15 +107,15 @@ final class RowHistory {
   }
 
   private static Step stepOf(Write write, String id, RowParser parser) {
-    Entry entry = write.stored;
+    Entry entry = write.stored();
     if (entry == null) {
-      return Objects.requireNonNull(write.step);
+      return Objects.requireNonNull(write.step());
     }
     Row row =
         entry.isDelete()
             ? Row.deleteOf(id)
             : parser.row(id, RowValues.byName(fieldsOf(entry, parser)));
-    return new Step(write.seal, write.mark, row);
+    return new Step(write.seal(), write.mark(), row);
   }
 
   /** The stored row that is the outcome, if one is. */
@@ -156,47 +149,22 @@ final class RowHistory {
     return stored != null || open != null;
   }
 
-  /** In order, from the last settled one on. */
-  private static List<Write> writesOf(List<Entry> entries) {
-    if (entries.isEmpty()) {
-      return List.of();
-    }
-    int from = entries.size() - 1;
-    while (from > 0 && !entries.get(from).isSettled()) {
-      from--;
-    }
-    var writes = new ArrayList<Write>();
-    for (Entry entry : entries.subList(from, entries.size())) {
-      if (entry.mark().kind() == RowMark.Kind.STEPS) {
-        for (Step step : Step.unpack(entry.rows().table().steps(entry.row()), entry.seal())) {
-          writes.add(new Write(step.seal(), step.mark(), null, step));
-        }
-      } else {
-        writes.add(new Write(entry.seal(), entry.mark(), entry, null));
-      }
-    }
-    writes.sort(Write.ORDER);
-    from = writes.size() - 1;
-    while (from > 0 && !writes.get(from).mark.isSettled()) {
-      from--;
-    }
-    return writes.subList(from, writes.size());
-  }
-
   /** Returns false if the write is ignored. */
   private boolean carryOut(Write write) {
-    if (revision.stops(write.mark)) {
+    if (revision.stops(write.mark())) {
       return false;
     }
-    if (write.step != null) {
-      if (!carryOut(write.step)) {
+    Step step = write.step();
+    Entry entry = write.stored();
+    if (step != null) {
+      if (!carryOut(step)) {
         return false;
       }
     } else {
-      stored = write.stored == null || write.stored.isDelete() ? null : write.stored;
+      stored = entry == null || entry.isDelete() ? null : entry;
       open = null;
     }
-    revision.follow(write.mark, exists());
+    revision.follow(write.mark(), exists());
     return true;
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.apache.lucene.util.StringHelper;
 
@@ -63,6 +64,11 @@ public interface RowTable {
   /** As {@link SealedRow#steps}. */
   default byte[] steps(int row) {
     return SealedRow.NOTHING;
+  }
+
+  /** The same, without a copy if that can be. */
+  default ByteBuffer stepsInPlace(int row) {
+    return ByteBuffer.wrap(steps(row));
   }
 
   /** The latest epoch that any of its {@link RowMark#isEdit edits} was written in, or 0. */

@@ -3,10 +3,12 @@ package dev.tidemark.engine;
 import dev.tidemark.api.Row;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 
 /**
@@ -90,26 +92,43 @@ record Step(
   /** The steps of a row with that seal number, which those that have none take. */
   static List<Step> unpack(byte[] packed, long rowSeal) {
     var steps = new ArrayList<Step>(1);
-    try {
-      for (var in = new ByteArrayDataInput(packed); !in.eof(); ) {
-        long seal = in.readVLong();
-        RowMark.Kind kind = RowMark.Kind.ofCode(in.readVInt());
-        int flag = in.readVInt();
-        var mark = new RowMark(kind, in.readZLong(), in.readVLong());
-        var line = new byte[Objects.checkIndex(in.readVInt(), packed.length)];
-        in.readBytes(line, 0, line.length);
-        steps.add(
-            new Step(
-                seal == SealedRow.UNNUMBERED ? rowSeal : seal,
-                mark,
-                (flag & DELETES) != 0,
-                (flag & BOUNDED) != 0,
-                (flag & AS_WRITTEN) != 0,
-                line));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    read(ByteBuffer.wrap(packed), rowSeal).forEachRemaining(steps::add);
     return steps;
+  }
+
+  /** As {@link #unpack}, one at a time. */
+  static Iterator<Step> read(ByteBuffer packed, long rowSeal) {
+    var in = new ByteBuffersDataInput(List.of(packed));
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return in.position() < in.length();
+      }
+
+      @Override
+      public Step next() {
+        try {
+          return readOne(in, rowSeal);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
+
+  private static Step readOne(ByteBuffersDataInput in, long rowSeal) throws IOException {
+    long seal = in.readVLong();
+    RowMark.Kind kind = RowMark.Kind.ofCode(in.readVInt());
+    int flag = in.readVInt();
+    var mark = new RowMark(kind, in.readZLong(), in.readVLong());
+    var line = new byte[(int) Objects.checkIndex(in.readVInt(), in.length())];
+    in.readBytes(line, 0, line.length);
+    return new Step(
+        seal == SealedRow.UNNUMBERED ? rowSeal : seal,
+        mark,
+        (flag & DELETES) != 0,
+        (flag & BOUNDED) != 0,
+        (flag & AS_WRITTEN) != 0,
+        line);
   }
 }

@@ -39,6 +39,7 @@ class SmallHeapTest {
     RETYPE_BESIDE_SHARED_KEYWORDS,
     RETYPE_SHARED_KEYWORDS_TO_TEXT,
     RESHARD_MANY_TINY_ROWS,
+    OPEN_MANY_BATCHES_FOR_ONE_ROW,
     OPEN_PATCHES_OF_LARGE_TEXTS
   }
 
@@ -90,13 +91,23 @@ class SmallHeapTest {
               new CollectionSpec("parts", 1, 16, 1, shelf.spec().fields(), shelf.spec().indexes());
           assertThat(convertedRows(shelf, shelf.rules.withSpec(wider))).isEqualTo(1_200_000);
         }
+        case OPEN_MANY_BATCHES_FOR_ONE_ROW -> {
+          write(shelf, 0, 4, _ -> "'price':1");
+          String line =
+              "{\"id\":\"p0\",\"_patch\":true,\"codes\":\"" + " ".repeat(50_000) + "\"}\n";
+          byte[] batch = line.repeat(100).getBytes(StandardCharsets.UTF_8);
+          for (int n = 0; n < 40; n++) {
+            shelf.seal(new RowParser(shelf.spec()).parseLines(batch));
+            moveOffHeap(shelf);
+          }
+          openOffHeap(shelf, folder);
+        }
         case OPEN_PATCHES_OF_LARGE_TEXTS -> {
           for (int row = 0; row < 4; row++) {
             write(shelf, row, row + 1, _ -> "'codes':'" + partNumbers(1_000_000) + "'");
           }
           write(shelf, 0, 4, _ -> "'_patch':true,'price':2");
-          shelf.pieces.forEach(piece -> piece.content().objects().forEach(shelf::open));
-          shelf.pieces.forEach(piece -> shelf.put(piece.content().rows().file(), new byte[0]));
+          moveOffHeap(shelf);
           IntStream.range(0, 2).parallel().forEach(_ -> openOffHeap(shelf, folder));
         }
       }
@@ -162,6 +173,11 @@ class SmallHeapTest {
     shelf.pieces.clear();
     shelf.rules = to;
     shelf.add(shelf.upload(built), Segment.Origin.FOLD);
+  }
+
+  private static void moveOffHeap(Shelf shelf) {
+    shelf.pieces.forEach(piece -> piece.content().objects().forEach(shelf::open));
+    shelf.pieces.forEach(piece -> shelf.put(piece.content().rows().file(), new byte[0]));
   }
 
   /** As a node does, which maps what it builds. */

@@ -250,6 +250,11 @@ final class RowsObject implements RowTable {
   }
 
   @Override
+  public ByteBuffer stepsInPlace(int row) {
+    return marks == null ? RowTable.super.stepsInPlace(row) : marks.stepsInPlace(row, this::id);
+  }
+
+  @Override
   public long newestEditEpoch() {
     return marks == null ? 0 : marks.newestEditEpoch;
   }

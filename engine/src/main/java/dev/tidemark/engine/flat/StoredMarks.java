@@ -33,13 +33,14 @@ final class StoredMarks {
     revisions = Numbers.readWithWidth(bytes, kinds.end(rows));
     epochs = Numbers.readWithWidth(bytes, revisions.end(rows));
     steps = new Strings(bytes, epochs.end(rows));
-    repeated = firstId == null ? null : RepeatedSteps.of(firstId, steps.get(0)).orElse(null);
+    repeated = firstId == null ? null : RepeatedSteps.of(firstId, steps.slice(0)).orElse(null);
   }
 
   /** What the rows can share, if they are all of steps and the first is a delete. */
   static @Nullable RepeatedSteps repeatedIn(List<SealedRow> rows) {
     return rows.size() > 1 && rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.STEPS)
-        ? RepeatedSteps.of(rows.getFirst().id(), rows.getFirst().steps()).orElse(null)
+        ? RepeatedSteps.of(rows.getFirst().id(), ByteBuffer.wrap(rows.getFirst().steps()))
+            .orElse(null)
         : null;
   }
 
@@ -79,6 +80,10 @@ final class StoredMarks {
     return kind == RowMark.Kind.PLAIN
         ? RowMark.PLAIN
         : new RowMark(kind, revisions.getLong(row) - 1, epochs.getLong(row));
+  }
+
+  ByteBuffer stepsInPlace(int row, IntFunction<byte[]> ids) {
+    return steps.length(row) > 0 ? steps.slice(row) : ByteBuffer.wrap(steps(row, ids));
   }
 
   byte[] steps(int row, IntFunction<byte[]> ids) {

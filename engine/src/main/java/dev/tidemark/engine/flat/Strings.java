@@ -123,6 +123,10 @@ final class Strings {
     return low;
   }
 
+  ByteBuffer slice(int index) {
+    return bytes.slice(offset(index), length(index));
+  }
+
   int length(int index) {
     return offset(index + 1) - offset(index);
   }

@@ -1,0 +1,71 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.engine.IdWalk.Entry;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One write of an id, which is either a stored row or delete, or a line. */
+record Write(long seal, RowMark mark, @Nullable Entry stored, @Nullable Step step) {
+  /** The next write of the entry at {@code place}, and the steps that follow it there. */
+  private record Head(Write write, int place, Iterator<Step> rest) {
+    static final Comparator<Head> ORDER =
+        Comparator.<Head>comparingLong(head -> head.write.seal)
+            .thenComparing(head -> head.write.mark.isSettled())
+            .thenComparingInt(Head::place);
+
+    static Head of(int place, Iterator<Step> steps) {
+      Step step = steps.next();
+      return new Head(new Write(step.seal(), step.mark(), null, step), place, steps);
+    }
+  }
+
+  /**
+   * Gives the writes in an id's entries in order, from its last settled entry on. It reads each as
+   * its turn comes: a few batches of patches of one row are more than a node's heap ({@code
+   * SmallHeapTest}).
+   */
+  static void forEach(List<Entry> entries, Consumer<Write> action) {
+    int from = Math.max(0, entries.size() - 1);
+    while (from > 0 && !entries.get(from).isSettled()) {
+      from--;
+    }
+    var heads = new PriorityQueue<>(Head.ORDER);
+    for (int place = from; place < entries.size(); place++) {
+      Entry entry = entries.get(place);
+      if (entry.mark().kind() == RowMark.Kind.STEPS) {
+        heads.add(
+            Head.of(
+                place, Step.read(entry.rows().table().stepsInPlace(entry.row()), entry.seal())));
+      } else {
+        var write = new Write(entry.seal(), entry.mark(), entry, null);
+        heads.add(new Head(write, place, Collections.emptyIterator()));
+      }
+    }
+    for (Head head; (head = heads.poll()) != null; ) {
+      action.accept(head.write);
+      if (head.rest.hasNext()) {
+        heads.add(Head.of(head.place, head.rest));
+      }
+    }
+  }
+
+  /** In order, from the last settled one on. */
+  static List<Write> allOf(List<Entry> entries) {
+    var writes = new ArrayList<Write>();
+    forEach(
+        entries,
+        write -> {
+          if (write.mark.isSettled()) {
+            writes.clear();
+          }
+          writes.add(write);
+        });
+    return writes;
+  }
+}
