@@ -10,4 +10,6 @@
 
 **Test.** `PatchWorkTest.rowsThatShareLongKeywordsAreBuiltOnce`. Without the fix: `[patched rows built] Expecting actual: 20718 to be less than or equal to: 20000`, where the test stops the loop.
 
+A cluster of 0.4.0 that had not served such a patch in 70 s was killed and started on the fix. It served all 20,001 rows 10 s later, and settled.
+
 **Cost.** None beyond that of weighing.

@@ -10,4 +10,6 @@
 
 **Test.** `SmallHeapTest` runs the compaction and two conversions in a process with 139 MiB of heap. Without the fix each printed `Terminating due to java.lang.OutOfMemoryError: Java heap space`.
 
+A cluster of 0.4.0 whose worker had exited on such a patch was killed and started on the fix. It served all 19,943 rows, and settled.
+
 **Cost.** Such rows are read twice more, to weigh them. A conversion of text may give more and smaller segments, which compactions then join.

@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Filter;
@@ -8,12 +9,16 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,8 +26,10 @@ import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
-/** Text whose words all differ, which takes the most heap to index, on processes with little. */
+/** The rows that take the most heap to build, on processes that have little. */
 @Tag("slow")
 class HeapLimitsTest {
   private static final CreateRequest PARTS =
@@ -92,6 +99,45 @@ class HeapLimitsTest {
             }
           });
       assertThat(cluster.nodes()).allMatch(LocalProcess::isAlive, "alive");
+    }
+  }
+
+  /** The allowance is 300 MiB, and 128 for writes. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @KnownBug(id = "ROW-12", fails = "most resident MiB", race = true)
+  void aFeedOfPatchesKeepsANodeWithinItsAllowance() throws IOException {
+    try (LocalCluster cluster = Clusters.named("patch-feed").nodes(1).memory(128 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      List<Field> fields =
+          List.of(Field.of("details", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+      client.admin().create("shop", CreateRequest.of(4, 1, fields));
+      for (int from = 0; from < 15_000; from += 1_000) {
+        var rows = new Batch();
+        for (int id = from; id < from + 1_000; id++) {
+          rows.put("p" + id, Map.of("details", partNumbers(3_900)));
+        }
+        client.write("shop", rows);
+      }
+      for (int round = 0; round < 25; round++) {
+        var patches = new Batch();
+        Map<String, Object> stock = Map.of("stock", round);
+        random
+            .ints(0, 15_000)
+            .distinct()
+            .limit(3_000)
+            .forEach(id -> patches.patch("p" + id, stock));
+        Eventually.holds(
+            () -> assertThatCode(() -> client.write("shop", patches)).doesNotThrowAnyException());
+      }
+      Eventually.settled(client, "shop");
+      Path status = Path.of("/proc", Long.toString(cluster.nodes().getFirst().pid()), "status");
+      long peakKib =
+          Files.readAllLines(status).stream()
+              .filter(line -> line.startsWith("VmHWM:"))
+              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+              .sum();
+      assertThat(peakKib >> 10).as("most resident MiB").isBetween(1L, 128L + 428);
     }
   }
 
