@@ -34,4 +34,4 @@ What a wrong member acknowledged while it led is in no other catalog, and is los
 
 `DivergenceTest` has a wrong leader, a wrong follower, three different members, the laggard, and a member that applies one entry differently. All six cases failed without the audit, for example with `[the term in which it serves] expected: 0L but was: 101L`.
 
-A failover takes one more round trip, and waits for a follower to apply the log. Snapshots and the wire have format 4.
+A failover takes one more round trip, and waits for a follower to apply the log. In five rounds at a load average of 60 to 100 on 32 cores, a new row was searchable 1.3 to 1.9 s after a kill of the leader, and 1.0 to 1.9 s after a pause. 0.4.0 was not timed beside it. Snapshots and the wire have format 4.

@@ -23,6 +23,8 @@ Six more seeds paired a lone member with a fault that needs others, and did noth
 
 It cannot kill a thread, so it stops a member and then makes the files that a kill at that step would leave. Those states come from reading Ratis, and one that we did not think of is not tried. The seed does not fix the timing. It harms one disk at a time.
 
+Chaos was left as it was. One round of kills, partitions and lost disks, with seed 29, held every promise and sent one snapshot.
+
 ## Directories that 0.4.0 really left
 
 Processes of 0.4.0 were driven into three states, killed, and started as 0.5.0.
