@@ -8,6 +8,6 @@
 
 **Fix.** The fence looks at the call inside. Its other test of a type, for the drop that was to cure a name in two cells, had the same mistake, and went with [that cure](CELL-5.md).
 
-**Test.** `CellFenceTest.aClosedFenceLetsAnOperatorForgetACellAsTheCallReallyArrives`, and on processes `CellCuresTest.aCellThatAPowerCutTookIsForgottenAndItsDirectoryStartsAgain`.
+**Test.** `CellFenceTest.aClosedFenceLetsAnOperatorForgetACellAsTheCallReallyArrives`, and on processes `CellCuresTest.aCellThatAPowerCutTookIsForgottenAndItsDirectoryStartsAgain`. With the fence looking at the wrapper, the first found the call refused.
 
 **Cost.** None.

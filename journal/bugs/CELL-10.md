@@ -8,6 +8,6 @@
 
 **Fix.** Every cell keeps it and reports it. The first cell writes off those that it did not know of before it looks at the report's names. See [the design](../two-cells-one-name.md).
 
-**Test.** `RegistrarTest.aRestoredDirectoryHearsFromTheOthersWhichCellsWereForgotten`.
+**Test.** `RegistrarTest.aRestoredDirectoryHearsFromTheOthersWhichCellsWereForgotten`. With the reported list ignored and a clash refusing the cell as before, it printed "another cell has the name shop".
 
 **Cost.** A field in the report. A forgotten cell that reaches the restored first cell before any other is served until one reports.

@@ -8,6 +8,6 @@
 
 **Fix.** The first cell takes the backup's names, or refuses, before the restore is logged. A service that is already in this state gets [a clash](CELL-5.md) and its cure. See [the design](../two-cells-one-name.md).
 
-**Test.** `RegistrarTest.aForgottenCellsBackupIsNotRestoredBesideOneOfItsNames` and `aRestoreHasItsNamesBeforeItIsMade`, and on processes `CellCuresTest.aBackupIsRestoredAsOftenAsItsCellIsLostButNotBesideOneOfItsNames`.
+**Test.** `RegistrarTest.aForgottenCellsBackupIsNotRestoredBesideOneOfItsNames` and `aRestoreHasItsNamesBeforeItIsMade`, and on processes `CellCuresTest.aBackupIsRestoredAsOftenAsItsCellIsLostButNotBesideOneOfItsNames`. With the names not checked, the first printed "Expecting code to raise a throwable".
 
 **Cost.** A later cell cannot be restored while the first is down. A backup with one taken name can be restored only into a cluster of its own.

@@ -8,6 +8,6 @@
 
 **Fix.** Every other cell is awaited, as after a restore. An entry of an earlier format replays as it did. See [the design](../two-cells-one-name.md).
 
-**Test.** `RegistrarTest.aFirstCellThatWasForcedGivesOutNoNameUntilItHasEveryCellsNames`.
+**Test.** `RegistrarTest.aFirstCellThatWasForcedGivesOutNoNameUntilItHasEveryCellsNames`. With no cell awaited, the name was given out again.
 
 **Cost.** After a force, no new name is given out until every cell has reported or is forgotten.

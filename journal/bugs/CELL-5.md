@@ -8,6 +8,6 @@
 
 **Fix.** The cell is admitted, and the name is a clash that neither serves until `drop --cell` ends it. See [the design](../two-cells-one-name.md).
 
-**Test.** `RegistrarTest.aNameThatTwoCellsHaveStopsOnlyItselfUntilOneDropsIt`, and on processes `CellCuresTest.ofTwoCollectionsWithOneNameTheOperatorKeepsOneAndItsVersionsStillRise`. `noNameIsServedTwiceWhateverIsLostForgottenForcedOrRestored` composes 60 steps for each of 300 seeds, on directories alone.
+**Test.** `RegistrarTest.aNameThatTwoCellsHaveStopsOnlyItselfUntilOneDropsIt`, and on processes `CellCuresTest.ofTwoCollectionsWithOneNameTheOperatorKeepsOneAndItsVersionsStillRise`. `noNameIsServedTwiceWhateverIsLostForgottenForcedOrRestored` composes 60 steps for each of 300 seeds, on directories alone. With the whole cell refused as before, the first printed "another cell has the name shop".
 
 **Cost.** One more HTTP call, and a field in the list of cells. Both cells' numbers jump. While a clash lasts, a cell in it sends its names with every report.

@@ -8,6 +8,6 @@
 
 **Fix.** A restored cell takes its backup's origin, and the first cell agrees to that before the restore is logged. Where 0.4.0 has left another origin, the refusal names the cure, `forget-cell`.
 
-**Test.** `RegistrarTest.aBackupIsRestoredAgainAfterTheWholeServiceWas`, and `anotherCellsBackupTakesItsPlaceOnceThatIsForgotten` for the cure.
+**Test.** `RegistrarTest.aBackupIsRestoredAgainAfterTheWholeServiceWas`, and `anotherCellsBackupTakesItsPlaceOnceThatIsForgotten` for the cure. With the old origin kept, the first printed "other coordinators are cell east, and this is not their backup".
 
 **Cost.** None beyond [CELL-2's](CELL-2.md).

@@ -8,6 +8,6 @@
 
 **Fix.** A repeat is known by the backup that the catalog records.
 
-**Test.** `RestoreChecksTest.onlyTheRestoreThatWonIsConfirmedAndItsNumbersGoByTheLeadersClockToo`.
+**Test.** `RestoreChecksTest.onlyTheRestoreThatWonIsConfirmedAndItsNumbersGoByTheLeadersClockToo`. With the old test of a repeat, it printed "Expecting code to raise a throwable".
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `backup` and `restore` refuse a URL.
 
-**Test.** `RestoreChecksTest.aBackupToAUrlIsRefused`.
+**Test.** `RestoreChecksTest.aBackupToAUrlIsRefused`. Without the check, the command went on to call the coordinators.
 
 **Cost.** None.

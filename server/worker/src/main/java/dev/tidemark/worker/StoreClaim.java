@@ -111,7 +111,8 @@ final class StoreClaim implements AutoCloseable {
     }
     if (!files.isEmpty() && !store.hasTraceOf(wire.cluster(), files)) {
       throw new IOException(
-          "it has none of the cluster's files. Mount its volume, or correct --store");
+          "it has none of the cluster's files, or another cluster has taken them over. Mount its volume, or correct --store. If the files are there and are this cluster's alone, create %s, empty"
+              .formatted(ObjectStore.claimKey(wire.cluster())));
     }
   }
 

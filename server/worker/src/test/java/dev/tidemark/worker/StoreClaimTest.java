@@ -108,4 +108,21 @@ class StoreClaimTest extends WorkerFixture {
     assertThat(failureOf(new Job.Sweep(2))).isNull();
     assertThat(storedFiles()).contains(theirs, "1/1-pipeline");
   }
+
+  @Test
+  void aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver() throws Exception {
+    coordinator.uses(coordinator.saved.getFirst().change().objects());
+    store.mark(new StoreId(FakeCoordinator.GROUP + 1, 1));
+    await().until(() -> Files.exists(root.resolve("clusters/7")));
+    store.removeMark(new StoreId(FakeCoordinator.GROUP, coordinator.mark.getAndSet(0)));
+    restart("error=1"); // So that no worker renews the claim meanwhile.
+    Files.delete(root.resolve("clusters/7"));
+    restart("");
+    assertUploadsAreRefused();
+    awaitWarning("clusters/7");
+    assertThat(coordinator.mark).hasValue(0);
+
+    Files.createFile(root.resolve("clusters/7"));
+    assertUploadsGoOn();
+  }
 }

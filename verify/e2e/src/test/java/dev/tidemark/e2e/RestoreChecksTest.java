@@ -10,17 +10,27 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A backup or restore that says that it is done has done what was asked. */
 class RestoreChecksTest {
   @Test
-  void aBackupToAUrlIsRefused() {
-    assertThat(
-            Cli.OFFLINE.fails(
-                "backup", "s3://bucket/backups", "--coordinators=127.0.0.1:1", "--store=."))
-        .contains("not a URL");
+  void aBackupToAUrlIsRefused(@TempDir Path store) throws IOException {
+    try (var nobody = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              Cli.OFFLINE.fails(
+                  "backup",
+                  "s3://bucket/backups",
+                  "--coordinators=127.0.0.1:" + nobody.getLocalPort(),
+                  "--store=" + store))
+          .contains("not a URL");
+    }
   }
 
   @Test

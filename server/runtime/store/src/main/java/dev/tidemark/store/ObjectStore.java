@@ -152,12 +152,19 @@ public final class ObjectStore implements Closeable {
     backend.delete(otherMarks(cluster));
   }
 
-  /** Whether the place has a cluster's claim or one of its files. It need not have a mark. */
+  /**
+   * Whether the place has a cluster's claim, or else one of its files and no sign of another
+   * cluster, which may have been restored from those files (StoreClaimTest).
+   */
   public boolean hasTraceOf(long cluster, Set<String> files) throws IOException {
+    List<String> claims = unconfined.list(CLUSTERS, "", PAGE);
+    if (!claims.isEmpty() || !otherMarks(cluster).isEmpty()) {
+      return claims.contains(claimKey(cluster));
+    }
     for (List<String> page = unconfined.list("", "", PAGE);
         !page.isEmpty();
         page = unconfined.list("", page.getLast(), PAGE)) {
-      if (page.stream().anyMatch(key -> files.contains(key) || key.equals(claimKey(cluster)))) {
+      if (page.stream().anyMatch(files::contains)) {
         return true;
       }
     }
@@ -397,7 +404,8 @@ public final class ObjectStore implements Closeable {
     return List.copyOf(all);
   }
 
-  private static String claimKey(long group) {
+  /** The file that is a cluster's claim. */
+  public static String claimKey(long group) {
     return CLUSTERS + Long.toHexString(group);
   }
 
