@@ -17,7 +17,7 @@ These were reasoned, and only the last was built. Nothing was timed.
 
 A directory can become another place at any moment, so its mark is looked at before and after each upload. A bucket cannot, so its uploads go by the last look. Reads need no proof, since they have checksums. Only the verdict "missing" does.
 
-A cluster of an earlier release has no mark. Its first worker marks only a store that has its claim, or one of its files and no other cluster's claim or mark, unless it uses no file. At first any one of its files was enough. A model that tested the fix showed that a cluster of 0.4.0 then came back, upgraded, into a store that a restore had taken over (`StoreClaimTest.aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver`).
+A cluster of an earlier release has no mark. Its first worker marks only a store that has one of its files, and either its claim or no other cluster's claim or mark. One that uses no file marks any. At first a claim or any one file was enough, but 0.4.0 left its claim on every mount point that it met. A model that tested the fix showed that, and also that a cluster of 0.4.0 came back, upgraded, into a store that a restore had taken over (`StoreClaimTest.aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver`).
 
 The first design asked for the list of collections before every first mark. A new cell that waits for a restore is fenced and refuses that call, so it could never have been restored into. The answer now says whether there has ever been a collection.
 

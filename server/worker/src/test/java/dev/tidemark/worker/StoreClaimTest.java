@@ -72,7 +72,10 @@ class StoreClaimTest extends WorkerFixture {
     List<StoredObject> objects = coordinator.saved.getFirst().change().objects();
     store.removeMark(new StoreId(FakeCoordinator.GROUP, coordinator.mark.getAndSet(0)));
     coordinator.uses(objects);
-    restartUnmounted();
+    Files.move(root, volume);
+    // That release left its claim on any mount point that it met.
+    Files.createFile(Files.createDirectories(root.resolve("clusters")).resolve("7"));
+    restart("");
     awaitWarning("none of the cluster's files");
     assertUploadsAreRefused();
     assertThat(coordinator.mark).hasValue(0);

@@ -153,18 +153,20 @@ public final class ObjectStore implements Closeable {
   }
 
   /**
-   * Whether the place has a cluster's claim, or else one of its files and no sign of another
-   * cluster, which may have been restored from those files (StoreClaimTest).
+   * Whether the place has one of a cluster's files. A claim alone proves nothing, since 0.4.0 left
+   * one on any mount point. But without it, another cluster that is there may have been restored
+   * from those files (StoreClaimTest).
    */
   public boolean hasTraceOf(long cluster, Set<String> files) throws IOException {
     List<String> claims = unconfined.list(CLUSTERS, "", PAGE);
-    if (!claims.isEmpty() || !otherMarks(cluster).isEmpty()) {
-      return claims.contains(claimKey(cluster));
+    if (!claims.contains(claimKey(cluster))
+        && !(claims.isEmpty() && otherMarks(cluster).isEmpty())) {
+      return false;
     }
     for (List<String> page = unconfined.list("", "", PAGE);
         !page.isEmpty();
         page = unconfined.list("", page.getLast(), PAGE)) {
-      if (page.stream().anyMatch(files::contains)) {
+      if (page.stream().map(ObjectStore::fileOf).anyMatch(files::contains)) {
         return true;
       }
     }
