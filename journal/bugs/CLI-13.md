@@ -6,8 +6,8 @@
 
 **Cause.** Each took the first reading that parsed.
 
-**Fix.** An operator that is followed by `<`, `>` or `=` is refused. HTML's tags amid an element's text are part of that text. An object whose keys are columns' names, such as `title` or `brand`, is refused unless `--rows` names it. Columns with unusual names cannot be told from ids, and still get only the remark that says how the object was read. A quote that joins lines which each look like a row is refused, unless `--format csv` is given.
+**Fix.** An operator that is followed by `<`, `>` or `=` is refused. Formatting tags amid an element's text are part of that text. At first that was any tag that HTML has, and a model that tested the fix got a stock of 714 from `7<time>14</time>`. An object whose keys are columns' names, such as `title` or `brand`, is refused unless `--rows` names it. Columns with unusual names cannot be told from ids, and still get only the remark that says how the object was read. A quote that joins lines which each look like a row is refused, unless `--format csv` is given.
 
-**Test.** `CommandOutcomesTest.anOperatorThatFiltersLackIsNotTakenForPartOfTheValue`, and the last three tests of `MisreadsTest`. All failed without the fix.
+**Test.** `CommandOutcomesTest.anOperatorThatFiltersLackIsNotTakenForPartOfTheValue`, and in `MisreadsTest` `anElementWithInlineTagsKeepsAllItsWords`, `columnsThatLookLikeKeyedRowsAreRefused` and `aQuoteThatSwallowsRowsIsRefusedUnlessTheFormatIsNamed`. All failed without the fix.
 
 **Cost.** A filter's value that starts with an operator needs a space before it.

@@ -16,6 +16,8 @@
 
 **Fix.** As in the table.
 
-**Test.** Seven tests of `MisreadsTest`, from `aRowThatASeparatorHasShiftedIsRefused` to `aValueThatShowsAnEarlierGuessWrongStopsAStream`. Every case failed without the fix.
+The first version of two of these fixes was wrong, as a model that was asked to break them showed. A null for `Sale Price` also removed `sale_price_end`, because the keys of an object with a space in its name get fields without a dot. That lost confirmed values. Only a dot now counts, and the unclear case is refused. And every column that began with `Price` was taken for a variant's, so a product's `Price tier` reached one variant. `butNoFieldThatOnlyBeginsAlike` and `everyVariantHasWhatItsProductSays` show them.
+
+**Test.** The tests of `MisreadsTest` from `aRowThatASeparatorHasShiftedIsRefused` to `aValueThatShowsAnEarlierGuessWrongStopsAStream`. Every case failed without the fix.
 
 **Cost.** A file in which only some rows end with a separator is refused, as is `1.250` in a column that has both marks. A number with a mark is parsed once more, which was not timed.

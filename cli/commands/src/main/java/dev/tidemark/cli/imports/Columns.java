@@ -196,15 +196,33 @@ final class Columns {
 
   /** The fields that the keys of a nested object fill. */
   List<String> fieldsWithin(String object) {
-    String start = PLAIN.matcher(object).matches() ? composed(object) + "." : key(object) + "_";
     return Stream.concat(
-            declared.stream()
-                .filter(field -> field.regionMatches(true, 0, start, 0, start.length()))
-                .filter(field -> !isIgnored(field, List.of(field))),
+            fieldsStarting(composed(object) + ".").stream(),
             options.renamed.entrySet().stream()
                 .filter(renamed -> isParent(object, List.of(renamed.getKey())))
                 .map(Map.Entry::getValue)
                 .filter(declared::contains))
+        .toList();
+  }
+
+  /**
+   * The keys of {@code best offer} fill fields such as {@code best_offer_amount}, and so may a flat
+   * column. A null for such a name, which has no field itself, could mean either.
+   */
+  void requireNoUnclearObject(String column) {
+    List<String> maybe =
+        PLAIN.matcher(column).matches() ? List.of() : fieldsStarting(key(column) + "_");
+    if (!maybe.isEmpty()) {
+      throw Checks.bad(
+          "%s is null and is no field. To remove %s, give each its own null, and otherwise use --ignore"
+              .formatted(Checks.quote(column), maybe));
+    }
+  }
+
+  private List<String> fieldsStarting(String start) {
+    return declared.stream()
+        .filter(field -> field.regionMatches(true, 0, start, 0, start.length()))
+        .filter(field -> !isIgnored(field, List.of(field)))
         .toList();
   }
 

@@ -15,9 +15,11 @@ final class Markup {
       Pattern.compile("(?i)</[a-z][a-z0-9]*>|<(br|hr|img|p|li)[\\s/>]");
 
   /** The tags of a shop's editor. */
+  private static final Pattern EDITORS_TAG =
+      Pattern.compile("(?i)p|div|span|ul|ol|li|h[1-6]|table|a|b|i|u|em|strong|su[bp]|font|br");
+
   private static final Pattern FORMATTING =
-      Pattern.compile(
-          "(?i)</(p|div|span|ul|ol|li|h[1-6]|table|a|b|i|u|em|strong|su[bp]|font)>|<br ?/?>");
+      Pattern.compile("(?i)</(" + EDITORS_TAG + ")>|<br ?/?>");
 
   private static final Pattern BLOCK_FIRST =
       Pattern.compile("(?i)<(p|div|ul|ol|h[1-6]|table)[\\s>]");
@@ -59,6 +61,10 @@ final class Markup {
             .matcher(text)
             .replaceAll(
                 one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
+  }
+
+  static boolean isFormatting(String element) {
+    return EDITORS_TAG.matcher(element).matches();
   }
 
   /** Cuts at each semicolon that ends no entity. That after a brand with an ampersand ends none. */

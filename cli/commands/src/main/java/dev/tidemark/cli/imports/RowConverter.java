@@ -196,6 +196,9 @@ final class RowConverter {
               if (field != null && value != null) {
                 filled.add(field);
               } else if (field != null) {
+                if (!fields.containsKey(field)) {
+                  columns.requireNoUnclearObject(column);
+                }
                 emptied.add(field);
                 emptied.addAll(columns.fieldsWithin(column));
               }

@@ -22,7 +22,8 @@ final class ShopifyRows implements RowReader {
   private static final Pattern HANDLE = Pattern.compile("(url_)?handle");
   private static final Pattern OF_VARIANT =
       Pattern.compile(
-          "variant_.*|option\\d_value|sku|barcode|(compare_at_)?price(_.*)?|cost_per_item|inventory_.*|weight_.*");
+          "variant_.*|option\\d_value|sku|barcode|price|compare_at_price|cost_per_item|inventory_.*|weight_.*");
+  private static final Pattern OF_MARKET = Pattern.compile("(?i)(compare.at )?price */.*");
   private static final Pattern OF_IMAGE = Pattern.compile("(product_)?image_.*");
   private static final int MAX_LINES = 10_000;
 
@@ -42,7 +43,8 @@ final class ShopifyRows implements RowReader {
     this.doubts = doubts;
     this.lines = lines;
     List<String> columns = lines.columns();
-    this.ofVariant = columns.stream().filter(is(OF_VARIANT)).toList();
+    this.ofVariant =
+        columns.stream().filter(is(OF_VARIANT).or(OF_MARKET.asMatchPredicate())).toList();
     this.handle = handle;
     this.title =
         columns.stream().filter(c -> Columns.key(c).equals("title")).findFirst().orElse(null);

@@ -125,7 +125,7 @@ final class XmlRows implements RowReader {
 
   /**
    * Reads the element that has just started, and returns all the text in it. Its attributes and
-   * elements are columns below it, but for HTML's tags amid its text, which are part of that.
+   * elements are columns below it, but for formatting tags amid its text, which are part of that.
    */
   private String read(String column, int depth, List<Value> values) throws XMLStreamException {
     String prefix = column.isEmpty() ? "" : column + ".";
@@ -142,7 +142,7 @@ final class XmlRows implements RowReader {
       } else if (event == START_ELEMENT) {
         String name = in.getLocalName();
         String inner = read(prefix + name, depth + 1, values);
-        onlyMarkup &= Tag.isKnownTag(name);
+        onlyMarkup &= Markup.isFormatting(name);
         if (!column.isEmpty()) {
           all.append(name.equals("br") || Tag.valueOf(name).isBlock() ? " " + inner + " " : inner);
         }

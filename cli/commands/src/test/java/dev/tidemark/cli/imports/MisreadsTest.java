@@ -156,7 +156,7 @@ class MisreadsTest extends FilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"offer, offer.amount", "Offer, offer.tax.rate", "best offer, best_offer_amount"})
+  @CsvSource({"offer, offer.amount", "Offer, offer.tax.rate"})
   void aPatchsNullRemovesAllOfAnObject(String key, String field) throws IOException {
     var removed = new ArrayList<String>();
     try (RowSource source = open("{'id':1,'" + key + "':null}", "--patch")) {
@@ -166,6 +166,25 @@ class MisreadsTest extends FilesTest {
           () -> {});
     }
     assertThat(removed).containsExactly(field);
+  }
+
+  @Test
+  void butNoFieldThatOnlyBeginsAlike() throws IOException {
+    var removed = new ArrayList<String>();
+    try (RowSource source = open("{'id':1,'Sale Price':null}", "--patch")) {
+      source.forEach(
+          define(doubles("sale_price", "sale_price_end")),
+          (row, _) -> removed.addAll(row.edit().removed()),
+          () -> {});
+    }
+    assertThat(removed).containsExactly("sale_price");
+  }
+
+  @Test
+  void andIsRefusedWhereNoDotTellsThemApart() {
+    String file = "{'id':1,'best offer':null}";
+    assertThatThrownBy(() -> readInto(doubles("best_offer_amount"), file, "--patch"))
+        .hasMessageContainingAll("best offer", "best_offer_amount");
   }
 
   @ParameterizedTest
@@ -238,6 +257,19 @@ class MisreadsTest extends FilesTest {
   void anElementWithInlineTagsKeepsAllItsWords() throws IOException {
     assertThat(read("<r><item><id>1</id><title>A <b>solid <i>oak</i></b> table</title></item></r>"))
         .containsExactly("1 {'title':'A solid oak table'}");
+  }
+
+  @Test
+  void anyOtherElementIsAColumnOfItsOwn() throws IOException {
+    assertThat(read("<r><item><id>1</id><n>7<time>14</time></n></item></r>"))
+        .containsExactly("1 {'n.time':14.0,'n':7.0}");
+  }
+
+  @Test
+  void everyVariantHasWhatItsProductSays() throws IOException {
+    assertThat(read("Handle,Variant SKU,Price tier\nshirt,a,top\nshirt,b,\n", "--id=Variant SKU"))
+        .hasSize(2)
+        .allMatch(row -> row.contains("top"));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.status.State;
+import dev.tidemark.model.status.Wait;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,7 +114,7 @@ class CompactionTest {
     rig.pass(5_000);
     seal(ShardSet.of(0), MB);
     assertThat(rig.state("shop").waiting()).singleElement().isInstanceOf(Waiting.Compaction.class);
-    assertThat(rig.status("shop").state()).isEqualTo(State.BLOCKED);
+    assertThat(rig.status("shop").blocked().cause()).isEqualTo(Wait.Cause.MEMORY);
 
     // The next planner knows from the catalog alone that it must not discard it.
     CollectionState stored = new Catalog(rig.log.image()).collection("shop").orElseThrow();
