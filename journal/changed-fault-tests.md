@@ -294,3 +294,55 @@ A model that wrote none of them read these. Verdicts come from reading.
 | `ZonesTest` wants some copy to be moving when its searches begin, not some shard still placed in one zone (193b05c5). | As strict. It guards that searches meet a move, which this says directly. |
 | The mutant that keeps second copies changes `MoveRules` (fac8cdcb). | It takes out the same rule, and must fail for the same reason. |
 | `CompactionTest` lets 5 s pass before it expects writers to be pushed back (60f624cb). | **Looser, by design**: a new leader's first 5 s allow 256 waiting seals. The earlier steps now test that, and the checks after it are unchanged. |
+
+## For 0.5.0
+
+A model that wrote none of them read every changed or removed line of a test, model or checker from
+b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
+
+### Looser than needed
+
+| change | verdict |
+| --- | --- |
+| A deleted row's revision is forgotten after four days and two compactions, not two days and one (f0f10b84). | The second compaction is by design, as `LastRevision` explains. But the test **no longer requires that a low revision is taken after two days**, which the code still does. The new random test allows a revision to count for ever. |
+| `EditsTest` wants a large patch built in more than one part, not in four (f0f10b84). | The count had to change, as parts are now weighed by their heap. But **a part for every row would pass**. By the weights there are two. `SmallHeapTest` bounds the heap. |
+| The script that tears a lone coordinator's last entry watches the log from a child process. | The original died of SIGBUS when the log's file was shortened. Its rounds, load and checks are the same. But **an exception in the child is swallowed**, and that round then passes with an ordinary kill. |
+
+### Looser or different, by design
+
+| change | verdict |
+| --- | --- |
+| `PatchRoomTest` wants a patch of the largest rows refused, where it was saved and blocked (327f53cf). | Stricter: all 4,500 rows must then be patched in smaller batches, in two layouts. But **no test on real processes now frees a blocked patch by deleting its rows**, and one that 0.4.0 saved can still be [blocked](bugs/ROW-11.md). `UnbuiltPatchesTest` has the planner's part. |
+| `QueryTest` wants too many facet values refused at the merge, not as they are counted (0bf286a4). | The limit is the same, and is now tested from both sides and over the wire. Nothing asserts that counting stops there, which the refusal used to ensure. |
+| `ReplicatedLogTest` lost its damaged snapshot (ebfab2bc). | `OpeningTest` has both cases. A member whose log lacks the entries must refuse and change nothing. One whose log has them now starts, and must lose nothing. |
+| `QueryModel` counts a query's ten rows before `ids` narrows them (ce011f52). | As strict. The model had [the engine's mistake](bugs/FIND-1.md). |
+| `ReceiptsTest` refuses a collection at half of an epoch's room, and charges it by hand (d5b63a2f). | It follows the new shares, at their exact edge. `ReceiptSharesTest` goes through the catalog. |
+| `PassageTest`: a node that stops waiting fences its own request, not the whole key (d5b63a2f). | As strict. It must now do so for a client with a token too, and must fence before it answers that a call is a duplicate. |
+| `TrailEditTest` wants a filter replayed, `ExportsTest` names columns for their currency, and `RebuildTest` gives a killed import's draft its new name. | Each follows a changed rule, and is as exact. A draft that a killed import of 0.4.0 left is no longer discarded, as the changelog says. |
+
+### As strict, or stricter
+
+| change | verdict |
+| --- | --- |
+| The model of every call gives deleted rows' revisions one outcome at a publish, where it allowed several (89aa14d2). | Stricter. It changed together with the system, and states the manual's rule. |
+| The model lets a draft be made twice only if nothing was written between (d5b63a2f). | Stricter. `CheckerTest` dropped such a repeat from a history, and keeps both its assertions. |
+| `History` lays a draft's earlier revisions before the carried writes (89aa14d2). | As strict. It takes that seal's number from the catalog, but still works out the rows itself. |
+| `CallRulesTest`: settings make an older drop stale, and a fence has its own code (d5b63a2f). | Stricter. `PassageTest` checks that a client is still told of a stale token. |
+| The mutant without fences changes another line (d5b63a2f). | It takes out the same rule, and must fail for the same reason. |
+| `OtherCellsTest` compares tokens without their request's number. The simulator's callers give one (d5b63a2f). | As strict: the number is new, and all else is compared as before. |
+| `HeadroomTest` sends 2,750 patches, not 4,400 (327f53cf). | As strict. Its rows now count as 80 KB, not 50, so the estimate is the same 220 MB. |
+| `WholeDaysTest` lists the most days allowed, and stores its old conditions as an earlier release did (97a82fd6). | Stricter, and the same. The engine's model now checks a condition when it judges it, since conditions are saved as written. |
+| `churn` loses the workers' deliveries, and requires that its load was slow (3ae977cf). | Stricter: [a load of 90 s had taken 1.2 s](bugs/MEM-12.md). It has passed only at a small size. |
+| `BackupTest` lets only a cluster that was restored from it replace a backup that names none. `StoredFormatsTest` leaves a restore's provenance out of its comparison (b666a6d5). | Stricter, and the same: provenance is new, and `BackupTest` tests it. |
+| `OrdinaryFilesTest` lost the quote that joins lines (ddfa59db). | Stricter: `MisreadsTest` wants that file refused, and the same remark if its format is named. |
+| Python's test of a fence waits until the paused node has stopped. | As strict. Its assertions are unchanged, and the write can no longer slip in before the pause. |
+| `StoreClaimTest` leaves a claim of 0.4.0 on the empty mount point (2c6a02a2). `MisreadsTest` wants an ambiguous null refused (bacee3e6). | Stricter, both. |
+| `CompactionTest` asks why the collection is blocked, not whether (bacee3e6). | Stricter: the cause must be memory. |
+| `RegistrarTest`, `LossesTest`, `HindsightTest`, `JobTest` and the fixtures. | Added cases, moved helpers and new signatures. No test of access tokens and no Spin model changed. |
+
+Each of these was read by another model, which did not write it.
+
+| change | verdict |
+| --- | --- |
+| The script for [MEM-1](bugs/MEM-1.md) was replaced by one with words that grow less. | Accepted, since the original's remaining rows take 85.6 MiB on nodes of 64. Steep growth is now covered by `GrowingRewriteTest.meanwhileTheNodesCanBeEmptied`. |
+| `CompactionTest` expects `blocked` for a pipeline's compaction that can never fit (e9d34980). | Accepted. |
