@@ -10,4 +10,4 @@
 
 **Test.** `PinsTest.theLastPageCanBeFetchedAgainUntilTheDrop` got "the pinned cursor has expired" without the fix.
 
-**Cost.** Up to 16 MiB of a node's heap. Past that the oldest pages go early, and their readers get 410 as before.
+**Cost.** Up to 16 MiB of a node's heap. Past that the oldest pages go early, and their readers get 410 as before. The first version caused [CALL-13](CALL-13.md).

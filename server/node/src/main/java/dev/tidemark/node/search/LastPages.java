@@ -1,6 +1,9 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.api.Json;
 import dev.tidemark.api.SearchCall;
+import dev.tidemark.model.Sha256;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -15,15 +18,16 @@ final class LastPages {
 
   private static final long MAX_BYTES = 16 << 20;
 
-  /** Stands for a page's request and its place in the map. */
+  /** Stands for a page's key and its place in the map. */
   private static final int OVERHEAD_BYTES = 4_096;
 
   @SuppressWarnings("ArrayRecordComponent")
   record Page(long collectionId, byte[] json, long atMs) {}
 
-  private record Key(String collection, SearchCall request) {
-    Key {
-      request = request.withTimeoutMs(1);
+  /** It has only a digest, since a parsed request can take megabytes ({@code LastPagesTest}). */
+  private record Key(String collection, String request) {
+    Key(String collection, SearchCall request) {
+      this(collection, HexFormat.of().formatHex(Sha256.of(Json.write(request.withTimeoutMs(1)))));
     }
   }
 
