@@ -2,6 +2,10 @@
 
 Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry tells of the code at its time, so its class names and figures may be old. One that a later decision overtook, wholly or in part, is marked †. Its line here or a note at its top names the later entry. The reviewers that some entries mention were models. [The manual](../README.md#the-manual) describes the present.
 
+## Bugs
+
+[`bugs`](bugs) has a file for each bug that was found in 0.4.0 or in the fixes for it: who found it, how it showed, its cause, and its fix or why it is open. All were found by models.
+
 ## Versions and the barrier
 
 - [The barrier retains intervals, and safety does not rest on it](barrier.md): retain exactly the versions that entries may read, and leave safety to reference counts.

@@ -11,7 +11,7 @@
 | `a,TV,1,299,` under four columns | Empty cells past the header were dropped, so the price was 1. | All rows must be as wide as the first. |
 | A patch with `"offer": null` | No field is called `offer`, so nothing was removed. | It removes every field within `offer`. |
 | `data.items` and `deleted.items` | Rows were known by their last name alone. | `RowPlace` refuses a second place, in JSON and XML, unless `--rows` says which. |
-| Shopify's `Price / International` | A list of names said which columns are a variant's. | Any column that a later variant fills is a variant's, but for images. |
+| Shopify's `Price / International` | A list of names said which columns are a variant's. | Any column that a later variant fills is a variant's, but for images and the product's usual ones. |
 | `1.250` after `12,50`, late in a pipe | The first 10,000 rows settled the decimal mark for good. | `Guesses` learns from every clear value, and stops if one shows an earlier guess to be wrong. Dates too. |
 
 **Fix.** As in the table.

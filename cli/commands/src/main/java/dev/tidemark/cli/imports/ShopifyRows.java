@@ -24,14 +24,16 @@ final class ShopifyRows implements RowReader {
       Pattern.compile(
           "variant_.*|option\\d_value|sku|barcode|price|compare_at_price|cost_per_item|inventory_.*|weight_.*");
   private static final Pattern OF_MARKET = Pattern.compile("(?i)(compare.at )?price */.*");
-  private static final Pattern OF_IMAGE = Pattern.compile("(product_)?image_.*");
+  private static final Pattern OF_PRODUCT =
+      Pattern.compile(
+          "(product_)?image_.*|title|body_html|description|vendor|product_category|type|tags|published|status");
   private static final int MAX_LINES = 10_000;
 
   private final RowReader lines;
   private final Consumer<String> doubts;
   private final @Nullable String title;
   private final List<String> ofVariant;
-  private final List<String> ofImage;
+  private final List<String> ofProduct;
   private final String handle;
   private final String id;
   private final boolean hasId;
@@ -48,7 +50,7 @@ final class ShopifyRows implements RowReader {
     this.handle = handle;
     this.title =
         columns.stream().filter(c -> Columns.key(c).equals("title")).findFirst().orElse(null);
-    this.ofImage = columns.stream().filter(is(OF_IMAGE)).toList();
+    this.ofProduct = columns.stream().filter(is(OF_PRODUCT)).toList();
     String named = Closeness.best(id, columns).stream().findFirst().orElse(null);
     this.hasId = named != null;
     this.id = Objects.requireNonNullElse(named, id);
@@ -111,13 +113,13 @@ final class ShopifyRows implements RowReader {
 
   /**
    * The columns in which each variant has its own value. What a product says is on its first line,
-   * so that is any column that a later variant fills, but for the images.
+   * so that is any column that a later variant fills, unless it is known to be the product's.
    */
   private Set<String> ownColumns(List<RawRow> variants) {
     var own = new HashSet<>(ofVariant);
     for (RawRow later : variants.subList(1, variants.size())) {
       later.values().keySet().stream()
-          .filter(column -> later.values().get(column) != null && !ofImage.contains(column))
+          .filter(column -> later.values().get(column) != null && !ofProduct.contains(column))
           .forEach(own::add);
     }
     return own;

@@ -270,6 +270,9 @@ class MisreadsTest extends FilesTest {
     assertThat(read("Handle,Variant SKU,Price tier\nshirt,a,top\nshirt,b,\n", "--id=Variant SKU"))
         .hasSize(2)
         .allMatch(row -> row.contains("top"));
+    assertThat(read("Handle,Variant SKU,Vendor\nx,a,Elm\nx,b,\nx,c,Elm\n", "--id=Variant SKU"))
+        .hasSize(3)
+        .allMatch(row -> row.contains("Elm"));
   }
 
   @Test
