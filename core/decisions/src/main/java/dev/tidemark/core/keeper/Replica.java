@@ -16,7 +16,10 @@ final class Replica<S> {
   /** One that is no longer assigned, and whose last loads it waits for all the same. */
   @Nullable PinnedSnapshot<S> begun;
 
-  /** The last one to open. It may be closed, and its objects freed, but for its patched rows. */
+  /**
+   * The last one to open or, once that is dropped and no open is to build on it, the newest that is
+   * still open. It may be closed, and its objects freed, but for its patched rows.
+   */
   @Nullable PinnedSnapshot<S> reached;
 
   private long closeUntilMs = Long.MIN_VALUE;

@@ -91,7 +91,7 @@ final class SegmentClaims {
    * Gives each segment the strongest purpose among the snapshots that read it, and releases those
    * that none reads.
    *
-   * @param replicas each keeps the patched rows of the last snapshot that it opened, which the next
+   * @param replicas each keeps the patched rows of the snapshot that it has reached, which the next
    *     would otherwise build again. One that is behind might then never catch up.
    */
   void keepFor(

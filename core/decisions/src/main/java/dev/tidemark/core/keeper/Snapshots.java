@@ -10,6 +10,7 @@ import dev.tidemark.model.Version;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +137,30 @@ final class Snapshots<S> {
   }
 
   private void keepClaims() {
+    replicas.forEach(this::forgetUnusedBase);
     claims.keepFor(live, replicas.values());
+  }
+
+  /**
+   * A dropped snapshot's patched rows are kept only for an open that is to build on them. Those of
+   * an abandoned next, or of a current that opened after its next, would otherwise stay until the
+   * next write, and the collection would not settle ({@code PatchedRowsTest}).
+   */
+  private void forgetUnusedBase(ShardSet shards, Replica<S> replica) {
+    PinnedSnapshot<S> reached = replica.reached;
+    if (reached == null || !reached.dropped) {
+      return;
+    }
+    List<PinnedSnapshot<S>> own =
+        assigned.values().stream().filter(each -> each.id().shards().equals(shards)).toList();
+    if (own.stream()
+        .noneMatch(each -> each.state != State.READY && baseFor(replica, each) == reached)) {
+      replica.reached =
+          own.stream()
+              .filter(each -> each.state == State.READY)
+              .max(Comparator.comparingLong(each -> each.version.number()))
+              .orElse(null);
+    }
   }
 
   private void drop(PinnedSnapshot<S> snapshot) {
@@ -223,10 +247,7 @@ final class Snapshots<S> {
   }
 
   private void open(Replica<S> replica, PinnedSnapshot<S> snapshot) {
-    snapshot.base = later(snapshot, null, replica.reached);
-    for (PinnedSnapshot<S> other : ready) {
-      snapshot.base = later(snapshot, snapshot.base, other);
-    }
+    snapshot.base = baseFor(replica, snapshot);
     if (snapshot.base != null) {
       snapshot.patchedSegments.or(snapshot.base.patchedSegments);
     }
@@ -234,6 +255,14 @@ final class Snapshots<S> {
     replica.opening = snapshot;
     opening = Stream.concat(opening.stream(), Stream.of(snapshot)).toList();
     io.open(snapshot);
+  }
+
+  private @Nullable PinnedSnapshot<S> baseFor(Replica<S> replica, PinnedSnapshot<S> snapshot) {
+    PinnedSnapshot<S> base = later(snapshot, null, replica.reached);
+    for (PinnedSnapshot<S> other : ready) {
+      base = later(snapshot, base, other);
+    }
+    return base;
   }
 
   /** The better base for an open. One with later seals, such as an abandoned next, is none. */

@@ -5,7 +5,11 @@ import static dev.tidemark.core.keeper.Script.slice;
 import static dev.tidemark.core.keeper.Script.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.Assignment;
 import dev.tidemark.core.protocol.Lease;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.VersionDelta;
+import dev.tidemark.model.Version;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,88 @@ class PatchedRowsTest {
     node.openedWithPatched("p");
     node.command(List.of(), "shop");
     assertThat(node.decided()).contains("free p");
+  }
+
+  @Test
+  void thoseOfACurrentThatOpenedAfterItsNextGoWithIt() {
+    var late = new Script(Long.MAX_VALUE);
+    late.assign(version(1, "a"), version(2, "b"));
+    late.loaded("b");
+    late.opened();
+    late.loaded("a");
+    late.patch("p");
+    late.openedWithPatched("p");
+    assertThat(late.decided()).endsWith("open 2, open 1");
+
+    late.assign(version(2, "b"), null);
+    assertThat(late.decided()).contains("close 1", "free a", "free p");
+    late.freed("a", "p");
+    late.pass(Timing.HEARTBEAT_MS);
+    assertThat(late.holding().supersededBytes()).isZero();
+  }
+
+  @Test
+  void thoseOfAnAbandonedNextGoWithIt() {
+    openANextThatPatchesAgain();
+    node.assign(version(1, "a"), null);
+    assertThat(node.decided()).isEqualTo("close 2, free q");
+
+    // What it still serves is the base now, even once that has been closed.
+    node.freed("q");
+    node.assign(version(3, "a", "b"), null);
+    node.loaded("b");
+    assertThat(node.decided()).contains("close 1", "open 3").doesNotContain("free p");
+    assertThat(node.predecessor()).isNotNull();
+  }
+
+  @Test
+  void thoseOfANextThatIsAbandonedWhileItOpensGoWithIt() {
+    node.assign(version(1, "a"), version(2, "a"));
+    node.assign(version(1, "a"), null);
+    node.patch("q");
+    node.openedWithPatched("q");
+    assertThat(node.decided()).isEqualTo("open 2, close 2, free q");
+  }
+
+  @Test
+  void thoseThatNoOpenCanBuildOnLeaveItTheirRoom() {
+    openANextThatPatchesAgain();
+    Version withoutItsSeal = new Version(3, 1, List.of(3L, 3L), version(3, "a", "b", "c").pieces());
+    replaceNext(withoutItsSeal);
+    assertThat(node.decided()).contains("free q");
+    node.freed("q");
+    assertThat(node.loads).containsOnlyKeys("b", "c");
+  }
+
+  @Test
+  void aNextThatReplacesAnotherBuildsOnThoseOfThatOne() {
+    openANextThatPatchesAgain();
+    replaceNext(version(3, "a", "b"));
+    node.loaded("b");
+    assertThat(node.decided()).contains("close 2", "open 3").doesNotContain("free q");
+  }
+
+  /** Sends differences, as within a session. A whole current would disown the last next. */
+  private void replaceNext(Version next) {
+    Version current = version(1, "a");
+    node.command(
+        List.of(
+            new Assignment(
+                "shop",
+                null,
+                VersionDelta.between(current, current),
+                VersionDelta.between(null, next),
+                List.of(slice(1), slice(next.number())),
+                List.of(),
+                null,
+                true)));
+  }
+
+  private void openANextThatPatchesAgain() {
+    node.assign(version(1, "a"), version(2, "a"));
+    node.patch("q");
+    node.openedWithPatched("q");
+    node.decided();
   }
 
   @Test
