@@ -302,6 +302,8 @@ b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
 
 ### Looser than needed
 
+All three were then made strict again, with the edits that the reviewer gave.
+
 | change | verdict |
 | --- | --- |
 | A deleted row's revision is forgotten after four days and two compactions, not two days and one (f0f10b84). | The second compaction is by design, as `LastRevision` explains. But the test **no longer requires that a low revision is taken after two days**, which the code still does. The new random test allows a revision to count for ever. |

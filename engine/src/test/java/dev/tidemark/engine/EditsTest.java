@@ -108,7 +108,7 @@ class EditsTest extends EditingTest {
     write(lines(400, "'notes':'" + notes + "'"));
     write(lines(400, "'_patch':true,'title':'oak'"));
     Slice slice = shelf.slice();
-    assertThat(slice.liveRows().patched()).hasSizeGreaterThan(1);
+    assertThat(slice.liveRows().patched()).hasSize(2);
     assertThat(shelf.search(slice, SearchRequest.builder().text("oak").build()).total())
         .isEqualTo(400);
   }

@@ -37,6 +37,14 @@ class LastRevisionTest extends EditingTest {
     assertThat(all(shelf.slice())).containsExactly("a {}", "b {}");
   }
 
+  @Test
+  void itStopsCountingAfterTwoDays() throws IOException {
+    deleteAndCompactIn(10);
+    compactWithAWriteIn(11 + 2 * DAY);
+    write("{'id':'a','_revision':3}");
+    assertThat(all(shelf.slice())).containsExactly("a {}", "b {}");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRowThatIsWrittenAgainKeepsItsRevision(boolean compacted) throws IOException {
