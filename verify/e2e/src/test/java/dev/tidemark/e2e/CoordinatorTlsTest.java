@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,8 @@ class CoordinatorTlsTest {
         var _ = start("c2", members, tls);
         var _ = start("c3", members, tls)) {
       Eventually.holds(() -> assertThat(c1.status().logEnd().index()).isPositive());
-      cli.ok("backup", dir.resolve("backup"), "--store", dir.resolve("store"), "--tls-dir", tls);
+      Path store = Files.createDirectory(dir.resolve("store"));
+      cli.ok("backup", dir.resolve("backup"), "--store", store, "--tls-dir", tls);
 
       Member c3 = members.getLast();
       assertThat(cli.fails("replace-member", c3)).contains("no coordinator answers", "--tls-dir");

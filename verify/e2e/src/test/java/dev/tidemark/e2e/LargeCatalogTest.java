@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Checkpoint;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -45,7 +46,8 @@ class LargeCatalogTest {
     try (var _ = CoordinatorProcess.start(CoordinatorConfig.of("c1", List.of(member), dir));
         var wire = new Wire("operator", 1, WireOptions.DEFAULT)) {
       var remote = new RemoteCatalog(wire, List.of(member.address()));
-      remote.restore(catalog.image(), Restore.base(System.currentTimeMillis()));
+      var origin = Provenance.ofRestore(new Provenance.BackupId(1, 1, 1));
+      remote.restore(catalog.image().with(origin), Restore.base(System.currentTimeMillis()));
       CatalogImage image = remote.image();
 
       List<Checkpoint> kept = image.collections().getFirst().checkpoints();
