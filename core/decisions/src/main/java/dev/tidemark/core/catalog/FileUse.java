@@ -27,16 +27,19 @@ public final class FileUse {
   /**
    * Those that are neither in use nor possible to commit. A file can never be committed once its
    * upload epoch has closed, or if it has been before. One of a collection that this catalog never
-   * made is not its to judge.
+   * made is not its to judge. Nor is one from before its group was forced: the log that was lost
+   * may have named it, and it may be the only copy of its rows ({@code BreaksTest}).
    *
    * <p>It reads the catalog at once, and leaves the pass over the segments to any thread.
    */
   public static Supplier<List<String>> unused(Catalog catalog, List<String> files) {
     var unused = new LinkedHashSet<String>();
     var makers = new HashSet<Long>();
+    long knownSince = catalog.provenance().unbrokenSince();
     for (String file : files) {
       FileName.parse(file)
           .filter(name -> name.collectionId() <= catalog.lastCollectionId())
+          .filter(name -> name.uploadEpoch() >= knownSince)
           .filter(
               name ->
                   name.uploadEpoch() < catalog.uploadFloor()

@@ -36,6 +36,11 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
         store, restoredFrom, Stream.concat(forks.stream(), Stream.of(fork)).toList());
   }
 
+  /** The first upload epoch after the last fork, or 0. */
+  long unbrokenSince() {
+    return forks.isEmpty() ? 0 : forks.getLast().base();
+  }
+
   /** Whether {@code later} has all that {@code earlier} had. Both are images of one cluster. */
   public static boolean continues(CatalogImage later, CatalogImage earlier) {
     return later.position() >= earlier.position()

@@ -2,10 +2,18 @@ package dev.tidemark.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BreaksTest {
   private static final CollectionSpec SHOP =
@@ -32,9 +40,7 @@ class BreaksTest {
 
   @Test
   void aForcedGroupUsesNoNumberTwice() {
-    var old = new Catalog();
-    old.replay(new CatalogRecord.TermStarted());
-    old.replay(new CatalogRecord.Created(SHOP));
+    Catalog old = withShop();
 
     Catalog forced = Breaks.forced(old.image(), BASE);
 
@@ -43,5 +49,56 @@ class BreaksTest {
         .containsOnly(BASE);
     assertThat(shop.spec().hasLost(1)).isTrue();
     assertThat(forced.position()).isGreaterThan(old.position());
+  }
+
+  @ParameterizedTest(name = "the whole log was lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void theSweepSparesFilesThatALostLogMayHaveNamed(boolean whole) {
+    Catalog forced = Breaks.forced(whole ? CatalogImage.EMPTY : withShop().image(), BASE);
+
+    assertThat(FileUse.unused(forced, List.of(file(1, 0), file(1, 9), file(2, 9))).get()).isEmpty();
+  }
+
+  @Test
+  void theSweepTakesWhatWasAbandonedSinceTheLastBreak() {
+    long later = BASE + 1_000;
+    Catalog forced = Breaks.forced(Breaks.forced(withShop().image(), BASE).image(), later);
+    while (forced.uploadFloor() <= later) {
+      forced.replay(new CatalogRecord.EpochStarted());
+    }
+
+    assertThat(FileUse.unused(forced, List.of(file(1, BASE), file(1, later))).get())
+        .containsExactly(file(1, later));
+  }
+
+  @Test
+  @KnownBug(id = "LOG-15", fails = "can no longer tell whether an earlier attempt")
+  void aWriteThatWasUnderWayAtABreakIsSentAgain() {
+    Catalog old = withShop();
+    var token = new CallToken(old.token());
+    var _ = token.forAttempt();
+    Catalog forced = Breaks.forced(old.image(), BASE);
+    CollectionSpec shop = forced.collection("shop").orElseThrow().spec();
+
+    WriteToken borne = token.forAttempt();
+    try {
+      var _ = CallRules.earlier(forced, shop, new Call.Write("key", 1, borne));
+    } catch (TidemarkException refusal) {
+      assertThat(token.renew(borne, refusal)).isTrue();
+    }
+
+    assertThat(CallRules.earlier(forced, shop, new Call.Write("key", 1, token.forAttempt())))
+        .isEmpty();
+  }
+
+  private static Catalog withShop() {
+    var catalog = new Catalog();
+    catalog.replay(new CatalogRecord.TermStarted());
+    catalog.replay(new CatalogRecord.Created(SHOP));
+    return catalog;
+  }
+
+  private static String file(long collectionId, long uploadEpoch) {
+    return new FileName(collectionId, uploadEpoch, "ab").toString();
   }
 }
