@@ -27,6 +27,14 @@ Because of that last doubt, a lone member that cuts an end which might have been
 
 At first every cut caused a break, as the review had it, on the guess that a break is harmless. A model that tested the fix showed [what that did](bugs/LOG-3.md#the-first-fix-made-two-new-bugs) after a plain kill.
 
+## Can an honest disk fool the mark?
+
+The worry is one power cut that leaves `applied` behind and also zeroes the last acknowledged entries. That would pass for a tear or a clean end, with no break. This answer comes from reading Ratis 3.3.0, and no real power cut was tried.
+
+An honest disk cannot do it, if honest means that it keeps what it has flushed and writes each sector whole or not at all. An entry is acknowledged only after `FileChannel.force`, which also saves the file's length, and we sync the file's name. Ratis writes its zeros only past the file's end. The one later write that touches an acknowledged entry is the next append, which writes their shared block again, and both the old and the new block have the entry.
+
+Two kinds of disk can. One reports a flush that it has not done, and then a synced mark could be lost with the entries. The other spoils a whole block that it was writing as the power went. If that block cannot be read the member does not start, and if it reads as garbage there is a break. Only zeros go unnoticed, and only in entries newer than the kernel's last write-back of the mark, about half a minute by Linux's defaults. Syncing the mark would catch that last case, for a second sync in every commit. We left it: a group of three covers it.
+
 ## What reading Ratis added
 
 - With no `raft-meta` and no log file, it formats the folder, which deletes the snapshot. With a term below its last entry's, a lone member never took a write again. `RatisFolder` writes that file if need be.

@@ -3,8 +3,12 @@ package dev.tidemark.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.log.files.Opening;
+import dev.tidemark.coordinator.log.files.RatisFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,6 +141,29 @@ class OpeningTest {
     try (var group = stopped(1, true)) {
       loss.strike(group, "c1");
       assertRefusesAndChangesNothing(group);
+    }
+  }
+
+  @Test
+  void aLoneMemberWithoutItsRosterBecomesAnotherClusterOnlyIfToldTo() throws IOException {
+    try (var group = stopped(1, false)) {
+      Files.delete(group.disk("c1").resolve("roster"));
+      assertRefusesAndChangesNothing(group);
+
+      Files.createFile(group.disk("c1").resolve("accept-loss"));
+      group.startAll().assertNothingLost();
+      group.stopAll();
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  /** Otherwise a kill before its founding would look like that loss. */
+  @Test
+  void aNewLoneMemberHasARosterBeforeItHasALog() throws IOException {
+    try (var directory = new DataDirectory(dir, "c1", List.of("c1"))) {
+      var roster = new Roster(directory.roster(), "c1", List.of(new Member("c1", "localhost:1")));
+      var _ = Opening.open(directory, new RatisFolder(directory.log().resolve("group")), roster);
+      assertThat(directory.roster()).exists();
     }
   }
 

@@ -71,6 +71,10 @@ public final class Opening {
       LOG.warn("The log is cut after entry {}, and all numbers jump", survey.end().index());
       var _ = roster.forceNow();
     }
+    // Saved before the mark, or a kill before the founding would pass for a lost roster.
+    if (alone && roster.group() == Roster.NO_GROUP) {
+      roster.markBlank();
+    }
     // A log that was lost whole must not pass for that of a new group, whose term is 0.
     folder.raiseTermTo(Math.max(survey.end().term(), loss.isPresent() ? 1 : 0));
     reduceTo(survey, breaks || loss.isPresent() || survey.isFlawed());
@@ -85,6 +89,16 @@ public final class Opening {
   }
 
   private Optional<String> loss(Survey survey, OptionalLong applied) throws IOException {
+    Optional<String> entries = lostEntries(survey, applied);
+    // Only the mark shows that there was a roster. Earlier releases could leave a log without one.
+    if (!alone || applied.isEmpty() || Files.exists(directory.roster())) {
+      return entries;
+    }
+    String identity = directory.roster() + " is gone, and without it this is another cluster";
+    return Optional.of(entries.map(also -> also + ". Also, " + identity).orElse(identity));
+  }
+
+  private Optional<String> lostEntries(Survey survey, OptionalLong applied) throws IOException {
     // Without a mark, a sound entry after a bad one is taken to show that both were synced.
     long synced = Math.max(survey.synced(), applied.orElse(survey.lastSeen()));
     if (alone) {
@@ -98,10 +112,13 @@ public final class Opening {
       }
     }
     long first = survey.end().index() + 1;
-    return synced < first
-        ? Optional.empty()
-        : Optional.of(
-            "it went at least to entry %d, and entry %d cannot be read".formatted(synced, first));
+    if (synced < first) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        first == 0
+            ? "its start or its snapshot cannot be read, so no collection is left"
+            : "it went at least to entry %d, and entry %d cannot be read".formatted(synced, first));
   }
 
   private void admit(String loss) throws IOException {
