@@ -10,4 +10,4 @@
 
 **Test.** `OpeningTest.aLoneMemberCutsATornEntryAndGoesOnInTheSameHistory`. With the first fix: `[a break] expected: 0L but was: 1799356582320L`.
 
-**Cost.** None. A cluster that has had a real break still takes no restore, as it may have had collections.
+**Cost.** None. A cluster that has had a real break still takes no restore, as it may have had collections: see [LOG-18](LOG-18.md).

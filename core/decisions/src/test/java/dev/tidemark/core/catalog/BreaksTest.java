@@ -91,6 +91,14 @@ class BreaksTest {
         .isEmpty();
   }
 
+  @Test
+  @KnownBug(id = "LOG-18", fails = "the cluster has had collections")
+  void aNewClusterTakesARestoreAfterABreak() {
+    CatalogImage live = Breaks.forced(CatalogImage.EMPTY, BASE).image();
+
+    assertThat(Restore.obstacle(live, withShop().image(), BASE + 1_000)).isEmpty();
+  }
+
   private static Catalog withShop() {
     var catalog = new Catalog();
     catalog.replay(new CatalogRecord.TermStarted());
