@@ -87,6 +87,9 @@ public final class EngineProcess implements AutoCloseable {
 
   private volatile @Nullable String endedFor;
 
+  /** When a load was last answered. Only the thread that reads replies uses it. */
+  private long lastLoadNanos = System.nanoTime();
+
   /** Starts the command. {@code log} gets every line that it prints but its replies. */
   public EngineProcess(List<String> command, Consumer<String> log) throws IOException {
     this.process = new ProcessBuilder(command).start();
@@ -227,14 +230,16 @@ public final class EngineProcess implements AutoCloseable {
 
   /**
    * The time of a call starts once the loads before it are answered. A later load excuses only the
-   * time that its size allows, or steady writes would hide a call that hangs for good ({@code
-   * SupervisedEngineTest}). Only the oldest call is ever judged, so each passes its start on.
+   * time that its size allows, and that no other load has excused, or steady writes would hide a
+   * call that hangs for good ({@code SupervisedEngineTest}). Only the oldest call is ever judged,
+   * so each passes its start on.
    */
   private void excuseOthers(long id, Unanswered answered) {
     long since = answered.sinceNanos().get();
     if (answered.call() instanceof EngineCall.Load load) {
       long now = System.nanoTime();
-      long excused = Math.min(now - since, load.allowedTime().toNanos());
+      long excused = Math.min(now - Math.max(since, lastLoadNanos), load.allowedTime().toNanos());
+      lastLoadNanos = now;
       Optional.ofNullable(unanswered.firstEntry())
           .filter(oldest -> oldest.getKey() < id)
           .ifPresent(oldest -> oldest.getValue().sinceNanos().addAndGet(excused));

@@ -123,6 +123,29 @@ class SupervisedEngineTest {
     }
   }
 
+  /** Each second, 16 loads run side by side for up to 0.45 s, and the last is answered first. */
+  @Test
+  void loadsThatRunSideBySideDoNotEachExcuseACallThatHangs() throws Exception {
+    String inParallel =
+        """
+        case $call in *slow*) ;; *)
+          (sleep 0.$((45 - (id - 2) % 16 * 2)); echo '{"jsonrpc":"2.0","id":'$id',"result":6}') &
+          continue;;
+        esac\
+        """;
+    try (var engine = start("", inParallel, log::add, Duration.ofSeconds(3))) {
+      CompletableFuture<?> hung = load(engine, "slow");
+      for (int second = 0; second < 20 && !hung.isDone(); second++) {
+        for (int n = 0; n < 16; n++) {
+          String object = "a" + second + "-" + n;
+          var _ = engine.load(new EngineCall.Load(object, object, 2 << 20, EMPTY), () -> {});
+        }
+        Thread.sleep(1_000);
+      }
+      assertThat(hung).isCompletedExceptionally();
+    }
+  }
+
   @Test
   void aCallMayWaitBehindEarlierLoadsForAsLongAsTheyAreAnswered() throws Exception {
     try (var engine = start("", "sleep 0.2", log::add, Duration.ofSeconds(4))) {
