@@ -14,7 +14,7 @@ They were weighed by reasoning, and only the last was built.
 | Play the whole trail in one job. | A replay holds lines on the heap, and a trail may hold a bulk load. |
 | **Play runs from one delete to another, of up to 2 MiB, and carry the rest as before.** | Chosen. 300 deletes between 300 writes are 601 segments. A publish after 1,000 of each took 1 s. |
 
-`Replay` takes one id at a time through the run, with the `RowHistory` that nodes use. It tests every row against every filter of the run, so its time is still their product.
+`Replay` takes one id at a time through the run, with the `RowHistory` that nodes use. It tests every row against every filter of the run, so its time is still their product. The 2 MiB are stored bytes, and I wrongly took them to bound the lines too ([ROW-25](bugs/ROW-25.md)).
 
 ## Where the old revisions go
 

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -124,33 +125,54 @@ public final class CarriedRows {
             parser,
             draftRules,
             number);
-    RowConverter converter = converter(parser.spec(), outputs);
+    RowConverter stored = converter(parser.spec(), outputs);
+    RowConverter played = converter(draftRules.spec(), outputs);
+    ShardSet ownShards = RowMerge.shardsOf(draftRows);
+    List<PieceRows> own = draft.open(draftRows, ownShards);
+    var written = new HashSet<String>();
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
       var walk = new IdWalk(shard, PieceRows.having(shard, lines), PieceRows.having(shard, rows));
       while (walk.next()) {
-        String id = new String(walk.id(), StandardCharsets.UTF_8);
+        byte[] id = walk.id();
+        String name = new String(id, StandardCharsets.UTF_8);
+        written.add(name);
+        List<Entry> its =
+            IdWalk.entriesOf(ShardHash.shard(id, draftRules.spec().shards()), id, own);
+        List<Step> effects;
+        List<Step> steps;
         try {
-          for (Step step :
-              RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), id, parser)) {
-            replay.note(id, step.seal(), () -> converter.converted(unconditional(step)));
-          }
+          effects =
+              RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), name, parser);
+          steps = replay.play(id, its, effects, step -> stored.converted(unconditional(step)));
         } catch (TidemarkException e) {
-          throw new MisfitException("row " + Checks.quote(id), e);
+          throw new MisfitException("row " + Checks.quote(name), e);
+        }
+        Optional<Entry> whole = replay.storedAs(steps, walk.entries(), effects);
+        if (whole.isPresent()) {
+          pass(row(walk, fieldsOf(whole.get()), whole.get().mark()), stored);
+        } else if (!steps.isEmpty()) {
+          pass(replay.rowOf(id, steps), played);
         }
       }
     }
-    RowConverter played = converter(draftRules.spec(), outputs);
-    ShardSet own = RowMerge.shardsOf(draftRows);
+    stored.finish();
     walk(
+        ownShards,
         own,
-        draft.open(draftRows, own),
         List.of(),
-        walk -> replay.play(walk.id(), walk.entries()),
+        walk -> {
+          List<Step> steps =
+              written.contains(new String(walk.id(), StandardCharsets.UTF_8))
+                  ? List.of()
+                  : replay.play(walk.id(), walk.entries(), List.of(), step -> step);
+          return steps.isEmpty() ? null : replay.rowOf(walk.id(), steps);
+        },
         played);
-    for (SealedRow row : replay.playTheRest()) {
-      played.accept(row, SegmentBuilder.rawBytes(row));
-    }
     played.finish();
+  }
+
+  private static void pass(SealedRow row, RowMerge.Sink sink) throws IOException {
+    sink.accept(row, SegmentBuilder.rawBytes(row));
   }
 
   /**
@@ -192,7 +214,7 @@ public final class CarriedRows {
       boolean later =
           recent.contains(row.idText()) && history.wasDeletedBelow(row.mark().revision());
       if (later || !history.mattersFrom(draftRules.age())) {
-        converter.accept(row, SegmentBuilder.rawBytes(row));
+        pass(row, converter);
       }
     }
     converter.finish();
@@ -260,7 +282,7 @@ public final class CarriedRows {
       while (walk.next()) {
         SealedRow row = keep.apply(walk);
         if (row != null) {
-          sink.accept(row, SegmentBuilder.rawBytes(row));
+          pass(row, sink);
         }
       }
     }

@@ -8,13 +8,10 @@ import dev.tidemark.engine.IdWalk.Entry;
 import dev.tidemark.model.BuildRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +25,12 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Replay {
-  /** A line that took effect in the collection. One of a delete by filter has no step. */
-  private record Effect(long seal, @Nullable Step step) {}
-
   private final SortedMap<Long, RowConditions> filters;
   private final List<PieceRows> collection;
   private final RowParser collectionParser;
   private final BuildRules draft;
   private final RowParser draftParser;
   private final long number;
-  private final Map<String, Deque<Effect>> effects = new HashMap<>();
 
   /**
    * @param filters by their seals in the collection
@@ -58,27 +51,27 @@ final class Replay {
     this.number = number;
   }
 
-  /** Takes an id's next line that took effect, with the way to put it in the draft's terms. */
-  void note(String id, long seal, Supplier<Step> inDraft) {
-    effects
-        .computeIfAbsent(id, _ -> new ArrayDeque<>(2))
-        .add(new Effect(seal, filters.containsKey(seal) ? null : inDraft.get()));
-  }
-
-  /** What the draft is to get for an id of which it has these rows, if anything. */
-  @Nullable SealedRow play(byte[] id, List<Entry> own) {
+  /**
+   * The steps that the draft is to get for an id, of which it has the rows {@code own}.
+   *
+   * @param effects the lines that took effect in the collection, under their seals there
+   * @param inDraft puts one of those in the draft's terms
+   */
+  List<Step> play(byte[] id, List<Entry> own, List<Step> effects, UnaryOperator<Step> inDraft) {
     String name = new String(id, UTF_8);
-    Deque<Effect> left =
-        Objects.requireNonNullElseGet(effects.remove(name), () -> new ArrayDeque<>(0));
+    var left = new ArrayDeque<>(effects);
     var row = new RowHistory(own, draftParser);
     var steps = new ArrayList<Step>(0);
     filters.forEach(
         (seal, filter) -> {
           boolean taken = false;
-          while (!left.isEmpty() && left.element().seal <= seal) {
-            Step step = left.remove().step;
-            taken |= step == null;
-            add(step, row, steps);
+          while (!left.isEmpty() && left.element().seal() <= seal) {
+            Step effect = left.remove();
+            if (filters.containsKey(effect.seal())) {
+              taken = true;
+            } else {
+              add(inDraft.apply(effect), row, steps);
+            }
           }
           if (row.passes(filter)) {
             taken = true;
@@ -88,16 +81,31 @@ final class Replay {
             add(tombstoneAt(seal, id, name), row, steps);
           }
         });
-    left.forEach(effect -> add(effect.step, row, steps));
-    return rowOf(id, steps);
+    left.forEach(effect -> add(inDraft.apply(effect), row, steps));
+    return steps;
   }
 
-  /** The same for the ids that it has no rows of. */
-  List<SealedRow> playTheRest() {
-    return List.copyOf(effects.keySet()).stream()
-        .map(id -> play(id.getBytes(UTF_8), List.of()))
-        .filter(Objects::nonNull)
-        .toList();
+  /**
+   * The collection's stored row that says the same as {@code steps}, if one does. As lines, rows
+   * that share keywords ended workers and filled nodes ({@code SmallHeapTest}).
+   *
+   * @param lines the id's entries that were played
+   */
+  Optional<Entry> storedAs(List<Step> steps, List<Entry> lines, List<Step> effects) {
+    if (steps.isEmpty()
+        || steps.getLast().deletes()
+        || (steps.size() > 1 && steps.stream().anyMatch(step -> step.mark().isEdit()))) {
+      return Optional.empty();
+    }
+    long seal =
+        effects.reversed().stream()
+            .mapToLong(Step::seal)
+            .filter(each -> !filters.containsKey(each))
+            .findFirst()
+            .orElseThrow();
+    return lines.stream()
+        .filter(entry -> entry.leads() && entry.seal() == seal && !entry.isDelete())
+        .findFirst();
   }
 
   private static void add(@Nullable Step step, RowHistory row, List<Step> steps) {
@@ -116,10 +124,7 @@ final class Replay {
   }
 
   /** Most are one plain delete, which needs no step. */
-  private @Nullable SealedRow rowOf(byte[] id, List<Step> steps) {
-    if (steps.isEmpty()) {
-      return null;
-    }
+  SealedRow rowOf(byte[] id, List<Step> steps) {
     int shard = ShardHash.shard(id, draft.spec().shards());
     return steps.size() == 1 && steps.getFirst().deletes() && !steps.getFirst().mark().isEdit()
         ? new SealedRow(shard, id, number, null, RowMark.PLAIN, SealedRow.NOTHING)

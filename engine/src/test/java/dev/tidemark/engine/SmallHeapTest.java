@@ -38,6 +38,7 @@ class SmallHeapTest {
     COMPACT_PATCHES_OF_SHARED_KEYWORDS,
     RETYPE_BESIDE_SHARED_KEYWORDS,
     RETYPE_SHARED_KEYWORDS_TO_TEXT,
+    REPLAY_SHARED_KEYWORDS_BETWEEN_DELETES,
     RESHARD_MANY_TINY_ROWS,
     OPEN_MANY_BATCHES_FOR_ONE_ROW,
     OPEN_PATCHES_OF_LARGE_TEXTS
@@ -83,6 +84,7 @@ class SmallHeapTest {
           writeSharedKeywords(shelf);
           assertThat(convertedRows(shelf, rules(FieldType.TEXT, FieldType.LONG))).isEqualTo(4_000);
         }
+        case REPLAY_SHARED_KEYWORDS_BETWEEN_DELETES -> replaySharedKeywords(shelf);
         case RESHARD_MANY_TINY_ROWS -> {
           for (int from = 0; from < 1_200_000; from += 20_000) {
             write(shelf, from, from + 20_000, _ -> "'price':1");
@@ -139,6 +141,26 @@ class SmallHeapTest {
                   .collect(Collectors.joining(",", "'price':1,'fits':[", "]")));
     }
     shelf.compact(_ -> true, shelf.spec().allShards(), true);
+  }
+
+  /** Half of the rows have a revision. None may take more room in the draft than it did. */
+  private static void replaySharedKeywords(Shelf shelf) throws IOException {
+    String fits = "'price':1,'fits':'" + "Crew Cab Pickup ".repeat(250) + "'";
+    for (int from = 0; from < 40_000; from += 1_000) {
+      write(shelf, from, from + 1_000, n -> n % 2 == 0 ? fits : fits + ",'_revision':7");
+    }
+    write(shelf, 0, 1, _ -> "'_delete':true,'_if':[{'field':'price','eq':2}]");
+    List<Piece> trail = List.copyOf(shelf.pieces);
+    long filter = trail.getLast().segment().change();
+    var built = new ArrayList<BuiltSegment>();
+    new CarriedRows(shelf.engine, shelf.rules, shelf.spec(), filter + 1, shelf::read)
+        .replay(trail, List.of(filter), List.of(), 0, List.of(), built::add);
+    assertThat(built.stream().mapToLong(BuiltSegment::charge).sum())
+        .isLessThan(2 * trail.stream().mapToLong(piece -> piece.content().charge()).sum());
+    shelf.pieces.clear();
+    shelf.add(shelf.upload(built), Segment.Origin.FOLD);
+    write(shelf, 1, 2, _ -> "'_delete':true,'_revision':6");
+    requireRows(shelf, 40_000);
   }
 
   private static String partNumbers(int length) {

@@ -23,7 +23,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   /** Bounds what a draft keeps on the coordinators' heaps while no worker folds its trail. */
   private static final long MAX_LOGGED_BYTES = 16 * LogRoom.COLLECTION_BYTES;
 
-  /** A replay holds its writes on a worker's heap, as lines. */
+  /** A replay holds the ids of its writes on a worker's heap. */
   private static final long MAX_REPLAYED_BYTES = 2 << 20;
 
   void apply(CatalogRecord.OfTrail record, CollectionState collection) {
