@@ -9,6 +9,7 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -112,6 +113,30 @@ class PatchRoomTest {
               .build();
       assertThat(client.search("shop", patched).total()).isEqualTo(huge);
       Eventually.settled(client, "shop");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "ROW-26", fails = "no_room")
+  void keywordsThatRowsShareCountOnceAgainstTheirPatches() {
+    try (LocalCluster cluster = Clusters.named("patch-shared").nodes(1).memory(32 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      List<Field> fields =
+          List.of(Field.of("fits", FieldType.KEYWORD), Field.of("stock", FieldType.LONG));
+      client.admin().create("shop", CreateRequest.of(4, 1, fields));
+      Map<String, Object> large = Map.of("fits", "Crew Cab Pickup ".repeat(250));
+      for (int from = 0; from < 32_000; from += 4_000) {
+        var batch = new Batch();
+        for (int id = from; id < from + 4_000; id++) {
+          batch.put("p" + id, id % 4 == 0 ? large : Map.of("stock", 0));
+        }
+        client.write("shop", batch);
+      }
+      Eventually.settled(client, "shop");
+
+      String some = new String(patches(0, 8_000, 1).toJsonLines(), UTF_8);
+      assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", some).body())
+          .startsWith("{\"change\"");
     }
   }
 
