@@ -6,7 +6,7 @@
 
 **Cause.** A write is limited as it is sent, but a patch's outcome was measured as it is printed, with `1.0` for each.
 
-**Fix.** The outcome is measured by the shortest JSON that says the same. So a patch is ignored only if no write could have sent its outcome. A patch that 0.4.0 ignored in this way takes effect after the upgrade, unless a compaction has dropped it.
+**Fix.** The outcome is measured by the shortest JSON that says the same. So a patch is ignored only if no write could have sent its outcome. At first this went for saved patches too, which was [ROW-23](ROW-23.md).
 
 **Test.** `PatchWorkTest.aPatchMayFillARowToItsLimitAndNoFurther` fills rows of seven kinds of value to the last byte. Without the fix, four of them did not find the patched row.
 

@@ -5,9 +5,11 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowJson;
 import dev.tidemark.api.RowValues;
+import dev.tidemark.engine.Step.Bound;
 import dev.tidemark.model.Field;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ final class OpenRow {
     final byte shape;
     private @Nullable Object value;
     private @Nullable List<byte[]> sorted;
-    private long length;
+    private final Map<Bound, Long> lengths = new EnumMap<>(Bound.class);
 
     Cell(RowFields row, byte shape) {
       this.row = row;
@@ -56,11 +58,9 @@ final class OpenRow {
     }
 
     /** With its name, a colon and a comma. */
-    long length() {
-      if (length == 0) {
-        length = leastLength(name()) + leastLength(value()) + 2;
-      }
-      return length;
+    long length(Bound bound) {
+      return lengths.computeIfAbsent(
+          bound, _ -> measure(name(), bound) + measure(value(), bound) + 2);
     }
   }
 
@@ -88,10 +88,10 @@ final class OpenRow {
     return cell == null ? List.of() : cell.sorted();
   }
 
-  /** Returns false, and changes nothing, if it is {@code bounded} and the row would be too long. */
-  boolean patch(Row line, boolean bounded) {
+  /** Returns false, and changes nothing, if the row would be too long. */
+  boolean patch(Row line, Bound bound) {
     Map<String, Cell> given = cellsOf(line.values());
-    if (bounded && growsPastLimit(line, given)) {
+    if (bound != Bound.NONE && growsPastLimit(line, given, bound)) {
       return false;
     }
     fields = line.values().fields();
@@ -114,24 +114,28 @@ final class OpenRow {
   }
 
   /** A row that 0.3.0 let pass the limit can still be patched, if that makes it no longer. */
-  private boolean growsPastLimit(Row line, Map<String, Cell> given) {
+  private boolean growsPastLimit(Row line, Map<String, Cell> given, Bound bound) {
     long growth = 0;
     for (Cell cell : given.values()) {
-      growth += cell.length() - lengthOf(cell.name());
+      growth += cell.length(bound) - lengthOf(cell.name(), bound);
     }
-    growth -= line.edit().removed().stream().mapToLong(this::lengthOf).sum();
-    return growth > 0 && length(line.id()) + growth > Limits.MAX_ROW_BYTES;
+    growth -= line.edit().removed().stream().mapToLong(field -> lengthOf(field, bound)).sum();
+    return growth > 0 && length(line.id(), bound) + growth > Limits.MAX_ROW_BYTES;
   }
 
-  private long length(String id) {
+  private long length(String id, Bound bound) {
     return "{\"id\":}".length()
-        + leastLength(id)
-        + cells.values().stream().mapToLong(Cell::length).sum();
+        + measure(id, bound)
+        + cells.values().stream().mapToLong(cell -> cell.length(bound)).sum();
   }
 
-  private long lengthOf(String field) {
+  private long lengthOf(String field, Bound bound) {
     Cell cell = cells.get(field);
-    return cell == null ? 0 : cell.length();
+    return cell == null ? 0 : cell.length(bound);
+  }
+
+  private static long measure(Object value, Bound bound) {
+    return bound == Bound.PRINTED ? RowJson.value(value).length : leastLength(value);
   }
 
   private static Map<String, Cell> cellsOf(RowFields row) {

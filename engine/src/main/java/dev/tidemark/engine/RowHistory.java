@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A write with a revision is ignored unless that is above the last one. A write without one
  *       leaves the last one as it is, and so does a delete.
- *   <li>A patch is ignored if there is no row, or if it is {@link Step#bounded} and would grow the
- *       row past its limit. So is a write whose condition the row fails.
+ *   <li>A patch is ignored if there is no row, or if it would grow the row past its {@link
+ *       Step.Bound limit}. So is a write whose condition the row fails.
  *   <li>A deleted row's revision is kept for a while, as {@link LastRevision} says.
  * </ul>
  */
@@ -176,7 +176,7 @@ final class RowHistory {
       OpenRow row = opened();
       if (row == null
           || !new RowConditions(step, line, parser.spec()).holdFor(row)
-          || (edit.patch() && !row.patch(line, step.bounded()))) {
+          || (edit.patch() && !row.patch(line, step.bound()))) {
         return false;
       }
     }

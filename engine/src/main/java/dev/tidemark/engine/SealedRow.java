@@ -33,8 +33,16 @@ public record SealedRow(
   }
 
   /** Whether any of its steps has a condition that is saved as its caller wrote it. */
-  public boolean hasConditionAsWritten() {
+  boolean hasConditionAsWritten() {
     return steps.length > 0 && Step.unpack(steps, seal).stream().anyMatch(Step::asWritten);
+  }
+
+  /** Whether 0.4.0 would take it for something else. */
+  public boolean isNewInFormat5() {
+    return mark.isExpiring()
+        || (steps.length > 0
+            && Step.unpack(steps, seal).stream()
+                .anyMatch(step -> step.asWritten() || step.bound() == Step.Bound.SHORTEST));
   }
 
   /** As {@link RowFields#json}, and empty for a delete. */

@@ -14,32 +14,51 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 /**
  * One write of an id that is kept as its line, because what it does is not known yet.
  *
- * @param bounded whether it is a patch that may not grow its row past the limit. 0.3.0 had no such
- *     rule, and the patches that it saved keep their meaning.
  * @param asWritten whether it has a condition, and that is as its caller wrote it. Earlier releases
  *     rounded its fractions for a whole field, and a bare day that they saved means midnight.
  * @param line as {@link Row#line}
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Step(
-    long seal, RowMark mark, boolean deletes, boolean bounded, boolean asWritten, byte[] line) {
+record Step(long seal, RowMark mark, boolean deletes, Bound bound, boolean asWritten, byte[] line) {
   private static final int DELETES = 1;
-  private static final int BOUNDED = 2;
   private static final int AS_WRITTEN = 4;
+
+  /**
+   * How a patch's row is measured against the limit. A saved patch keeps the rule of its release,
+   * or an upgrade would change rows that have been served ({@code PatchWorkTest}).
+   */
+  enum Bound {
+    /** Not at all: a patch of 0.3.0, or no patch. */
+    NONE(0),
+    /** As it is printed, with 1.0 for 1: a patch of 0.4.0. */
+    PRINTED(2),
+    /** By the shortest JSON that says the same. */
+    SHORTEST(8);
+
+    private final int flag;
+
+    Bound(int flag) {
+      this.flag = flag;
+    }
+
+    static Bound in(int flags) {
+      return (flags & SHORTEST.flag) != 0 ? SHORTEST : (flags & PRINTED.flag) != 0 ? PRINTED : NONE;
+    }
+  }
 
   Step(long seal, RowMark mark, Row row) {
     this(
         seal,
         mark,
         row.delete(),
-        row.edit().patch(),
+        row.edit().patch() ? Bound.SHORTEST : Bound.NONE,
         !row.edit().condition().isEmpty(),
         row.line());
   }
 
   /** The same write under another number, or in other words. */
   Step as(long newSeal, byte[] newLine) {
-    return new Step(newSeal, mark, deletes, bounded, asWritten, newLine);
+    return new Step(newSeal, mark, deletes, bound, asWritten, newLine);
   }
 
   /** A row's steps as 0.3.0 packs them. */
@@ -57,7 +76,7 @@ record Step(
                         step.seal,
                         step.mark,
                         step.deletes,
-                        bounds && step.bounded,
+                        bounds && step.bound != Bound.NONE ? Bound.PRINTED : Bound.NONE,
                         false,
                         step.line))
             .toList();
@@ -73,9 +92,7 @@ record Step(
         out.writeVLong(step.seal);
         out.writeVInt(step.mark.kind().code());
         out.writeVInt(
-            (step.deletes ? DELETES : 0)
-                | (step.bounded ? BOUNDED : 0)
-                | (step.asWritten ? AS_WRITTEN : 0));
+            (step.deletes ? DELETES : 0) | step.bound.flag | (step.asWritten ? AS_WRITTEN : 0));
         out.writeZLong(step.mark.revision());
         out.writeVLong(step.mark.epoch());
         out.writeVInt(step.line.length);
@@ -127,7 +144,7 @@ record Step(
         seal == SealedRow.UNNUMBERED ? rowSeal : seal,
         mark,
         (flag & DELETES) != 0,
-        (flag & BOUNDED) != 0,
+        Bound.in(flag),
         (flag & AS_WRITTEN) != 0,
         line);
   }

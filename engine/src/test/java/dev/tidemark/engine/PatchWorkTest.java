@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +61,32 @@ class PatchWorkTest extends EditingTest {
     Slice slice = shelf.slice();
     assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 << 20);
     assertThat(all(slice).getFirst()).endsWith("'rev':1999}");
+  }
+
+  /** 0.4.0 measured the row as printed, with 1.0 for each 1. */
+  @ParameterizedTest
+  @CsvSource({"0, elm, false", "1, oak, false", "0, elm, true", "1, oak, true"})
+  void aPatchThat040SavedKeepsItsOutcome(int over, String served, boolean folded)
+      throws IOException {
+    String row =
+        "{'id':'a','notes':'oak','price':[%s]}"
+            .formatted(String.join(",", Collections.nCopies(250_000, "1")));
+    int room = Limits.MAX_ROW_BYTES - rows(row).getFirst().line().length;
+    var seals = new ArrayList<>(shelf.seal(rows(row)));
+    String patch = "{'id':'a','_patch':true,'notes':'elm" + " ".repeat(room + over) + "'}";
+    SealedRow now = SealRows.of(rows(patch), shelf.rules).getFirst();
+    var old =
+        new SealedRow(
+            now.shard(), now.id(), now.seal(), null, now.mark(), Step.packedEarlier(now, true));
+    List<Content> saved = shelf.upload(List.of(shelf.builder().build(List.of(old), true)));
+    shelf.builder().verify(new Change.Seal(saved), _ -> Optional.empty(), shelf::read);
+    seals.addAll(shelf.add(saved, Segment.Origin.SEAL));
+    if (folded) {
+      shelf.fold(seals);
+    }
+    assertThat(find(served)).containsExactly("a");
+    compactAll();
+    assertThat(find(served)).containsExactly("a");
   }
 
   /** Most of these values are printed at greater length. */

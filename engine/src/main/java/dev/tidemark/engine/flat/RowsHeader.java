@@ -31,7 +31,10 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
   /** Format 3 with steps that rows share. Only a segment that gains by it has it. */
   static final int FORMAT_4 = 4;
 
-  /** Format 4 with conditions as written and expiring revisions. Only a segment with one has it. */
+  /**
+   * Format 4 with conditions as written, expiring revisions and patches that are measured by their
+   * shortest JSON. Only a segment with one has it.
+   */
   static final int FORMAT_5 = 5;
 
   /** The parts that follow those of the fields. Format 2 has only its JSON there. */

@@ -57,7 +57,7 @@ final class RowsWriter {
     writer.parts.add(writer::writeShapes);
     writer.parts.add(out -> StoredMarks.write(out, rows, repeated));
     writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
-    if (rows.stream().anyMatch(row -> row.hasConditionAsWritten() || row.mark().isExpiring())) {
+    if (rows.stream().anyMatch(SealedRow::isNewInFormat5)) {
       return writer.finish(RowsHeader.FORMAT_5);
     }
     return writer.finish(repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
