@@ -10,4 +10,4 @@
 
 **Test.** `TokenFileTest.commandsThatOverlapAllTakeEffect`. Without the fix it failed on its first check, that all 32 commands succeed.
 
-**Cost.** An empty `.lock` file stays beside the token file. The format is unchanged.
+**Cost.** An empty `.lock` file is beside the token file while a command runs. At first it stayed, which caused [GUARD-9](GUARD-9.md). The format is unchanged.

@@ -52,6 +52,18 @@ class TokenFileTest {
         .containsExactlyInAnyOrderElementsOf(wanted);
   }
 
+  /** A lock that root left would refuse the user to whom root then gives the file. */
+  @Test
+  void aCommandLeavesNothingBesideTheFile() throws Exception {
+    Path file = dir.resolve("tokens.json");
+    TokenFile.issue(file, admin("ann"));
+    assertThat(dir.toFile().list()).containsExactly("tokens.json");
+
+    Files.createFile(dir.resolve("tokens.json.lock")); // As a command that was killed leaves it.
+    assertThatThrownBy(() -> TokenFile.revoke(file, "bob")).hasMessageContaining("no token");
+    assertThat(dir.toFile().list()).containsExactly("tokens.json");
+  }
+
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = {"", "null", "{\"format\": 1}", "{\"format\": 1, \"tokens\": ["})

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,27 +46,46 @@ public final class DurableFiles {
 
   /**
    * Waits until no other process has this lock on {@code file}, and holds it until it is closed.
-   * The lock is a file beside it, since {@link #replace} makes a new file each time.
+   * The threads of one process must take turns by other means.
+   *
+   * <p>The lock is a file beside it, since {@link #replace} makes a new file each time. It is
+   * deleted at the end, or it would refuse a user who is later given the file (TokenFileTest).
    */
-  public static Closeable lock(Path file) throws IOException {
+  public static Closer lock(Path file) throws IOException {
     boolean exists = Files.exists(file);
     Path target = exists ? file.toRealPath() : file;
     Path lock = target.resolveSibling(target.getFileName() + ".lock");
-    FileChannel channel =
-        FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    var held = new Closer();
     try {
-      channel.lock();
+      acquire(lock, held);
+      Closeable _ = held.own(() -> Files.delete(lock));
       if (exists && !Files.getOwner(lock).equals(Files.getOwner(target))) {
         giveTo(Files.getOwner(target), lock);
       }
-      return channel;
+      return held;
     } catch (IOException | RuntimeException e) {
-      channel.close();
+      held.close();
       throw e;
     }
   }
 
-  /** A lock that root left would otherwise keep the file's owner from ever editing it. */
+  /**
+   * The file that a process has waited for may have been deleted by its last holder. So this locks
+   * whichever file has the name, until that is one that it holds already. Every channel stays open,
+   * since closing any would release its file's lock.
+   */
+  private static void acquire(Path lock, Closer held) throws IOException {
+    try {
+      while (true) {
+        held.own(FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE))
+            .lock();
+      }
+    } catch (OverlappingFileLockException _) {
+      // The name leads to a file that this process has locked.
+    }
+  }
+
+  /** The file's owner could not otherwise wait for root's lock, or take over one left by a kill. */
   private static void giveTo(UserPrincipal owner, Path lock) throws IOException {
     try {
       Files.setOwner(lock, owner);
