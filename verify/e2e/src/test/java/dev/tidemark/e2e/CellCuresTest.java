@@ -7,9 +7,11 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.local.Trees;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -134,6 +136,11 @@ class CellCuresTest {
       replace(cluster, FIRST);
       storeCli(cluster, FIRST).ok("restore", temp);
       long seen = fill(cluster, "shop", FIRST, 1);
+      Function<URI, Http.Reply> write =
+          node ->
+              new Http(node)
+                  .post(COLLECTIONS + "shop/rows", "{\"id\": \"r0\"}", "Idempotency-Key", "saved");
+      Eventually.holds(() -> write.apply(cluster.process("n1").url()).ok());
 
       cluster.startAll();
       awaitRows(cluster.process("n1"), "orders", 4, 0);
@@ -144,6 +151,7 @@ class CellCuresTest {
             () ->
                 assertThat(new Http(node.url()).post(COLLECTIONS + "shop/search", "").body())
                     .contains(cure));
+        assertThat(write.apply(node.url()).status()).as("a saved write's repeat").isEqualTo(503);
       }
       assertThat(cli(cluster).fails("drop", "shop")).contains(cure);
       assertThat(cli(cluster).fails("drop", "shop", "--cell", "cell9"))

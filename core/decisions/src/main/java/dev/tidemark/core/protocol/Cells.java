@@ -42,11 +42,14 @@ public record Cells(
     }
   }
 
-  /** Refuses a call about a collection, or one of its drafts, whose name two cells have. */
+  /**
+   * Refuses a call about a collection, or one of its drafts, whose name two cells have. The refusal
+   * is not final, since the call may repeat one that was saved before the clash (CellCuresTest).
+   */
   public void requireNoClash(String collection) {
     for (Clash clash : clashes) {
       if (clash.name().equals(DraftName.owner(collection))) {
-        throw new TidemarkException(ErrorCode.CONFLICT, clash.describe());
+        throw new TidemarkException(ErrorCode.UNAVAILABLE, clash.describe());
       }
     }
   }

@@ -361,7 +361,9 @@ class RegistrarTest {
     east.join(restored).join(restored);
     assertThat(east.serves("orders")).isTrue();
     assertThat(List.of(east, restored)).noneMatch(cell -> cell.serves("shop"));
-    assertThatThrownBy(() -> restored.bind("shop", null)).hasMessageContaining("drop shop --cell");
+    var refusal = catchThrowableOfType(TidemarkException.class, () -> restored.bind("shop", null));
+    assertThat(refusal).hasMessageContaining("drop shop --cell");
+    assertThat(refusal.code().leavesDoubt()).as("an earlier attempt may be saved").isTrue();
 
     (keeper.equals("east") ? restored : east).drop("shop");
     east.join(restored);
