@@ -8,6 +8,6 @@
 
 **Fix.** Such a folder shows no files. If it is a collection's, the scrub reports them as lost, and the nodes put them back.
 
-**Test.** `DirectoryStoreTest.aFolderThatCannotBeReadDoesNotFailAListing`. Root can read every folder, so it is skipped for root.
+**Test.** `DirectoryStoreTest.aFolderThatCannotBeReadDoesNotFailAListing`. It refuses the folder through `DirectoryBackend.Lister`, since no permission stops root, for whom its first form was skipped. Without the fix it ended in `AccessDeniedException`.
 
 **Cost.** None.

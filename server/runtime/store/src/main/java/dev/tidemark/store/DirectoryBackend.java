@@ -43,6 +43,7 @@ final class DirectoryBackend implements Backend {
 
   private final Path root;
   private final Path uploads;
+  private final Lister lister;
 
   /** Folders whose own entry this process has synced: whoever made one may have died first. */
   private final Set<Folder> durableFolders = ConcurrentHashMap.newKeySet();
@@ -50,7 +51,17 @@ final class DirectoryBackend implements Backend {
   /** A folder that is deleted and made again is another. */
   private record Folder(Path path, FileTime made) {}
 
+  /** Gives a folder's entries. A test can refuse one, as permissions never do for root. */
+  interface Lister {
+    List<Path> list(Path folder) throws IOException;
+  }
+
   DirectoryBackend(Path directory) throws IOException {
+    this(directory, DirectoryBackend::entries);
+  }
+
+  DirectoryBackend(Path directory, Lister lister) throws IOException {
+    this.lister = lister;
     root = directory.toAbsolutePath().normalize();
     uploads = root.resolve(UPLOADS);
     Path existing = root;
@@ -172,7 +183,7 @@ final class DirectoryBackend implements Backend {
    * One folder that cannot be read, such as a volume's {@code lost+found}, must not fail a listing
    * of all. If it is a collection's, the scrub reports its files (DirectoryStoreTest).
    */
-  private static List<String> filesIfReadable(Path folder) {
+  private List<String> filesIfReadable(Path folder) {
     try {
       List<String> names = sortedNames(folder, "", "");
       if (names.isEmpty() && COLLECTION_FOLDER.matcher(folder.getFileName() + "/").matches()) {
@@ -187,14 +198,17 @@ final class DirectoryBackend implements Backend {
   @Override
   public void close() {}
 
-  private static List<String> sortedNames(Path folder, String suffix, String from)
-      throws IOException {
+  private List<String> sortedNames(Path folder, String suffix, String from) throws IOException {
+    return lister.list(folder).stream()
+        .map(entry -> entry.getFileName() + suffix)
+        .filter(name -> name.compareTo(from) >= 0)
+        .sorted()
+        .toList();
+  }
+
+  static List<Path> entries(Path folder) throws IOException {
     try (Stream<Path> entries = Files.list(folder)) {
-      return entries
-          .map(entry -> entry.getFileName() + suffix)
-          .filter(name -> name.compareTo(from) >= 0)
-          .sorted()
-          .toList();
+      return entries.toList();
     }
   }
 

@@ -2,16 +2,15 @@ package dev.tidemark.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
@@ -94,8 +93,16 @@ class DirectoryStoreTest extends StoreContract {
   @Test
   void aFolderThatCannotBeReadDoesNotFailAListing() throws IOException {
     Path foreign = Files.createDirectory(Path.of(location(), "lost+found"));
-    Files.setPosixFilePermissions(foreign, Set.of());
-    assumeFalse(Files.isReadable(foreign), "root may read every folder");
-    assertThat(listAll(10)).containsExactly(FILE);
+    Files.createFile(foreign.resolve("unseen"));
+    DirectoryBackend.Lister refusing =
+        folder -> {
+          if (folder.equals(foreign)) {
+            throw new AccessDeniedException(folder.toString());
+          }
+          return DirectoryBackend.entries(folder);
+        };
+    try (var backend = new DirectoryBackend(Path.of(location()), refusing)) {
+      assertThat(backend.list("", "", 10)).containsExactly(FILE);
+    }
   }
 }
