@@ -17,13 +17,15 @@ These were reasoned, and only the last was built. Nothing was timed.
 
 A directory can become another place at any moment, so its mark is looked at before and after each upload. A bucket cannot, so its uploads go by the last look. Reads need no proof, since they have checksums. Only the verdict "missing" does.
 
-A cluster of an earlier release has no mark. Its first worker marks only a store that has one of its files, and either its claim or no other cluster's claim or mark. One that uses no file marks any. At first a claim or any one file was enough, but 0.4.0 left its claim on every mount point that it met. A model that tested the fix showed that, and also that a cluster of 0.4.0 came back, upgraded, into a store that a restore had taken over (`StoreClaimTest.aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver`).
+A cluster of an earlier release has no mark. Its first worker marks only a store that has one of its files, and either its claim or no other cluster's claim or mark. One that uses no file needs only the second ([STORE-16](bugs/STORE-16.md)). At first a claim or any one file was enough, but 0.4.0 left its claim on every mount point that it met. A model that tested the fix showed that, and also that a cluster of 0.4.0 came back, upgraded, into a store that a restore had taken over (`StoreClaimTest.aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver`).
 
 The first design asked for the list of collections before every first mark. A new cell that waits for a restore is fenced and refuses that call, so it could never have been restored into. The answer now says whether there has ever been a collection.
 
 ## What it does not cover
 
 The coordinators' notes in `groups/` are read before there is a catalog to ask. A process that has yet to see the mark still takes any place's word for them. Refusing would stop for good a new group that restarts before its first worker has run.
+
+A copy of the store has the mark too ([STORE-15](bugs/STORE-15.md)).
 
 A brand-new cluster whose volume is not mounted marks the mount point. After the mount it refuses the volume, and its files are under it.
 

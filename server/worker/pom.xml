@@ -28,5 +28,9 @@
       <artifactId>awaitility</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-known</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -91,7 +91,7 @@ final class StoreClaim implements AutoCloseable {
     if (!id.isDone()) {
       Call.Store known = catalog.call(new Call.WhichStore(0));
       if (known.mark() == 0 && known.used()) {
-        requireOldFiles();
+        requireOldStore();
       }
       id.complete(new StoreId(wire.cluster(), known.mark() != 0 ? known.mark() : markStore()));
     }
@@ -101,18 +101,26 @@ final class StoreClaim implements AutoCloseable {
     others = store.renewClaim(wire.cluster());
   }
 
-  /** A cluster of an earlier release has files and no mark, and its store is where those are. */
-  private void requireOldFiles() throws IOException {
+  /**
+   * A cluster of an earlier release has files and no mark, and its store is where those are. Its
+   * claim proves nothing, since 0.4.0 left one on any mount point. Another cluster may have been
+   * restored from its files, which it would delete even if it now uses none (StoreClaimTest).
+   */
+  private void requireOldStore() throws IOException {
+    if (store.isTakenOver(wire.cluster())) {
+      throw new IOException(
+          "another cluster has taken it over. Correct --store. If no other cluster uses this one's files, create %s, empty"
+              .formatted(ObjectStore.claimKey(wire.cluster())));
+    }
     var files = new HashSet<String>();
     for (String collection : catalog.collections()) {
       catalog.objectsInUse(collection).values().stream()
           .flatMap(List::stream)
           .forEach(object -> files.add(object.file()));
     }
-    if (!files.isEmpty() && !store.hasTraceOf(wire.cluster(), files)) {
+    if (!files.isEmpty() && !store.hasAnyOf(files)) {
       throw new IOException(
-          "it has none of the cluster's files, or another cluster has taken them over. Mount its volume, or correct --store. If the files are there and are this cluster's alone, create %s, empty"
-              .formatted(ObjectStore.claimKey(wire.cluster())));
+          "it has none of the cluster's files. Mount its volume, or correct --store");
     }
   }
 

@@ -2,9 +2,11 @@ package dev.tidemark.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.protocol.Job;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
@@ -13,8 +15,11 @@ import dev.tidemark.store.StoreId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which place a worker takes for its cluster's store. */
 class StoreClaimTest extends WorkerFixture {
@@ -84,6 +89,27 @@ class StoreClaimTest extends WorkerFixture {
   }
 
   @Test
+  @KnownBug(id = "STORE-15", fails = "an upload to the place that was left")
+  void aPlaceThatTheStoreWasCopiedFromTakesNoUploadOnceTheCopyIsInUse() throws Exception {
+    await().until(() -> Files.exists(root.resolve("clusters/7"))); // The worker's last upload.
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, volume.resolve(root.relativize(path)));
+      }
+    }
+    mount();
+    restart("");
+    assertUploadsGoOn();
+
+    Files.move(root, volume);
+    Files.move(dir.resolve("hidden"), root);
+    restart("");
+    assertThat(catchThrowable(() -> seal(rows(30, 40))))
+        .as("an upload to the place that was left")
+        .isInstanceOf(TidemarkException.class);
+  }
+
+  @Test
   void aMarkThatWasLostIsMadeAgainAsTheWarningSays() throws Exception {
     String key = new StoreId(FakeCoordinator.GROUP, coordinator.mark.get()).key();
     Files.delete(root.resolve(key));
@@ -112,9 +138,12 @@ class StoreClaimTest extends WorkerFixture {
     assertThat(storedFiles()).contains(theirs, "1/1-pipeline");
   }
 
-  @Test
-  void aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver() throws Exception {
-    coordinator.uses(coordinator.saved.getFirst().change().objects());
+  /** One that has dropped its collections uses no file, but has yet to delete them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver(boolean dropped)
+      throws Exception {
+    coordinator.uses(dropped ? List.of() : coordinator.saved.getFirst().change().objects());
     store.mark(new StoreId(FakeCoordinator.GROUP + 1, 1));
     await().until(() -> Files.exists(root.resolve("clusters/7")));
     store.removeMark(new StoreId(FakeCoordinator.GROUP, coordinator.mark.getAndSet(0)));

@@ -152,17 +152,15 @@ public final class ObjectStore implements Closeable {
     backend.delete(otherMarks(cluster));
   }
 
-  /**
-   * Whether the place has one of a cluster's files. A claim alone proves nothing, since 0.4.0 left
-   * one on any mount point. But without it, another cluster that is there may have been restored
-   * from those files (StoreClaimTest).
-   */
-  public boolean hasTraceOf(long cluster, Set<String> files) throws IOException {
+  /** Whether the place has another cluster's claim or mark, and not this one's claim. */
+  public boolean isTakenOver(long cluster) throws IOException {
     List<String> claims = unconfined.list(CLUSTERS, "", PAGE);
-    if (!claims.contains(claimKey(cluster))
-        && !(claims.isEmpty() && otherMarks(cluster).isEmpty())) {
-      return false;
-    }
+    return !claims.contains(claimKey(cluster))
+        && !(claims.isEmpty() && otherMarks(cluster).isEmpty());
+  }
+
+  /** Whether the place has one of these files. It need not have a mark. */
+  public boolean hasAnyOf(Set<String> files) throws IOException {
     for (List<String> page = unconfined.list("", "", PAGE);
         !page.isEmpty();
         page = unconfined.list("", page.getLast(), PAGE)) {
