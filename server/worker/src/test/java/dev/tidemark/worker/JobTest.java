@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
@@ -174,6 +175,7 @@ class JobTest extends WorkerFixture {
 
   @Test
   void inAStoreThatAnotherClusterUsesOnlyMarkedFilesAreSwept() throws Exception {
+    await().until(() -> coordinator.mark.get() != 0); // Or the worker would refuse the store.
     store.claim(FakeCoordinator.GROUP + 1);
     String own = new FileNames(() -> FakeCoordinator.GROUP).fresh(coordinator.rules);
     String theirs = new FileNames(() -> FakeCoordinator.GROUP + 1).fresh(coordinator.rules);
