@@ -158,6 +158,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Followers that were left behind](followers-left-behind.md): two ways in which a brief fault stopped replication for good.
 - [A new operator's trial](new-user-trial.md): a model installs it from the manual alone.
 - [A review of the layout](layout-review.md) †: a model reads the code.
+- [The independent checks of 0.5.0](independent-check-0.5.0.md): what testers found in 0.4.0 and in its fixes, and the leads.
 
 ## Measurements
 

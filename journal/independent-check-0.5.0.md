@@ -1,0 +1,50 @@
+# The independent checks of 0.5.0
+
+Every tester was a model that had written none of the code that it tested. Each had the promises, the known bugs and a part of the product, and showed its finds on real processes, with a control. The machine was shared and overloaded throughout, so no time here means much.
+
+## Of 0.4.0, while its known bugs were being fixed
+
+| part | finds | what held |
+| --- | --- | --- |
+| recorded histories under faults | ROW-17 to 20, CALL-10 to 12 | 29,079 writes, 645 publishes, 144 rollbacks and 22,007 answers, under 64 faults |
+| clients and connectors | CLI-14 to 18, CLIENT-9 to 12, ENGINE-5 to 7 | 10,481 writes and 21,082 searches by the three clients, over TLS, with two cells and a restore of each |
+| the operator's tools | STORE-11 to 13, CELL-10, LOG-12 | about 11,600 calls across 8 restores, 4 of them on S3, 3 upgrades and 4 forced replacements |
+
+## Of the fixes
+
+| fixes | finds that a fix had caused | finds that a fix had missed | what held |
+| --- | --- | --- | --- |
+| the log | LOG-13, 14, 15, 16, 18 | LOG-17 | 2,523 writes to groups that were upgraded under cuts, kills and damage |
+| conditions and memory | | ROW-21, ROW-22, and the rest of [MEM-1](bugs/MEM-1.md) | 45 publishes and 872 filters, against a model |
+| calls, clients and commands | CALL-13, and three in [CLI-6](bugs/CLI-6.md) and [CLI-13](bugs/CLI-13.md) | | 74 variants of a CSV file read as in 0.4.0 |
+| the store, backups and cells | GUARD-9, CELL-11 | STORE-14 to 16, GUARD-10 | 939 writes across an upgrade, a restore and a clash of names |
+| patches, publishes and engines | ROW-23, ROW-25, and ROW-26 in part | ROW-24, ENGINE-8 | |
+
+**Every group of fixes was broken by its tester,** within half an hour, though each fix had a test that had failed without it. Most of what the fixes caused were the kinds of bug that they were curing: a thing kept without being charged, a guess from a name, work weighed by its stored size. The fixes for these finds have had no tester yet, nor have those of status and the console.
+
+## Leads
+
+| lead | verdict |
+| --- | --- |
+| A key with a trailing space escapes its fence. | Fixed: CALL-10 |
+| A 400 from a draft's layout check is not fenced. | Fixed: CALL-11 |
+| A pin's marks file has no checksum. | Fixed: CALL-12 |
+| Ctrl-C after a publish prints "Nothing was replaced". `--dry-run` checks only 10,000 rows of a pipe. | Fixed: CLI-18 |
+| Two restores at once both succeed. | Fixed: STORE-12 |
+| A restored first cell forgets which cells were forgotten. | Fixed: CELL-10 |
+| Members of a once-restored 0.2.0 cluster differ in their skipped epochs. | Fixed: LOG-12 |
+| `12 x 16` finds fewer rows after an upgrade. | Not reproduced. Of 1,182 searches 13 differed, all by the new plurals and typos. |
+| A nearly full cluster does not settle after a restore. | Not reproduced in two runs, at 93% and 95%. |
+| One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
+
+These came up in the checks, and have not been tried:
+
+- ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served.
+- A conversion whose input is compacted away during its job may count as failed for good.
+- 0.4.0's Python client hangs up on each slow attempt, and each is now fenced. With a store that took 10 s, a write took 26 s. A slower store may fail it for good.
+- A cancelled write of the Java client may skip its immediate fence. A client whose only address passes to another cluster follows it there.
+- If the other cell dies during a clash of names, `drop --cell` cannot end the clash. A backup that was taken during one may not restore.
+- A restore that fails on a damaged backup has already shut the old cluster out of the store.
+- 64 indexes that lack room hold back that field's indexes that would shrink.
+- A history that 0.4.0 had already spread to a majority wins the comparison of digests.
+- `roster` and `member` have no checksum, and attendance entries no fence.
