@@ -300,7 +300,7 @@ A model that wrote none of them read these. Verdicts come from reading.
 A model that wrote none of them read every changed or removed line of a test, model or checker from
 b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
 
-Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. Their assertions are the same.
+Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. `JobTest`'s shared store waits for the worker's mark. Their assertions are the same.
 
 ### Looser than needed
 

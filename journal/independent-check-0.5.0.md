@@ -18,7 +18,7 @@ Every tester was a model that had written none of the code that it tested. Each 
 | conditions and memory | | ROW-21, ROW-22, and the rest of [MEM-1](bugs/MEM-1.md) | 45 publishes and 872 filters, against a model |
 | calls, clients and commands | CALL-13, and three in [CLI-6](bugs/CLI-6.md) and [CLI-13](bugs/CLI-13.md) | | 74 variants of a CSV file read as in 0.4.0 |
 | the store, backups and cells | GUARD-9, CELL-11 | STORE-14 to 16, GUARD-10 | 939 writes across an upgrade, a restore and a clash of names |
-| patches, publishes and engines | ROW-23, ROW-25, and ROW-26 in part | ROW-24, ENGINE-8 | |
+| patches, publishes and engines | ROW-23, ROW-25, and ROW-26 in part | ROW-24, ENGINE-8 | 15,166 writes, 133 publishes and 9,661 answers in two histories under faults |
 
 **Every group of fixes was broken by its tester,** within half an hour, though each fix had a test that had failed without it. Most of what the fixes caused were the kinds of bug that they were curing: a thing kept without being charged, a guess from a name, work weighed by its stored size. The fixes for these finds have had no tester yet, nor have those of status and the console.
 
@@ -40,6 +40,7 @@ Every tester was a model that had written none of the code that it tested. Each 
 These came up in the checks, and have not been tried:
 
 - ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served.
+- After an engine's restart, closing a view whose file cannot be fetched may hold up all its frees.
 - A conversion whose input is compacted away during its job may count as failed for good.
 - 0.4.0's Python client hangs up on each slow attempt, and each is now fenced. With a store that took 10 s, a write took 26 s. A slower store may fail it for good.
 - A cancelled write of the Java client may skip its immediate fence. A client whose only address passes to another cluster follows it there.
