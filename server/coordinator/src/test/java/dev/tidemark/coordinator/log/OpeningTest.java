@@ -286,14 +286,18 @@ class OpeningTest {
   }
 
   private List<String> syncedDuring(CheckedRunnable<IOException> work) throws IOException {
+    String sync = "jdk.FileForce";
     Path dump = dir.resolve("syncs.jfr");
     try (var recording = new Recording()) {
-      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.enable(sync).withoutThreshold();
       recording.start();
       work.run();
       recording.dump(dump);
     }
-    return RecordingFile.readAllEvents(dump).stream().map(sync -> sync.getString("path")).toList();
+    return RecordingFile.readAllEvents(dump).stream()
+        .filter(event -> event.getEventType().getName().equals(sync))
+        .map(event -> event.getString("path"))
+        .toList();
   }
 
   private TestGroup stopped(int size, boolean ofRelease4) throws IOException {
