@@ -16,6 +16,7 @@ import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -190,7 +191,22 @@ class CompactionPolicyTest {
   }
 
   @Test
-  void soDoesAReplacementThatLacksRoom() {
+  void patchesAreSettledAlsoWhenTheRoomThatIsKeptForThemFillsTheNode() {
+    start(100 * MB);
+    fill(MB);
+    StoredObject rows = rig.content("shop", ALL, 100, 10 * KB).rows();
+    var patches = new Content(ALL, 100, 0, rows, List.of(), 100, true, List.of(), null);
+    rig.call(rig.submit("shop", new Change.Seal(List.of(patches))));
+    FakeNode node = rig.nodes.get("n1");
+    node.patchedBytes = 40 * MB;
+    rig.report(node);
+
+    assertThat(worker.compactions(2_000))
+        .anyMatch(job -> job.inputs().stream().anyMatch(it -> it.content().editCount() > 0));
+  }
+
+  @Test
+  void anyWasteIsAlsoDueForAReplacementThatLacksRoom() {
     start(1_000 * MB);
     fill(10 * MB);
     Piece input = rig.state("shop").current().pieces().getLast();

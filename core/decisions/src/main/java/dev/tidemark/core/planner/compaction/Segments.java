@@ -130,8 +130,10 @@ public final class Segments {
     }
     List<ShardSet> byGroup = groups.stream().filter(shards::intersects).toList();
     long overhead = inputs.getFirst().content().charge() - length(inputs.getFirst());
-    if (groups.size() == 1
-        || (cut == Cut.BY_GROUP && byGroup.size() * overhead <= situation.room())) {
+    // Patches have room of their own. It may be all that is left, and only a split gives it back.
+    boolean edits = inputs.stream().anyMatch(piece -> piece.content().editCount() > 0);
+    long room = situation.room() + (edits ? situation.conditions().patchedBytes() : 0);
+    if (groups.size() == 1 || (cut == Cut.BY_GROUP && byGroup.size() * overhead <= room)) {
       return byGroup;
     }
     boolean straddles = inputs.stream().anyMatch(piece -> containing(nodeRuns, piece) == null);
