@@ -9,7 +9,6 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
@@ -105,7 +104,6 @@ class HeapLimitsTest {
   /** The allowance is 300 MiB, and 128 for writes. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  @KnownBug(id = "ROW-12", fails = "most resident MiB", race = true)
   void aFeedOfPatchesKeepsANodeWithinItsAllowance() throws IOException {
     try (LocalCluster cluster = Clusters.named("patch-feed").nodes(1).memory(128 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {

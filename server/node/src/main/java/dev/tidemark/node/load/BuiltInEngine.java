@@ -92,8 +92,13 @@ final class BuiltInEngine implements ServingEngine {
       Function<StoredObject, OpenObject> loaded,
       PatchStore patched) {
     List<Piece> pieces = snapshot.pieces();
+    PatchStore paced =
+        (piece, objects) -> {
+          Garbage.OF_THIS_PROCESS.awaitRoom();
+          return patched.keep(piece, objects);
+        };
     Slice slice =
-        engine.slice(snapshot.spec(), snapshot.id().shards(), pieces, loaded, previous, patched);
+        engine.slice(snapshot.spec(), snapshot.id().shards(), pieces, loaded, previous, paced);
     var waste = new ArrayList<ReplicaReport.Waste>();
     for (Piece piece : pieces) {
       int hidden = slice.hiddenRows(piece.id());

@@ -1,5 +1,6 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.node.load.Garbage;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -79,7 +80,7 @@ public final class SearchThreads implements AutoCloseable {
       String collection, long usualMicros, long deadlineNanos, Function<Attempt, T> search) {
     return CompletableFuture.supplyAsync(
         () -> search.apply(new Attempt(deadlineNanos, HeapAllowance.unlimited())),
-        task -> large.submit(collection, usualMicros, task));
+        task -> large.submit(collection, usualMicros, paced(task)));
   }
 
   /** Merges parts of so many bytes: on this thread if it suits, and else next in a pool. */
@@ -88,8 +89,15 @@ public final class SearchThreads implements AutoCloseable {
     if (bytes <= LOOP_MERGE_BYTES || suited.ownsCurrentThread() || large.ownsCurrentThread()) {
       merge.run();
     } else {
-      suited.finish(collection, merge);
+      suited.finish(collection, suited == large ? paced(merge) : merge);
     }
+  }
+
+  private static Runnable paced(Runnable largeWork) {
+    return () -> {
+      Garbage.OF_THIS_PROCESS.awaitRoom();
+      largeWork.run();
+    };
   }
 
   /** See {@link SearchPool#backlog}. */
