@@ -58,7 +58,7 @@ public final class Breaks {
     } else {
       // A clock that is behind must not lower a number.
       long above = Math.max(base, Restore.highest(live) + 1);
-      var fork = new Provenance.Fork(live.position(), above);
+      var fork = new Provenance.Fork(live.position(), above, Restore.isNew(live));
       catalog = new Catalog(Restore.into(live, live, above).with(live.provenance().forked(fork)));
       catalog.directory().awaitOthers();
       catalog.directory().remain(CellDirectory.idOf(live));

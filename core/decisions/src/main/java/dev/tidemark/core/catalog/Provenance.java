@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param store the random number that marks its store, or 0 until a worker has marked one
  * @param restoredFrom the backup that it was filled from
- * @param forks each time that its group was forced since, and so may have lost its log's end
+ * @param forks each time that its group was forced, and so may have lost its log's end
  */
 public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork> forks) {
   /** Of a catalog that has recorded nothing, which none before format 4 has. */
@@ -19,8 +19,12 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
   /** Tells one backup from every other, those of the same cluster too. */
   public record BackupId(long cluster, long position, long takenAtMs) {}
 
-  /** The catalog went on from {@code position}, with its numbers at {@code base}. */
-  public record Fork(long position, long base) {}
+  /**
+   * The catalog went on from {@code position}, with its numbers at {@code base}.
+   *
+   * @param wasNew whether it knew of no collection, past or present, by then
+   */
+  public record Fork(long position, long base, boolean wasNew) {}
 
   /** What a restore puts into the image that it sends. */
   public static Provenance ofRestore(BackupId backup) {
@@ -29,6 +33,16 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
 
   Provenance inStore(long number) {
     return new Provenance(number, restoredFrom, forks);
+  }
+
+  /** A restore leaves the store as it is, and with it the files that a fork has lost track of. */
+  Provenance restoredFrom(Provenance backup) {
+    return new Provenance(store, backup.restoredFrom, forks);
+  }
+
+  /** The last collection id of a catalog that has made none. A fork raises it with the rest. */
+  long lastIdWhileNew() {
+    return !forks.isEmpty() && forks.getLast().wasNew() ? forks.getLast().base() : 0;
   }
 
   Provenance forked(Fork fork) {

@@ -50,13 +50,18 @@ public final class Restore {
   /** Why {@code backup} cannot be restored into {@code live}, if it cannot. */
   public static Optional<String> obstacle(CatalogImage live, CatalogImage backup, long base) {
     // The sweep spares files of collections that have never existed, so it spares a restore's.
-    if (live.lastCollectionId() > 0) {
+    if (!isNew(live)) {
       return Optional.of("the cluster has had collections, and a restore needs a new one");
     }
     if (base <= Math.max(highest(live), highest(backup))) {
       return Optional.of("this machine's clock is behind that of an earlier restore");
     }
     return CellDirectory.obstacle(live, backup);
+  }
+
+  /** Whether it has had no collection, as far as it knows. */
+  static boolean isNew(CatalogImage live) {
+    return live.lastCollectionId() == live.provenance().lastIdWhileNew();
   }
 
   /** The backup's collections on the live catalog's nodes. There must be no {@link #obstacle}. */
@@ -76,7 +81,7 @@ public final class Restore {
         CellDirectory.restored(live, backup, base),
         null,
         backup.skippedEpochs() + base - backup.uploadEpoch(),
-        backup.provenance().inStore(live.provenance().store()));
+        live.provenance().restoredFrom(backup.provenance()));
   }
 
   private static CollectionState renumbered(CollectionState state, long base, long skippedEpochs) {

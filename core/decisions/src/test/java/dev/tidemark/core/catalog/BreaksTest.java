@@ -92,11 +92,31 @@ class BreaksTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-18", fails = "the cluster has had collections")
   void aNewClusterTakesARestoreAfterABreak() {
     CatalogImage live = Breaks.forced(CatalogImage.EMPTY, BASE).image();
 
     assertThat(Restore.obstacle(live, withShop().image(), BASE + 1_000)).isEmpty();
+  }
+
+  @Test
+  void aSecondBreakLeavesItNewAndOneAfterACollectionDoesNot() {
+    CatalogImage once = Breaks.forced(CatalogImage.EMPTY, BASE).image();
+    CatalogImage twice = Breaks.forced(once, BASE + 500).image();
+    CatalogImage restored = Restore.into(once, withShop().image(), BASE + 100);
+
+    assertThat(Restore.isNew(twice)).isTrue();
+    assertThat(Restore.isNew(restored)).isFalse();
+    assertThat(Restore.isNew(Breaks.forced(restored, BASE + 500).image())).isFalse();
+    assertThat(Restore.isNew(Breaks.forced(withShop().image(), BASE).image())).isFalse();
+  }
+
+  @Test
+  void theSweepSparesWhatABreakLostTrackOfAfterARestoreToo() {
+    CatalogImage live = Breaks.forced(CatalogImage.EMPTY, BASE).image();
+    var restored = new Catalog(Restore.into(live, withShop().image(), BASE + 1_000));
+
+    assertThat(FileUse.unused(restored, List.of(file(7, 3), file(7, BASE))).get())
+        .containsExactly(file(7, BASE));
   }
 
   private static Catalog withShop() {
