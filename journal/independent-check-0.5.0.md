@@ -33,6 +33,7 @@ Every tester was a model that had written none of the code that it tested. Each 
 | Two restores at once both succeed. | Fixed: STORE-12 |
 | A restored first cell forgets which cells were forgotten. | Fixed: CELL-10 |
 | Members of a once-restored 0.2.0 cluster differ in their skipped epochs. | Fixed: LOG-12 |
+| `roster` and `member` have no checksum. | Fixed: LOG-20. `member` is only compared with the flags, so damage to it stops the member. |
 | `12 x 16` finds fewer rows after an upgrade. | Not reproduced. Of 1,182 searches 13 differed, all by the new plurals and typos. |
 | A nearly full cluster does not settle after a restore. | Not reproduced in two runs, at 93% and 95%. |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
@@ -48,4 +49,4 @@ These came up in the checks, and have not been tried:
 - A restore that fails on a damaged backup has already shut the old cluster out of the store.
 - 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
-- `roster` and `member` have no checksum, and attendance entries no fence.
+- Attendance entries have no fence.

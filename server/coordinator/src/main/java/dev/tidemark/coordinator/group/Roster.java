@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.group;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -30,6 +31,9 @@ public final class Roster {
   /** The {@link #group} of a member that has yet to join one, and of an operator's command. */
   public static final long NO_GROUP = 0;
 
+  /** The file of an earlier format begins with that number, and has no checksum. */
+  private static final int FIRST_CHECKSUMMED = 4;
+
   private record Saved(long group, List<Member> replacements, boolean filling, long forcedAtMs) {}
 
   private final Path file;
@@ -53,12 +57,33 @@ public final class Roster {
     this.seats = configured.stream().collect(Collectors.toMap(Member::id, member -> member));
     this.self = seat(self);
     if (Files.exists(file)) {
-      Saved saved = Format.decode(Files.readAllBytes(file), Saved.class);
+      Saved saved = read(file);
       group = saved.group();
       filling = saved.filling();
       forcedAtMs = saved.forcedAtMs();
       seats = merged(saved.replacements());
     }
+  }
+
+  /** One flipped bit would otherwise make this a member of another cluster, or a whole one. */
+  private static Saved read(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    try {
+      if (bytes.length > 0 && Format.of(bytes) >= 1 && Format.of(bytes) < FIRST_CHECKSUMMED) {
+        write(file, Format.decode(bytes, Saved.class));
+        return read(file);
+      }
+      return Format.unpack(bytes, Saved.class);
+    } catch (UncheckedIOException e) {
+      throw new IOException(
+          "%s is damaged (%s). Put it back, or delete it and start again"
+              .formatted(file, Objects.requireNonNull(e.getCause()).getMessage()),
+          e);
+    }
+  }
+
+  private static void write(Path file, Saved saved) throws IOException {
+    DurableFiles.replace(file, out -> out.write(Format.pack(saved)));
   }
 
   /** This process, whether or not it still holds its seat. */
@@ -190,7 +215,7 @@ public final class Roster {
             members.values().stream().filter(m -> m.generation() > 0).toList(),
             stillFilling,
             forcedMs);
-    DurableFiles.replace(file, out -> out.write(Format.encode(saved)));
+    write(file, saved);
   }
 
   private Map<String, Member> merged(List<Member> other) {

@@ -1,9 +1,9 @@
 package dev.tidemark.node.search;
 
-import dev.tidemark.node.load.Garbage;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.node.load.Garbage;
 import dev.tidemark.wire.Failures;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
