@@ -81,7 +81,7 @@ final class CatalogReplica implements Replica {
         yield possible;
       }
       case LogEntry.Forced(long base) -> {
-        if (catalog.term() < base) {
+        if (format < 4 ? catalog.term() < base : !hasForked(base)) {
           catalog = Breaks.forced(catalog.image(), base, format);
           restores.incrementAndGet();
         }
@@ -104,6 +104,10 @@ final class CatalogReplica implements Replica {
 
   synchronized long term() {
     return catalog.term();
+  }
+
+  synchronized boolean hasForked(long order) {
+    return catalog.provenance().hasForked(order);
   }
 
   long restores() {

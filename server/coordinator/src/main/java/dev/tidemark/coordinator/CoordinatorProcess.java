@@ -280,9 +280,6 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     private CompletableFuture<Boolean> breaking = CompletableFuture.completedFuture(true);
 
-    /** The base of the latest break that the catalog is known to have. */
-    private long broken;
-
     Surroundings(CoordinatorConfig.@Nullable Joining joining) {
       this.joining = joining;
     }
@@ -297,18 +294,25 @@ public final class CoordinatorProcess implements AutoCloseable {
     @Override
     public long leadingTerm() {
       long term = log.leadingTerm();
-      long base = Math.max(Restore.base(roster.forcedAtMs()), clashBase.get());
-      if (term > 0 && base > broken) {
-        if (replica.term() < base) {
-          if (breaking.isDone()) {
-            breaking = log.append(Format.encode(new LogEntry.Forced(base)));
-            var _ = breaking.whenComplete((_, _) -> inbox.wake());
-          }
-          return 0;
-        }
-        broken = base;
+      long owed = term > 0 ? owedBreak() : 0;
+      if (owed == 0) {
+        return term;
       }
-      return term;
+      if (breaking.isDone()) {
+        breaking = log.append(Format.encode(new LogEntry.Forced(owed)));
+        var _ = breaking.whenComplete((_, _) -> inbox.wake());
+      }
+      return 0;
+    }
+
+    /** A forced start is known by its record. The numbers may be ahead of the clock without it. */
+    private long owedBreak() {
+      long forced = Restore.base(roster.forcedAtMs());
+      if (forced > 0 && !replica.hasForked(forced)) {
+        return forced;
+      }
+      long clash = clashBase.get();
+      return clash > 0 && replica.term() < clash ? clash : 0;
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.store.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -35,5 +37,20 @@ class CatalogReplicaTest {
     var other = new CatalogReplica(_ -> {});
     other.restore(new ByteArrayInputStream(snapshot.toByteArray()));
     assertThat(other.summary()).isEqualTo(summaries.getLast());
+  }
+
+  @Test
+  void aBreakTakesEffectOnceEvenIfItsClockIsBehindTheCatalogsNumbers() {
+    long restored = Restore.base(1_800_000_000_000L);
+    long behind = restored - Restore.base(600_000);
+    var replica = new CatalogReplica(_ -> {});
+    replica.apply(Format.encodeSharing(new LogEntry.Restored(CatalogImage.EMPTY, restored)));
+
+    replica.apply(Format.encode(new LogEntry.Forced(behind)));
+    long resumed = replica.term();
+    replica.apply(Format.encode(new LogEntry.Forced(behind)));
+
+    assertThat(resumed).as("past a million lost changes").isGreaterThan(restored + 1_000_000);
+    assertThat(replica.term()).isEqualTo(resumed);
   }
 }

@@ -13,7 +13,18 @@ public final class Breaks {
   /** The base of a day in 2001. No counter gets this far by counting. */
   private static final long LOWEST_BASE = Restore.base(1_000_000_000_000L);
 
+  /** More numbers than hours of a cell's peak take, and a quarter of an hour of the clock's. */
+  private static final long LEAP = 100_000_000;
+
   private Breaks() {}
+
+  /**
+   * Where numbers resume, given the highest that is known and the clock's {@code base}. A clock
+   * that is behind says nothing of the numbers that were lost, so they are leapt over.
+   */
+  public static long above(long known, long base) {
+    return base > known ? base : known + LEAP;
+  }
 
   /**
    * A collection that is about to be created. Its name may have had changes that a break lost, and
@@ -56,9 +67,8 @@ public final class Breaks {
     if (format < 4) {
       catalog = new Catalog(Restore.into(live, live, base));
     } else {
-      // A clock that is behind must not lower a number.
-      long above = Math.max(base, Restore.highest(live) + 1);
-      var fork = new Provenance.Fork(live.position(), above, Restore.isNew(live));
+      long above = above(Restore.highest(live), base);
+      var fork = new Provenance.Fork(live.position(), above, base, Restore.isNew(live));
       catalog = new Catalog(Restore.into(live, live, above).with(live.provenance().forked(fork)));
       catalog.directory().awaitOthers();
       catalog.directory().remain(CellDirectory.idOf(live));

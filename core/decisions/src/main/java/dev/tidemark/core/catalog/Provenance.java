@@ -22,9 +22,10 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
   /**
    * The catalog went on from {@code position}, with its numbers at {@code base}.
    *
+   * @param order the base that it was asked for, which names it. A clock gave that.
    * @param wasNew whether it knew of no collection, past or present, by then
    */
-  public record Fork(long position, long base, boolean wasNew) {}
+  public record Fork(long position, long base, long order, boolean wasNew) {}
 
   /** What a restore puts into the image that it sends. */
   public static Provenance ofRestore(BackupId backup) {
@@ -48,6 +49,11 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
   Provenance forked(Fork fork) {
     return new Provenance(
         store, restoredFrom, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+  }
+
+  /** Whether it has had the fork that was asked for at this base. */
+  public boolean hasForked(long order) {
+    return forks.stream().anyMatch(fork -> fork.order() == order);
   }
 
   /** The first upload epoch after the last fork, or 0. */

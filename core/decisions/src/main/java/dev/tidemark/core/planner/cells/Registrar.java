@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.cells;
 
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -75,7 +76,8 @@ public final class Registrar {
 
     var clashes = new ArrayList<>(cells.clashes());
     if (isNew) {
-      adopt(report, base, clashes);
+      adopt(
+          report, Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base), clashes);
     }
     settle(report, clashes);
     var members = new LinkedHashMap<String, Cells.Member>();
