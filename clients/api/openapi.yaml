@@ -457,6 +457,22 @@ paths:
       responses:
         '202': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: add_synonyms
+      tags: [Collections]
+      summary: Add the groups that the collection lacks, and keep all others
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+        - $ref: '#/components/parameters/write_token'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/SynonymsRequest'}
+      responses:
+        '202': {$ref: '#/components/responses/CollectionStatus'}
+        default: {$ref: '#/components/responses/Error'}
 
   /v1/collections/{collection}/versions/{version}:
     parameters:
@@ -2096,6 +2112,9 @@ components:
         follow: {type: boolean, description: Whether its searches show later writes to the collection. A publish keeps them either way.}
         shards: {$ref: '#/components/schemas/CreateRequest/properties/shards'}
         fields: {$ref: '#/components/schemas/CreateRequest/properties/fields'}
+        expect_fields:
+          $ref: '#/components/schemas/CreateRequest/properties/fields'
+          description: The collection's fields from which you worked `fields` out. If it now has others, the call gets 409.
         indexes: {$ref: '#/components/schemas/CreateRequest/properties/indexes'}
       examples: [{from: current, follow: true, shards: 64}]
     DraftList:

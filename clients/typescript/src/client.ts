@@ -216,6 +216,11 @@ export class Tidemark {
     return this.#call("PUT", pathOf(collection, "synonyms"), { synonyms });
   }
 
+  /** Adds the groups that the collection lacks, and keeps any that others add meanwhile. */
+  async addSynonyms(collection: string, synonyms: string[][]): Promise<CollectionStatus> {
+    return this.#call("POST", pathOf(collection, "synonyms"), { synonyms });
+  }
+
   async synonyms(collection: string): Promise<string[][]> {
     const path = pathOf(collection, "synonyms");
     return (await this.#call<Schemas["SynonymsRequest"]>("GET", path)).synonyms;

@@ -76,9 +76,11 @@ final class DraftCommands {
     void run(TidemarkClient client) {
       boolean redefines = !fields.isEmpty() || !dropped.isEmpty();
       if (DraftName.isDraft(name)) {
-        List<Field> all =
-            redefines ? fieldsFrom(client.admin().status(DraftName.owner(name)).fields()) : null;
-        var request = new DraftRequest(empty ? "empty" : "current", follow, shards, all, null);
+        var request = new DraftRequest(empty ? "empty" : "current", follow, shards, null, null);
+        if (redefines) {
+          List<Field> seen = client.admin().status(DraftName.owner(name)).fields();
+          request = request.withFields(fieldsFrom(seen)).expectingFields(seen);
+        }
         CollectionStatus status =
             client.admin().createDraft(DraftName.owner(name), DraftName.shortName(name), request);
         output.result(status, () -> "Made %s. See 'tidemark status %s'.".formatted(name, name));

@@ -147,7 +147,7 @@ final class ImportCommand implements Callable<Integer> {
             : source.inferFields(definition.fields);
     if (replacement != null && existing.isPresent() && !dryRun) {
       // A publish keeps the writes since its draft began, and the rows may be minutes in coming.
-      replacement.begin(known, definition.shards);
+      replacement.begin(existing.get(), known, definition.shards);
     }
     RowSource.Checked start = source.fit(known, replace, this::specOf);
     RowSource.Checked checked = dryRun ? source.checkToEnd(start, this::specOf) : start;
@@ -171,10 +171,10 @@ final class ImportCommand implements Callable<Integer> {
       admin.create(collection, definition.with(fields).withExpectedBytes(checked.bytes()));
       output.note("Created " + collection + " with --field " + flags);
       if (replacement != null) {
-        replacement.begin(fields, definition.shards);
+        replacement.begin(fields, fields, definition.shards);
       }
     } else if (replacement != null && !fields.containsAll(known)) {
-      replacement.beginAgain(fields, definition.shards);
+      replacement.beginAgain(existing.get(), fields, definition.shards);
       output.note("The file has fractions, so the fields are now --field " + flags);
     } else {
       List<Field> has = replacement == null ? existing.get() : known;

@@ -82,13 +82,17 @@ final class Replacement implements AutoCloseable {
     return DraftName.of(collection, name);
   }
 
-  /** It names only what differs, since a write token may not change a definition. */
-  void begin(List<Field> fields, @Nullable Integer shards) {
+  /**
+   * It names only what differs, since a write token may not change a definition.
+   *
+   * @param seen the collection's fields from which {@code fields} were worked out
+   */
+  void begin(List<Field> seen, List<Field> fields, @Nullable Integer shards) {
     discardEarlier();
     CollectionStatus now = admin.status(collection);
     savedAtStart = now.saved();
     DraftRequest request =
-        fields.equals(now.fields()) ? DraftRequest.EMPTY : DraftRequest.EMPTY.withFields(fields);
+        fields.equals(seen) ? DraftRequest.EMPTY : DraftRequest.EMPTY.withFields(fields).expectingFields(seen);
     enter(Stage.FILLING);
     admin.createDraft(
         collection,
@@ -100,11 +104,11 @@ final class Replacement implements AutoCloseable {
    * Starts over with wider fields. A new draft would not carry over what was written since the
    * first began, so that is refused.
    */
-  void beginAgain(List<Field> fields, @Nullable Integer shards) {
+  void beginAgain(List<Field> seen, List<Field> fields, @Nullable Integer shards) {
     long before = savedAtStart;
     boolean overtaken = !discard(admin, draft());
     if (!overtaken) {
-      begin(fields, shards);
+      begin(seen, fields, shards);
     }
     if (overtaken || admin.status(collection).saved() != before) {
       throw new TidemarkException(

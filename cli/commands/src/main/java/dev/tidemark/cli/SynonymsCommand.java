@@ -22,17 +22,13 @@ final class SynonymsCommand extends RollCommand {
 
   @Override
   CollectionStatus start(Admin admin) {
-    List<List<String>> all =
-        Stream.concat(
-                replace ? Stream.empty() : admin.synonyms(collection).stream(),
-                groups.stream().map(SynonymsCommand::phrases))
-            .distinct()
-            .toList();
+    List<List<String>> given = groups.stream().map(SynonymsCommand::phrases).distinct().toList();
     CollectionStatus status =
-        groups.isEmpty() && !replace
-            ? admin.status(collection)
-            : admin.setSynonyms(collection, all);
-    all.forEach(group -> output.note(String.join(", ", group)));
+        replace
+            ? admin.setSynonyms(collection, given)
+            : given.isEmpty() ? admin.status(collection) : admin.addSynonyms(collection, given);
+    (given.isEmpty() ? admin.synonyms(collection) : given)
+        .forEach(group -> output.note(String.join(", ", group)));
     return status;
   }
 

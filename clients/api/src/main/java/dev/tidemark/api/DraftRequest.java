@@ -20,6 +20,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param follow whether its searches show the collection's later writes. A publish keeps them
  *     either way.
  * @param fields all of the draft's fields
+ * @param expectFields the collection's fields from which {@code fields} were worked out
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record DraftRequest(
@@ -29,7 +30,10 @@ public record DraftRequest(
     @JsonSerialize(using = FieldsJson.Writer.class)
         @JsonDeserialize(using = FieldsJson.Reader.class)
         @Nullable List<Field> fields,
-    @Nullable Map<String, IndexRequest> indexes) {
+    @Nullable Map<String, IndexRequest> indexes,
+    @JsonSerialize(using = FieldsJson.Writer.class)
+        @JsonDeserialize(using = FieldsJson.Reader.class)
+        @Nullable List<Field> expectFields) {
   public static final DraftRequest EMPTY = new DraftRequest("empty", false, null, null, null);
   public static final DraftRequest CURRENT = new DraftRequest("current", false, null, null, null);
 
@@ -37,18 +41,30 @@ public record DraftRequest(
     if (!List.of("empty", "current").contains(Checks.required("from", from))) {
       throw Checks.bad("\"from\" must be \"empty\" or \"current\"");
     }
+    if (expectFields != null && fields == null) {
+      throw Checks.bad("\"expect_fields\" goes only with \"fields\"");
+    }
+  }
+
+  public DraftRequest(String from, boolean follow, @Nullable Integer shards, @Nullable List<Field> fields, @Nullable Map<String, IndexRequest> indexes) {
+    this(from, follow, shards, fields, indexes, null);
+  }
+
+  /** Has the call refused if the collection's fields are no longer these. */
+  public DraftRequest expectingFields(List<Field> seen) {
+    return new DraftRequest(from, follow, shards, fields, indexes, seen);
   }
 
   public DraftRequest following() {
-    return new DraftRequest(from, true, shards, fields, indexes);
+    return new DraftRequest(from, true, shards, fields, indexes, expectFields);
   }
 
   public DraftRequest withShards(int count) {
-    return new DraftRequest(from, follow, count, fields, indexes);
+    return new DraftRequest(from, follow, count, fields, indexes, expectFields);
   }
 
   public DraftRequest withFields(List<Field> all) {
-    return new DraftRequest(from, follow, shards, all, indexes);
+    return new DraftRequest(from, follow, shards, all, indexes, expectFields);
   }
 
   public boolean fromCurrent() {
@@ -75,6 +91,6 @@ public record DraftRequest(
     var asked = new TreeMap<>(layout.indexes());
     asked.keySet().retainAll(indexes == null ? Set.of() : indexes.keySet());
     return new DraftLayout(
-        shards, fields == null ? null : layout.fields(), asked, layout.indexes());
+        shards, fields == null ? null : layout.fields(), asked, layout.indexes(), expectFields);
   }
 }

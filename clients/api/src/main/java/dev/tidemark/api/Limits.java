@@ -47,7 +47,7 @@ public final class Limits {
 
   public static final int MAX_SYNONYM_BYTES = 128;
   public static final int MAX_SYNONYM_GROUP = 32;
-  public static final int MAX_SYNONYMS_CHARS = 50_000;
+  public static final int MAX_SYNONYMS_CHARS = CollectionSpec.MAX_SYNONYMS_CHARS;
 
   public static final int MAX_WEIGHT = 1_000;
   public static final int MAX_OFFSET = 10_000;

@@ -1,9 +1,10 @@
 package dev.tidemark.api;
 
+import dev.tidemark.model.CollectionSpec;
 import java.util.List;
 
 /**
- * All of a collection's synonyms.
+ * A collection's synonyms, or some to add to them.
  *
  * @param synonyms groups of words or phrases, of which a {@code query} for one finds all
  */
@@ -13,7 +14,6 @@ public record SynonymsRequest(List<List<String>> synonyms) {
         Checks.list("synonyms", Checks.required("synonyms", synonyms), Integer.MAX_VALUE).stream()
             .map(group -> Checks.list("a group of synonyms", group, Limits.MAX_SYNONYM_GROUP))
             .toList();
-    int chars = 0;
     for (List<String> group : synonyms) {
       if (group.size() < 2) {
         throw Checks.bad("a group of synonyms needs at least two words or phrases");
@@ -22,9 +22,9 @@ public record SynonymsRequest(List<List<String>> synonyms) {
         if (phrase.isBlank()) {
           throw Checks.bad("a synonym cannot be blank");
         }
-        chars += Checks.text("a synonym", phrase, Limits.MAX_SYNONYM_BYTES).length();
+        Checks.text("a synonym", phrase, Limits.MAX_SYNONYM_BYTES);
       }
     }
-    Checks.atMost("the text of all synonyms", chars, Limits.MAX_SYNONYMS_CHARS);
+    CollectionSpec.checkSynonyms(synonyms);
   }
 }

@@ -89,6 +89,11 @@ public final class Admin {
     return onCollection("PUT", collection, "/synonyms", new SynonymsRequest(groups));
   }
 
+  /** Adds the groups that the collection lacks, and keeps any that others add meanwhile. */
+  public CollectionStatus addSynonyms(String collection, List<List<String>> groups) {
+    return onCollection("POST", collection, "/synonyms", new SynonymsRequest(groups));
+  }
+
   public List<List<String>> synonyms(String collection) {
     String path = Calls.collectionPath(collection) + "/synonyms";
     return calls.get(path, SynonymsRequest.class).synonyms();

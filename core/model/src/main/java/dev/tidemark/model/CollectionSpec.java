@@ -39,6 +39,7 @@ public record CollectionSpec(
   public static final String BUILT_IN_ENGINE = "lucene";
 
   public static final int MAX_FIELDS = 128;
+  public static final int MAX_SYNONYMS_CHARS = 50_000;
 
   /** The numbers above {@code after} and up to {@code through}. */
   public record Gap(long after, long through) {}
@@ -165,6 +166,16 @@ public record CollectionSpec(
         synonyms,
         edition,
         quotaBytes);
+  }
+
+  /** Refuses more synonyms than a collection may have. */
+  public static void checkSynonyms(List<List<String>> groups) {
+    int chars = groups.stream().flatMap(List::stream).mapToInt(String::length).sum();
+    if (chars > MAX_SYNONYMS_CHARS) {
+      throw new TidemarkException(
+          ErrorCode.BAD_REQUEST,
+          "all synonyms together have at most %d characters, not %d".formatted(MAX_SYNONYMS_CHARS, chars));
+    }
   }
 
   public CollectionSpec withSynonyms(List<List<String>> groups) {

@@ -1,5 +1,6 @@
 package dev.tidemark.model;
 
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,18 +16,29 @@ import org.jspecify.annotations.Nullable;
  * @param indexes the settings that were asked for
  * @param defaults the settings of any other field that the collection lacks, or has with another
  *     type
+ * @param expected the fields that the collection must have, as {@code fields} were made from them
  */
 public record DraftLayout(
     @Nullable Integer shards,
     @Nullable List<Field> fields,
     Map<String, IndexSettings> indexes,
-    Map<String, IndexSettings> defaults) {
+    Map<String, IndexSettings> defaults,
+    @Nullable List<Field> expected) {
+  public DraftLayout(@Nullable Integer shards, @Nullable List<Field> fields, Map<String, IndexSettings> indexes, Map<String, IndexSettings> defaults) {
+    this(shards, fields, indexes, defaults, null);
+  }
+
   public static DraftLayout ofShards(int shards) {
     return new DraftLayout(shards, null, Map.of(), Map.of());
   }
 
   /** A definition with the draft's shards, fields and indexes. */
   public CollectionSpec over(CollectionSpec collection) {
+    if (expected != null && !Set.copyOf(expected).equals(Set.copyOf(collection.fields()))) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "the fields of " + collection.name() + " have changed since they were read; start again");
+    }
     List<Field> all = Objects.requireNonNullElse(fields, collection.fields());
     var settings = new TreeMap<String, IndexSettings>();
     for (Field field : all) {

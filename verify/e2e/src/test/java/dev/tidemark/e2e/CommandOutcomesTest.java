@@ -130,7 +130,6 @@ class CommandOutcomesTest {
   }
 
   @Test
-  @KnownBug(id = "CLI-9", fails = "groups that were added", race = true)
   void synonymsCommandsThatOverlapKeepEachOthersGroups() {
     cli.ok("create", "outcome-synonyms", "--field=title:text", "--shards=1");
     try (TidemarkClient client = Clusters.client(Clusters.shared())) {

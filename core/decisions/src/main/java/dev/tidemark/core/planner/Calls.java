@@ -263,6 +263,8 @@ final class Calls {
           statuses.status(lifecycle.setQuota(runtimes.get(c.collection()), c.bytes()));
       case Call.SetSynonyms c ->
           statuses.status(lifecycle.setSynonyms(runtimes.get(c.collection()), c.groups()));
+      case Call.AddSynonyms c ->
+          statuses.status(lifecycle.addSynonyms(runtimes.get(c.collection()), c.groups()));
       case Call.SetIndex c ->
           statuses.status(
               lifecycle.setIndex(runtimes.get(c.collection()), c.field(), c.settings()));

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner;
 
+import java.util.stream.Stream;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Draft;
@@ -136,6 +137,13 @@ final class Lifecycle {
     }
     redefine(runtime, spec);
     return runtime;
+  }
+
+  CollectionRuntime addSynonyms(CollectionRuntime runtime, List<List<String>> groups) {
+    List<List<String>> all =
+        Stream.concat(runtime.state().spec().synonyms().stream(), groups.stream()).distinct().toList();
+    CollectionSpec.checkSynonyms(all);
+    return setSynonyms(runtime, all);
   }
 
   CollectionRuntime nameEngine(CollectionRuntime runtime, Call.NameEngine call) {

@@ -102,6 +102,9 @@ public sealed interface Call<R> {
 
   record SetSynonyms(String collection, List<List<String>> groups) implements OnCollection, About {}
 
+  /** Keeps the groups that the collection has at the call's turn, which its caller cannot know. */
+  record AddSynonyms(String collection, List<List<String>> groups) implements OnCollection, About {}
+
   record SetIndex(String collection, String field, IndexSettings settings)
       implements OnCollection, About {}
 

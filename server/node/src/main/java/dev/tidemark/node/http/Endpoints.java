@@ -124,6 +124,7 @@ final class Endpoints {
         Endpoint.of("set_quota", "PUT " + COLLECTION + "/quota", MANAGE, this::setQuota),
         Endpoint.of("synonyms", "GET " + COLLECTION + "/synonyms", STATUS, this::synonyms),
         Endpoint.of("set_synonyms", "PUT " + COLLECTION + "/synonyms", MANAGE, this::setSynonyms),
+        Endpoint.of("add_synonyms", "POST " + COLLECTION + "/synonyms", MANAGE, this::addSynonyms),
         Endpoint.of("set_index", "PUT " + COLLECTION + "/indexes/{field}", MANAGE, this::setIndex),
         Endpoint.of("add_field", "PUT " + COLLECTION + "/fields/{field}", MANAGE, this::addField),
         Endpoint.of("compact", "POST " + COLLECTION + "/compact", MANAGE, this::compact),
@@ -310,6 +311,11 @@ final class Endpoints {
   private CompletableFuture<Reply> setSynonyms(Request request) {
     List<List<String>> groups = request.json(SynonymsRequest.class).synonyms();
     return start(request, new Call.SetSynonyms(request.collection(), groups));
+  }
+
+  private CompletableFuture<Reply> addSynonyms(Request request) {
+    List<List<String>> groups = request.json(SynonymsRequest.class).synonyms();
+    return start(request, new Call.AddSynonyms(request.collection(), groups));
   }
 
   private CompletableFuture<Reply> setIndex(Request request) {

@@ -95,6 +95,7 @@ class OpenApiTest {
           Map.entry("fence", new FenceRequest(List.of("k"))),
           Map.entry("add_field", new FieldRequest(FieldType.VECTOR, 2)),
           Map.entry("set_synonyms", new SynonymsRequest(List.of(List.of("sofa", "couch")))),
+          Map.entry("add_synonyms", new SynonymsRequest(List.of(List.of("sofa", "couch")))),
           Map.entry("set_quota", new QuotaRequest(4096L)),
           Map.entry("set_copies", new CopiesRequest(3)),
           Map.entry(
@@ -102,7 +103,7 @@ class OpenApiTest {
               DraftRequest.CURRENT
                   .following()
                   .withShards(4)
-                  .withFields(SampleService.SPEC.fields())),
+                  .withFields(SampleService.SPEC.fields()).expectingFields(SampleService.SPEC.fields())),
           Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
           Map.entry("compact", Map.of()));
