@@ -222,9 +222,9 @@ paths:
       summary: Stop the attempts of calls that you have given up
       description: >-
         Once it is answered, no attempt that bore one of these idempotency keys and a write token
-        can take effect, unless it has already, nor can a write without a token that a node has
-        read. It covers the collection's drafts, and needs no collection of that name to exist. A
-        key can be sent again, with a fresh token.
+        can take effect, unless it has already. It covers the collection's drafts, and needs no
+        collection of that name to exist. A key can be sent again, with a fresh token. Without a
+        token, a write, publish or rollback with that key gets 409 for at least ten minutes.
       security: [{token: [write]}, {token: [admin]}]
       requestBody:
         required: true
@@ -1101,8 +1101,9 @@ components:
       name: Idempotency-Key
       in: header
       description: >-
-        Makes a retry the same change. The same key with another body gets 409. On a call that
-        saves no rows, it counts only along with a write token.
+        Makes a retry the same change. The same key with another body, on the same path, gets 409.
+        Each collection has its own keys. On a call other than a write, publish or rollback, a key
+        counts only along with a write token.
       schema: {type: string, minLength: 1, maxLength: 128, pattern: '^[ -~]+$'}
     source:
       name: Tidemark-Source

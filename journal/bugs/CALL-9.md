@@ -1,13 +1,44 @@
-# Two late writes that the catalog takes for new ones
+# Two late writes that the catalog took for new ones
 
-This bug is open.
+The second is fixed. Of the first, a part is left that no node can cure.
 
 **Found by** the models that built [write tokens](../write-tokens.md) and [final replies](../final-replies.md), which recorded both cases as limits.
 
-**How it shows.** A write without a token is held up behind a proxy that keeps its connection open, and overwrites a newer one. And a write that was saved, but whose reply was lost across a drop and a create, is saved again in the new collection.
+## A write was saved in two collections
 
-**Cause.** The first request is, byte for byte, what a new write would be, and its connection is as open. No node can refuse it without refusing new writes too. In the second case the receipt went with the old collection, and `stale_token` tells the client to send the write again.
+**How it showed.** A write was saved, its reply was lost, and the collection was dropped and created again. The client's retry was saved in the new one.
 
-**What was weighed.** Nothing was built. For the first, a node could refuse any plain write that lay unread in its socket, but that covers only a paused node, and refuses writes after every long collection of garbage. A caller can prevent it with a token, and since [CALL-5](CALL-5.md) by fencing its key once a node has read the write. For the second, the catalog could keep the predecessor's id and look for the receipt there. It could not tell that retry from someone who loads the new collection with the same keys and a token from before the drop, and would lose those rows. To answer `expired_token` would need every layer that repeats an attempt to say that it has.
+**Cause.** The receipt's key names the old collection's id, so the retry got `stale_token`, which tells a client to go on.
 
-**Tests.** The two of `LateWritesTest` are expected to fail.
+**Why it is hard.** The retry is, byte for byte, what a client sends that fills the new collection with the same keys and still has an old token. That must be saved. Only a layer that has repeated the call knows the difference, and clients, nodes and workers all repeat. These options were reasoned, and the last was built.
+
+| option | flaw |
+| --- | --- |
+| Answer with the old receipt | Loses the rows of whoever fills the new collection. |
+| Answer 409 | Fails that program, which the manual allows. |
+| Put the last change that a client saw into its token | The Java client of 0.4.0 refuses a token of another form. |
+| Answer `expired_token`, and have each inner layer say that it has repeated | Four places, and the next one is forgotten. |
+| **Answer `expired_token`, and keep the request's number in its receipt** | A receipt has fewer bits for the body. |
+
+**Fix.** The catalog keeps the ids of dropped collections while tokens from before the drop are good. `Predecessors` looks for a stale call's receipt there. If it is of this very request, a node or worker has repeated it, and it gets 503. Otherwise a client's token gets `expired_token`, which a client, 0.4.0's too, renews only if no other attempt bore it. A publish and a rollback are treated alike. A caller without a token who sends the key again makes a new request, and the key is then new, as the manual says.
+
+**Test.** `LateWritesTest.aWriteWhoseReplyWasLostIsNotSavedAgainInTheNextCollectionOfItsName`, through a proxy that loses the reply. Without the fix: `[the new collection's row] expected: 0L but was: 1L`. `CallRulesTest` has the inner repeats, several drops, and a break.
+
+**Cost.** A receipt keeps 40 bits of the body's digest, not 64, and 24 of the request's number. A chance match of those costs one 503. A client that fills a new collection with old keys, bodies and token, and whose first attempt is lost, gets `unavailable`.
+
+## A write without a token overwrites a newer one
+
+**How it shows.** A proxy holds the write up and keeps its connection open. The caller gives up and writes the row again, and then the first arrives.
+
+| the caller | the late write |
+| --- | --- |
+| is one of our clients or commands | Has a token, and is fenced when it is given up. |
+| gave a key, and repeated the write until it was answered | Finds the receipt. |
+| gave a key, and fenced it | **Fixed.** It passed unless a node had read it before the fence. A caller's fence now stops every request with that key and no token, with 409. A node's own fences do not, or a call that was refused could not be mended and sent again. |
+| did none of these | Is saved. |
+
+**No fix is possible for the last.** Take two runs. In one, a caller sends write A, gives up, and sends B, and a proxy delivers A after B's reply. In the other, a caller sends B, has its reply, and then sends A through the same proxy. Every process of the cluster gets the same bytes at the same times in both, so it does the same in both. The first run needs A refused, and the second needs it saved. To refuse both is to refuse every plain write, which the README's first example and every `curl` user rely on. A head that came early and a body that came late change nothing, since a slow upload beside another writer looks so. The same argument covers a twin of a write that got 400, and that arrives after the cause was mended: it is what the mended call looks like.
+
+**Tests.** `LateWritesTest.norDoesOneWhoseCallerHasFencedItsKeyOrRepeatedIt` got 200 for the fenced key without the fix. `aLateWriteWithoutATokenDoesNotOverwriteANewerOne` is expected to fail.
+
+**Cost.** A caller's fence takes two receipts for each key. A write without a token costs one more look-up for ten minutes after any fence.

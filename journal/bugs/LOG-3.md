@@ -10,7 +10,7 @@
 
 **Test.** `OpeningTest.aLoneMemberCutsATornEntryAndGoesOnInTheSameHistory` and `aLoneMemberStartsWithAHoleInWhatItNeverSynced`. Without the fix: `could not open the log in ...: Failed to initRaftLog`.
 
-**Cost.** If the end is not plainly an entry cut short, versions and change numbers jump as after a restore, and status has a warning until the kept file is deleted. Writes that were under way then fail as of unknown outcome: 3 of 87 in one trial.
+**Cost.** If the end is not plainly an entry cut short, versions and change numbers jump as after a restore, and status has a warning until the kept file is deleted. At first, writes that were under way then [failed](LOG-15.md): 3 of 87 in one trial.
 
 ## The first fix made two new bugs
 

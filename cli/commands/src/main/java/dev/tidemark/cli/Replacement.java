@@ -92,7 +92,9 @@ final class Replacement implements AutoCloseable {
     CollectionStatus now = admin.status(collection);
     savedAtStart = now.saved();
     DraftRequest request =
-        fields.equals(seen) ? DraftRequest.EMPTY : DraftRequest.EMPTY.withFields(fields).expectingFields(seen);
+        fields.equals(seen)
+            ? DraftRequest.EMPTY
+            : DraftRequest.EMPTY.withFields(fields).expectingFields(seen);
     enter(Stage.FILLING);
     admin.createDraft(
         collection,

@@ -46,7 +46,12 @@ public record DraftRequest(
     }
   }
 
-  public DraftRequest(String from, boolean follow, @Nullable Integer shards, @Nullable List<Field> fields, @Nullable Map<String, IndexRequest> indexes) {
+  public DraftRequest(
+      String from,
+      boolean follow,
+      @Nullable Integer shards,
+      @Nullable List<Field> fields,
+      @Nullable Map<String, IndexRequest> indexes) {
     this(from, follow, shards, fields, indexes, null);
   }
 

@@ -174,7 +174,8 @@ public record CollectionSpec(
     if (chars > MAX_SYNONYMS_CHARS) {
       throw new TidemarkException(
           ErrorCode.BAD_REQUEST,
-          "all synonyms together have at most %d characters, not %d".formatted(MAX_SYNONYMS_CHARS, chars));
+          "all synonyms together have at most %d characters, not %d"
+              .formatted(MAX_SYNONYMS_CHARS, chars));
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.tidemark.model;
 
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,11 @@ public record DraftLayout(
     Map<String, IndexSettings> indexes,
     Map<String, IndexSettings> defaults,
     @Nullable List<Field> expected) {
-  public DraftLayout(@Nullable Integer shards, @Nullable List<Field> fields, Map<String, IndexSettings> indexes, Map<String, IndexSettings> defaults) {
+  public DraftLayout(
+      @Nullable Integer shards,
+      @Nullable List<Field> fields,
+      Map<String, IndexSettings> indexes,
+      Map<String, IndexSettings> defaults) {
     this(shards, fields, indexes, defaults, null);
   }
 

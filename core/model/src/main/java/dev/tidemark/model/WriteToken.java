@@ -15,8 +15,9 @@ import java.util.regex.Pattern;
  *     that a node or cell was drained or forgotten
  * @param passage names the one request that a node is passing on with it, so that the node can
  *     fence that request and leave the call's others. It is 0 in a token that a client holds.
+ * @param lent whether that request came without a token, so that the node has supplied this one
  */
-public record WriteToken(long epoch, long revision, long passage) {
+public record WriteToken(long epoch, long revision, long passage, boolean lent) {
   /** Borne by a caller that has no token yet. It is always refused, and so fetches one. */
   public static final WriteToken NONE = new WriteToken(-1, -1);
 
@@ -26,12 +27,17 @@ public record WriteToken(long epoch, long revision, long passage) {
   private static final Pattern FORM = Pattern.compile("([0-9]{1,18})\\.([0-9]{1,18})");
 
   public WriteToken(long epoch, long revision) {
-    this(epoch, revision, 0);
+    this(epoch, revision, 0, false);
   }
 
   /** The same moment, as a node passes it on for one request. */
   public WriteToken inPassage(long id) {
-    return equals(NONE) ? this : new WriteToken(epoch, revision, id);
+    return equals(NONE) ? this : new WriteToken(epoch, revision, id, false);
+  }
+
+  /** The same moment, as a node passes it on for a request that came without a token. */
+  public WriteToken lentTo(long id) {
+    return new WriteToken(epoch, revision, id, true);
   }
 
   /** Reads what {@link #toString} wrote. */

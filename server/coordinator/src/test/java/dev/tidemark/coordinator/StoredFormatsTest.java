@@ -96,7 +96,15 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
 
   @Test
   void opensADataDirectory() throws IOException {
-    assertThat(imageIn(SAMPLES.resolve("coordinator"))).isEqualTo(shop.image());
+    CatalogImage opened = imageIn(SAMPLES.resolve("coordinator"));
+
+    // Only a drop of format 4 is remembered, or members that replay from other snapshots would
+    // differ.
+    assertThat(opened.revisions()).isNull();
+    assertThat(opened)
+        .usingRecursiveComparison()
+        .ignoringFields("revisions")
+        .isEqualTo(shop.image());
   }
 
   /** The backup was taken last, so it says what 0.3.0 made of the same snapshot and log. */

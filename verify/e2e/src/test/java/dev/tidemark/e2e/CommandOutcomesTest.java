@@ -3,14 +3,16 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -146,6 +148,33 @@ class CommandOutcomesTest {
           .hasSize(8);
     } finally {
       cli.ok("drop", "outcome-synonyms");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "draft outcome-raced/next --field=size:long",
+        "import outcome-raced FILE --replace --field=size:long"
+      })
+  void aCommandThatNamesFieldsDoesNotRemoveOneThatIsAddedMeanwhile(String command)
+      throws IOException {
+    Path rows = file("id,price\na,1\n");
+    cli.ok("import", "outcome-raced", rows, "--shards=1");
+    var added = new AtomicBoolean();
+    BiPredicate<String, Http.Reply> passes =
+        (_, _) -> {
+          if (!added.getAndSet(true)) {
+            cli.ok("field", "outcome-raced", "colour:keyword");
+          }
+          return true;
+        };
+    try (var gateway = new Gateway(new Http(Clusters.shared().url()), passes)) {
+      String[] words = command.replace("FILE", rows.toString()).split(" ", -1);
+      assertThat(new Cli(List.of("--url=" + gateway.url())).fails((Object[]) words))
+          .contains("have changed since they were read");
+    } finally {
+      cli.ok("drop", "outcome-raced");
     }
   }
 

@@ -2,11 +2,18 @@ package dev.tidemark.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.api.Headers;
+import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.ErrorCode;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 /** Writes that the catalog cannot tell from new ones. */
@@ -35,36 +42,72 @@ class LateWritesTest {
   }
 
   @Test
-  @KnownBug(id = "CALL-9", fails = "the new collection's row")
-  void aWriteWhoseReplyWasLostIsNotSavedAgainInTheNextCollectionOfItsName() {
-    String path = create("late-twice");
-    String token = saveAsAClientDoes(path, "none");
-    Eventually.holds(() -> assertThat(http.call("DELETE", path, "").status()).isIn(200, 404));
-    create("late-twice");
+  void norDoesOneWhoseCallerHasFencedItsKeyOrRepeatedIt() {
+    String path = create("late-keyed");
+    http.post(path + "/fence", "{\"keys\": [\"fenced\"]}").ok();
+    Eventually.holds(
+        () -> http.post(path + "/rows", OLD, Headers.IDEMPOTENCY_KEY, "repeated").ok());
+    Eventually.holds(() -> http.post(path + "/rows", "{\"id\": \"a\", \"n\": 2}").ok());
 
-    saveAsAClientDoes(path, token);
+    Map.of("fenced", 409, "repeated", 200)
+        .forEach(
+            (key, status) ->
+                Eventually.holds(
+                    () -> {
+                      Http.Reply late =
+                          http.post(path + "/rows", OLD, Headers.IDEMPOTENCY_KEY, key);
+                      assertThat(late.status()).isEqualTo(status);
+                    }));
+
+    assertThat(n(path)).as("the newer write").isEqualTo(2);
+  }
+
+  @Test
+  void aWriteWhoseReplyWasLostIsNotSavedAgainInTheNextCollectionOfItsName() throws IOException {
+    String path = create("late-twice");
+    var lost = new AtomicBoolean();
+    BiPredicate<String, Http.Reply> passes =
+        (_, reply) -> {
+          if (reply.status() != 200 || lost.getAndSet(true)) {
+            return true;
+          }
+          recreate("late-twice");
+          return false;
+        };
+    Throwable failure;
+    try (var gateway = new Gateway(http, passes);
+        var client =
+            TidemarkClient.builder(List.of(gateway.url())).timeout(Eventually.LIMIT).build()) {
+      failure = catchThrowable(() -> client.write("late-twice", OLD.getBytes(UTF_8), "k"));
+    }
 
     assertThat(n(path)).as("the new collection's row").isZero();
+    assertThat(failure).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aClientThatHasAnOldTokenFillsTheNextCollectionWithTheSameKeys() {
+    String path = create("late-refill");
+    try (TidemarkClient client = Clusters.client(Clusters.shared())) {
+      client.write("late-refill", OLD.getBytes(UTF_8), "k");
+      recreate("late-refill");
+      client.write("late-refill", OLD.getBytes(UTF_8), "k");
+    }
+
+    assertThat(n(path)).isEqualTo(1);
+  }
+
+  private void recreate(String name) {
+    Eventually.holds(
+        () ->
+            assertThat(http.call("DELETE", "/v1/collections/" + name, "").status()).isIn(200, 404));
+    create(name);
   }
 
   private String create(String name) {
     String path = "/v1/collections/" + name;
     Eventually.holds(() -> http.put(path, FIELDS).ok());
     return path;
-  }
-
-  /** Returns the token of the last attempt. */
-  private String saveAsAClientDoes(String path, String first) {
-    String[] token = {first};
-    Eventually.holds(
-        () -> {
-          Http.Reply reply =
-              http.post(
-                  path + "/rows", OLD, Headers.IDEMPOTENCY_KEY, "k", Headers.WRITE_TOKEN, token[0]);
-          token[0] = reply.json().at("/error/write_token").asString(token[0]);
-          assertThat(reply.status()).isIn(200, 409);
-        });
-    return token[0];
   }
 
   private long n(String path) {

@@ -1,7 +1,7 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
-import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.model.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,7 +74,7 @@ final class CommandCheck {
   Command begin(String collection, Kind kind) {
     long id = sim.nextId();
     var command = new Command("call-" + id, collection, kind, id);
-    byReceipt.put(Receipts.key(0, "call " + command.key), command);
+    byReceipt.put(CallRules.keyOf(collection, command.key), command);
     return command;
   }
 

@@ -16,6 +16,7 @@ import dev.tidemark.model.Piece;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -278,7 +279,6 @@ class SwitchesTest {
   }
 
   @Test
-  @KnownBug(id = "GUARD-8", fails = "was used for another call")
   void oneCollectionsKeyIsNotAnothers() {
     sim.call(new Call.Create(Client.spec("other", 1, 1), 0));
     for (String name : List.of(SHOP, "other")) {
@@ -286,6 +286,20 @@ class SwitchesTest {
       sim.call(new Call.Guarded<>(call, "tonight", name.hashCode(), sim.log.catalog.token()));
     }
     assertThat(sim.state("other").checkpoint("nightly")).isPresent();
+  }
+
+  @Test
+  void theKeyOfARollbackIsOfOneBody() {
+    List<String> names = List.of("monday", "tuesday");
+    names.forEach(name -> sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, name, true))));
+    Function<String, Call.Guarded<Call.Saved>> back =
+        name ->
+            new Call.Guarded<>(
+                new Call.Rollback(SHOP, name), "k", name.hashCode(), sim.log.catalog.token());
+    long change = sim.call(back.apply("monday")).change();
+
+    assertThat(steering.refusalOf(back.apply("tuesday"))).hasMessageContaining("another body");
+    assertThat(sim.call(back.apply("monday")).change()).isEqualTo(change);
   }
 
   @Test

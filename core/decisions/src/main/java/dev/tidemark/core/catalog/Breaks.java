@@ -70,6 +70,7 @@ public final class Breaks {
       long above = above(Restore.highest(live), base);
       var fork = new Provenance.Fork(live.position(), above, base, Restore.isNew(live));
       catalog = new Catalog(Restore.into(live, live, above).with(live.provenance().forked(fork)));
+      catalog.revisions().resume(live, above);
       catalog.directory().awaitOthers();
       catalog.directory().remain(CellDirectory.idOf(live));
     }

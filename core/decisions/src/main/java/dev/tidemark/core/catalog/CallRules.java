@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>One whose token's epoch has closed is refused, since its receipt may be gone.
  *   <li>One whose subject has changed since its token, or whose key has been {@link Fences fenced}
  *       since, is refused. So is every other attempt with that token from now on, and none has a
- *       receipt, so its sender may take a fresh token.
+ *       receipt, so its sender may take a fresh token, but see {@link Predecessors}.
  * </ol>
  */
 public final class CallRules {
@@ -39,6 +39,8 @@ public final class CallRules {
       this(List.of(guard), changes);
     }
   }
+
+  private static final String ANOTHER_BODY = "this Idempotency-Key was used with another body";
 
   private CallRules() {}
 
@@ -55,16 +57,58 @@ public final class CallRules {
     if (missing && call.call() instanceof Call.About && !(call.call() instanceof Call.Drop)) {
       return false;
     }
-    Optional<Receipts.Receipt> receipt = catalog.receipts().find(key(catalog, call));
+    Optional<Receipts.Receipt> receipt =
+        catalog.receipts().find(key(catalog, call)).or(() -> ofFormat3(catalog, call));
+    if (call.call() instanceof Call.Switch it
+        && bodyIn(catalog, idOf(catalog, it), call)
+            .filter(stamp -> !Predecessors.isOfBody(stamp, call.digest()))
+            .isPresent()) {
+      throw new TidemarkException(ErrorCode.CONFLICT, ANOTHER_BODY);
+    }
     if (receipt.isPresent()) {
       requireSameCall(catalog, call, receipt.get());
       return true;
     }
     if (!missing) {
       List<String> guards = subjects(catalog, call.call()).guards();
-      check(catalog, call.token(), Call.collectionOf(call), call.key(), guards);
+      String name = Call.collectionOf(call);
+      try {
+        check(catalog, call.token(), name, call.key(), guards);
+      } catch (TidemarkException why) {
+        throw Predecessors.refusal(
+            catalog, name, call.token(), call.digest(), id -> bodyIn(catalog, id, call), why);
+      }
     }
     return false;
+  }
+
+  /** Formats 1 to 3 kept all collections' keys together, so only the digest shows whose it is. */
+  private static Optional<Receipts.Receipt> ofFormat3(Catalog catalog, Call.Guarded<?> call) {
+    return catalog
+        .receipts()
+        .find(Receipts.key(0, "call " + call.key()))
+        .filter(it -> !(call.call() instanceof Call.Switch))
+        .filter(it -> it.change() == 0 || it.change() == digest(catalog, call));
+  }
+
+  /** The second receipt of a switch, whose first has its change in place of its digest. */
+  public static CatalogRecord.Called body(Catalog catalog, Call.Guarded<?> call) {
+    return new CatalogRecord.Called(
+        bodyKey(idOf(catalog, (Call.Switch) call.call()), call),
+        List.of(),
+        Predecessors.stamp(call.digest(), call.token()),
+        Receipts.family(Call.collectionOf(call)));
+  }
+
+  private static Optional<Long> bodyIn(Catalog catalog, long id, Call.Guarded<?> call) {
+    return call.call() instanceof Call.Switch
+        ? catalog.receipts().find(bodyKey(id, call)).map(Receipts.Receipt::change)
+        : Optional.empty();
+  }
+
+  private static long bodyKey(long id, Call.Guarded<?> call) {
+    String path = call.call() instanceof Call.Publish publish ? publish.draft() : "rollback";
+    return Receipts.key(id, "body for " + path + " " + call.key());
   }
 
   private static void requireSameCall(
@@ -115,7 +159,7 @@ public final class CallRules {
     return new Call.Saved(catalog.receipts().find(key(catalog, call)).orElseThrow().change(), true);
   }
 
-  /** The key of a publish or rollback belongs to its collection, as that of a write does. */
+  /** The key of a switch belongs to its collection, as that of a write does. */
   private static long key(Catalog catalog, Call.Guarded<?> call) {
     String key = call.key();
     return switch (call.call()) {
@@ -123,8 +167,13 @@ public final class CallRules {
           Receipts.key(idOf(catalog, publish), "call " + publish.draft() + " " + key);
       case Call.Rollback back ->
           Receipts.key(idOf(catalog, back), "call to " + back.checkpoint() + " " + key);
-      default -> Receipts.key(0, "call " + key);
+      default -> keyOf(Call.collectionOf(call), key);
     };
+  }
+
+  /** That of any other call belongs to the name, so that it outlives a drop. */
+  public static long keyOf(String collection, String key) {
+    return Receipts.key(0, "call\n" + collection + "\n" + key);
   }
 
   /** The repeat of a drop must be known when another collection has the name. */
@@ -221,10 +270,10 @@ public final class CallRules {
   /** The change that saved a write, if one did. If not, it throws unless the write may be saved. */
   public static Optional<Call.Saved> earlier(
       Catalog catalog, CollectionSpec spec, Call.Write write) {
-    Receipts.Receipt receipt = ofChange(catalog, spec, key(spec, write));
+    Receipts.Receipt receipt = ofChange(catalog, spec, key(spec.id(), write));
     if (receipt == null) {
       if (write.token() != null) {
-        check(catalog, write.token(), spec.name(), write.key(), List.of(existence(spec.name())));
+        check(catalog, spec.name(), write, write.token());
         catalog.receipts().requireRoom(DraftName.owner(spec.name()));
       }
       if (write.source() != null) {
@@ -234,8 +283,9 @@ public final class CallRules {
     }
     // Format 1 kept the digest of a write in a shared seal in the name of a second receipt.
     long shared = Receipts.key(spec.id(), "share " + write.digest() + " " + write.key());
-    if (receipt.digest() != write.digest() && catalog.receipts().find(shared).isEmpty()) {
-      throw conflict("this Idempotency-Key was used with another body", receipt.change());
+    if (!Predecessors.isOfBody(receipt.digest(), write.digest())
+        && catalog.receipts().find(shared).isEmpty()) {
+      throw conflict(ANOTHER_BODY, receipt.change());
     }
     return Optional.of(new Call.Saved(receipt.change(), true));
   }
@@ -297,7 +347,7 @@ public final class CallRules {
   public static CatalogRecord.Saved saved(CollectionSpec spec, Call.Submit call) {
     List<CatalogRecord.Write> writes =
         call.writes().stream()
-            .map(write -> new CatalogRecord.Write(key(spec, write), write.digest()))
+            .map(write -> new CatalogRecord.Write(key(spec.id(), write), stamp(write)))
             .toList();
     return new CatalogRecord.Saved(
         spec.name(),
@@ -309,8 +359,14 @@ public final class CallRules {
         (call.external() && call.change() instanceof Change.Compact) ? true : null);
   }
 
-  private static long key(CollectionSpec spec, Call.Write write) {
-    return Receipts.key(spec.id(), "key " + write.key());
+  private static long key(long collectionId, Call.Write write) {
+    return Receipts.key(collectionId, "key " + write.key());
+  }
+
+  private static long stamp(Call.Write write) {
+    return write.token() == null
+        ? write.digest()
+        : Predecessors.stamp(write.digest(), write.token());
   }
 
   /**
@@ -341,12 +397,28 @@ public final class CallRules {
   }
 
   private static void check(
-      Catalog catalog, WriteToken token, String collection, String key, List<String> guards) {
+      Catalog catalog, String collection, Call.Write write, WriteToken token) {
+    try {
+      check(catalog, token, collection, write.key(), List.of(existence(collection)));
+    } catch (TidemarkException why) {
+      throw Predecessors.refusal(
+          catalog,
+          collection,
+          token,
+          write.digest(),
+          id -> catalog.receipts().find(key(id, write)).map(Receipts.Receipt::digest),
+          why);
+    }
+  }
+
+  private static void check(
+      Catalog catalog, WriteToken borne, String collection, String key, List<String> guards) {
     WriteToken now = catalog.token();
-    if (token.equals(WriteToken.NONE)) {
+    if (borne.equals(WriteToken.NONE)) {
       throw TidemarkException.withToken(
           ErrorCode.STALE_TOKEN, "send the call again with this write token", now);
     }
+    WriteToken token = catalog.revisions().pastBreaks(borne);
     // A token from the future was given out by another cluster, or by a forgotten cell.
     if (token.epoch() < catalog.uploadFloor()
         || token.epoch() > now.epoch()
@@ -355,6 +427,11 @@ public final class CallRules {
           ErrorCode.EXPIRED_TOKEN,
           "the call may have waited too long to be carried out: send it again",
           now);
+    }
+    if (Fences.stopAny(catalog, collection, key, token)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "this Idempotency-Key has been fenced; send the call with another, or with a write token");
     }
     // It comes first, since a node renews a token that is stale for any other cause.
     long firstGood = Fences.firstGood(catalog, collection, key, token);

@@ -173,7 +173,7 @@ public final class Catalog {
                       new Checkpoint(
                           r.name(), SavedRows.of(get(r.collection()), format), r.expiresAt())));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
-      case CatalogRecord.Dropped(String name) -> drop(name);
+      case CatalogRecord.Dropped(String name) -> drop(name, format);
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec(), format < 3));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
       case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r));
@@ -264,9 +264,12 @@ public final class Catalog {
             Map.of()));
   }
 
-  private void drop(String name) {
+  private void drop(String name, int format) {
     CollectionState dropped = Objects.requireNonNull(collections.remove(name), name);
     loggedBytes -= dropped.loggedBytes();
+    if (format >= 4) {
+      revisions.drop(name, dropped.spec().id(), uploadEpoch);
+    }
     drafts.computeIfPresent(
         DraftName.owner(name), (_, names) -> names.remove(name) && names.isEmpty() ? null : names);
     Counters last = dropped.counters();

@@ -4,12 +4,13 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A fence stops the attempts of a call that are still on their way, wherever they are held up. It
  * makes every token so far stale for that one key, so whoever still wants the call can send it
  * again, with a fresh token. Each fence is a receipt that holds the first revision that it lets
- * pass.
+ * pass. A break may have lost fences, so it counts as one of every key.
  */
 public final class Fences {
   /** Marks the latest fence, so that a later token is spared the look-up. */
@@ -36,13 +37,33 @@ public final class Fences {
     return key + "\n" + passage;
   }
 
+  /** What to fence for a caller who has given a call up, whether or not it sent a token. */
+  public static Stream<String> ofCaller(String key) {
+    return Stream.of(key, ofRequestsWithoutToken(key));
+  }
+
+  private static String ofRequestsWithoutToken(String key) {
+    return key + "\nwithout a token";
+  }
+
+  /**
+   * A request without a token does not show when it was sent, so one that a proxy has held up would
+   * pass for a new one. Once its caller has fenced the key, none passes ({@code LateWritesTest}).
+   */
+  static boolean stopAny(Catalog catalog, String collection, String key, WriteToken token) {
+    return token.lent()
+        && catalog.revisions().of(ANY) > 0
+        && firstGood(catalog, collection, ofRequestsWithoutToken(key)) > 0;
+  }
+
   /** The first revision that the fences of a key and of the token's passage let pass. */
   static long firstGood(Catalog catalog, String collection, String key, WriteToken token) {
+    long ofAll = catalog.revisions().lastBreak();
     if (catalog.revisions().of(ANY) <= token.revision()) {
-      return 0;
+      return ofAll;
     }
     return Math.max(
-        firstGood(catalog, collection, key),
+        Math.max(ofAll, firstGood(catalog, collection, key)),
         firstGood(catalog, collection, ofPassage(key, token.passage())));
   }
 

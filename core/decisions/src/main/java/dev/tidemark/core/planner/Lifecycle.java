@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner;
 
-import java.util.stream.Stream;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Draft;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, redefines and drops collections, and drains and forgets nodes. */
@@ -141,7 +141,9 @@ final class Lifecycle {
 
   CollectionRuntime addSynonyms(CollectionRuntime runtime, List<List<String>> groups) {
     List<List<String>> all =
-        Stream.concat(runtime.state().spec().synonyms().stream(), groups.stream()).distinct().toList();
+        Stream.concat(runtime.state().spec().synonyms().stream(), groups.stream())
+            .distinct()
+            .toList();
     CollectionSpec.checkSynonyms(all);
     return setSynonyms(runtime, all);
   }

@@ -40,7 +40,9 @@ record Passage<R>(
                 giveUp("the client has hung up");
               } else {
                 attempt.accept(
-                    token.inPassage(arrival.id()),
+                    arrival.token() == null
+                        ? token.lentTo(arrival.id())
+                        : token.inPassage(arrival.id()),
                     new Outcome<>(outcome.done(), why -> refused(token, why)));
               }
             });

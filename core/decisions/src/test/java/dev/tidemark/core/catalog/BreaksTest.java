@@ -1,11 +1,12 @@
 package dev.tidemark.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
@@ -72,7 +73,6 @@ class BreaksTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-15", fails = "can no longer tell whether an earlier attempt")
   void aWriteThatWasUnderWayAtABreakIsSentAgain() {
     Catalog old = withShop();
     var token = new CallToken(old.token());
@@ -89,6 +89,45 @@ class BreaksTest {
 
     assertThat(CallRules.earlier(forced, shop, new Call.Write("key", 1, token.forAttempt())))
         .isEmpty();
+  }
+
+  @Test
+  void aTokenFromBeforeABreakIsNeverGoodAndAgesAsIfThereHadBeenNone() {
+    Catalog catalog = withShop();
+    WriteToken token = catalog.token();
+    for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
+      if (epoch % 3 == 1) {
+        catalog = new Catalog(Breaks.forced(catalog.image(), BASE + 1_000L * epoch).image());
+      }
+      if (epoch > 0) {
+        TidemarkException refusal = refusalOf(catalog, token);
+        assertThat(refusal.code()).isEqualTo(ErrorCode.FENCED);
+        assertThat(refusal.freshToken().epoch()).isEqualTo(catalog.uploadEpoch() - epoch);
+      }
+      catalog.replay(new CatalogRecord.EpochStarted());
+    }
+    for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
+      assertThat(refusalOf(catalog, token).code()).isEqualTo(ErrorCode.EXPIRED_TOKEN);
+      catalog.replay(new CatalogRecord.EpochStarted());
+    }
+    assertThat(catalog.image().revisions().jumps()).isEmpty();
+  }
+
+  @Test
+  void aTokenFromThePartOfTheLogThatWasLostIsRenewed() {
+    Catalog forced = Breaks.forced(withShop().image(), BASE);
+
+    TidemarkException refusal = refusalOf(forced, new WriteToken(500, 70));
+
+    assertThat(refusal.code()).isEqualTo(ErrorCode.FENCED);
+    assertThat(refusal.freshToken()).isEqualTo(forced.token());
+  }
+
+  private static TidemarkException refusalOf(Catalog catalog, WriteToken token) {
+    CollectionSpec shop = catalog.collection("shop").orElseThrow().spec();
+    return catchThrowableOfType(
+        TidemarkException.class,
+        () -> CallRules.earlier(catalog, shop, new Call.Write("key", 1, token)));
   }
 
   @Test

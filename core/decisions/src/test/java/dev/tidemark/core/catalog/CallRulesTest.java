@@ -23,6 +23,10 @@ class CallRulesTest {
       new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of());
   private static final Call.Create CREATE = new Call.Create(SHOP, 0);
   private static final Call.Drop DROP = new Call.Drop("shop");
+  private static final Change SEAL =
+      new Change.Seal(
+          List.of(
+              new Content(ShardSet.of(0), 1, 0, new StoredObject("1/0-a", 0, 100, 0), List.of())));
 
   private Catalog catalog = new Catalog();
   private int calls;
@@ -109,6 +113,78 @@ class CallRulesTest {
   }
 
   @Test
+  void aReceiptOfFormat3AnswersItsOwnCallAndNoOther() {
+    carryOut(guard(CREATE));
+    var call = new Call.Guarded<>(new Call.SetCopies("shop", 2), "k", 7, catalog.token());
+    long digest = CallRules.receipt(catalog, call).change();
+    catalog.replay(new CatalogRecord.Called(Receipts.key(0, "call k"), List.of(), digest, 0));
+
+    assertThat(CallRules.isRepeat(catalog, call)).isTrue();
+    var other = new Call.Create(SHOP.named("other"), 0);
+    assertThat(CallRules.isRepeat(catalog, new Call.Guarded<>(other, "k", 99, catalog.token())))
+        .isFalse();
+  }
+
+  @Test
+  void aWriteThatAPredecessorSavedIsRenewedOnlyByWhoeverKnowsThatItIsNoRepeat() {
+    carryOut(guard(CREATE));
+    WriteToken before = catalog.token();
+    save(before.inPassage(1));
+    for (int again = 0; again < 3; again++) {
+      carryOut(guard(DROP));
+      carryOut(guard(CREATE));
+      if (again == 2) {
+        catalog = Breaks.forced(catalog.image(), Restore.base(1_800_000_000_000L));
+      }
+
+      assertRefused(() -> write(before.inPassage(1)), ErrorCode.UNAVAILABLE);
+      assertRefused(() -> write(before.lentTo(1)), ErrorCode.UNAVAILABLE);
+      assertThat(write(assertRefused(() -> write(before.inPassage(2)), ErrorCode.EXPIRED_TOKEN)))
+          .isEmpty();
+      ErrorCode renewable = again == 2 ? ErrorCode.FENCED : ErrorCode.STALE_TOKEN;
+      assertRefused(() -> write(before.lentTo(2)), renewable);
+      var anotherBody = new Call.Write("k", 8, before.inPassage(2));
+      assertRefused(() -> CallRules.earlier(catalog, shop(), anotherBody), renewable);
+    }
+    for (int epoch = 0; epoch <= Catalog.OPEN_EPOCHS; epoch++) {
+      catalog.replay(new CatalogRecord.EpochStarted());
+    }
+    assertThat(catalog.image().revisions().dropped()).isEmpty();
+  }
+
+  @Test
+  void soIsASwitch() {
+    carryOut(guard(CREATE));
+    Call.Guarded<?> back = guard(new Call.Rollback("shop", "monday"));
+    carryOut(back);
+    carryOut(guard(DROP));
+    carryOut(guard(CREATE));
+
+    assertRefused(() -> carryOut(back), ErrorCode.EXPIRED_TOKEN);
+  }
+
+  @Test
+  void aRepeatThroughAnotherNodeIsTheSameWrite() {
+    carryOut(guard(CREATE));
+    save(catalog.token().inPassage(-1));
+
+    assertThat(write(catalog.token().inPassage(2))).contains(new Call.Saved(1, true));
+  }
+
+  @Test
+  void aKeyThatItsCallerHasFencedNeedsAToken() {
+    carryOut(guard(CREATE));
+    Fences.records(catalog, new Call.Fence("shop", List.of("k"))).forEach(catalog::replay);
+    assertThat(write(catalog.token().lentTo(1))).as("after a node's fence").isEmpty();
+
+    Fences.records(catalog, new Call.Fence("shop", Fences.ofCaller("k").toList()))
+        .forEach(catalog::replay);
+
+    assertRefused(() -> write(catalog.token().lentTo(1)), ErrorCode.CONFLICT);
+    assertThat(write(catalog.token().inPassage(1))).isEmpty();
+  }
+
+  @Test
   void aFenceStopsTheAttemptsSoFarOfItsOwnKeys() {
     carryOut(guard(CREATE));
     WriteToken before = catalog.token();
@@ -183,16 +259,22 @@ class CallRulesTest {
   @Test
   void aWriteInASharedSealOfFormat1IsStillARepeat() {
     carryOut(guard(CREATE));
-    var object = new StoredObject("1/0-a", 0, 100, 0);
-    var seal = new Change.Seal(List.of(new Content(ShardSet.of(0), 1, 0, object, List.of())));
     List<Long> keys = List.of(Receipts.key(1, "key k"), Receipts.key(1, "share 7 k"));
-    catalog.replay(new CatalogRecord.Saved("shop", seal, keys, 0, null));
+    catalog.replay(new CatalogRecord.Saved("shop", SEAL, keys, 0, null));
     assertThat(write(catalog.token())).contains(new Call.Saved(1, true));
   }
 
   private Optional<Call.Saved> write(WriteToken token) {
-    CollectionSpec spec = catalog.collection("shop").orElseThrow().spec();
-    return CallRules.earlier(catalog, spec, new Call.Write("k", 7, token));
+    return CallRules.earlier(catalog, shop(), new Call.Write("k", 7, token));
+  }
+
+  private void save(WriteToken token) {
+    List<Call.Write> writes = List.of(new Call.Write("k", 7, token));
+    catalog.replay(CallRules.saved(shop(), Call.Submit.of(shop(), writes, SEAL, false)));
+  }
+
+  private CollectionSpec shop() {
+    return catalog.collection("shop").orElseThrow().spec();
   }
 
   private Call.Guarded<?> guard(Call<?> call) {
@@ -207,6 +289,8 @@ class CallRulesTest {
       catalog.replay(new CatalogRecord.Created(SHOP));
     } else if (call.call() instanceof Call.Drop) {
       catalog.replay(new CatalogRecord.Dropped("shop"));
+    } else if (call.call() instanceof Call.Switch) {
+      catalog.replay(CallRules.body(catalog, call));
     }
     catalog.replay(receipt);
     catalog = new Catalog(catalog.image());

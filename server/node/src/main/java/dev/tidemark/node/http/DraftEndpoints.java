@@ -145,7 +145,7 @@ record DraftEndpoints(HttpService service) {
       throw Checks.bad(
           "a publish or rollback brings its rows' own positions, and takes no " + Headers.SOURCE);
     }
-    Arrival arrival = request.writeArrival();
+    Arrival arrival = request.keyedArrival();
     if (arrival.token() != null || request.idempotencyKey() == null) {
       return service.change(call, arrival);
     }

@@ -25,6 +25,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SynonymsRequest;
 import dev.tidemark.api.VersionListing;
 import dev.tidemark.api.WriteResponse;
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.model.CollectionSpec;
@@ -214,7 +215,10 @@ final class Endpoints {
   private CompletableFuture<Reply> fence(Request request) {
     // HTTP takes the spaces off the ends of the key that an attempt bears.
     List<String> keys =
-        request.json(FenceRequest.class).keys().stream().map(String::strip).toList();
+        request.json(FenceRequest.class).keys().stream()
+            .map(String::strip)
+            .flatMap(Fences::ofCaller)
+            .toList();
     return service
         .call(new Call.Fence(request.collection(), keys))
         .exceptionallyCompose(

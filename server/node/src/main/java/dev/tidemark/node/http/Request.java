@@ -68,9 +68,11 @@ record Request(
 
   /** For a call that changes a definition or a node. Its key counts only along with a token. */
   Arrival arrival() {
-    if (!headers.contains(Headers.WRITE_TOKEN)) {
-      return arrival(null, 0);
-    }
+    return headers.contains(Headers.WRITE_TOKEN) ? keyedArrival() : arrival(null, 0);
+  }
+
+  /** For such a call whose key always counts. */
+  Arrival keyedArrival() {
     byte[] target = Json.write(List.of(endpoint, variables));
     return arrival(idempotencyKey(), Sha256.first64Bits(target) ^ Sha256.first64Bits(body));
   }

@@ -9,6 +9,7 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
+import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.ErrorCode;
@@ -27,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -305,6 +307,7 @@ class HttpServerTest {
       own.send("POST /v1/collections/shop/rows", "x", "Idempotency-Key:  order 7 ");
       own.send("POST /v1/collections/shop/fence", "{\"keys\": [\" order 7 \"]}");
     }
-    assertThat(keys).containsExactly("order 7", "order 7");
+    assertThat(keys)
+        .isEqualTo(Stream.concat(Stream.of("order 7"), Fences.ofCaller("order 7")).toList());
   }
 }

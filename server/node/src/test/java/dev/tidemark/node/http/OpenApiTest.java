@@ -103,7 +103,8 @@ class OpenApiTest {
               DraftRequest.CURRENT
                   .following()
                   .withShards(4)
-                  .withFields(SampleService.SPEC.fields()).expectingFields(SampleService.SPEC.fields())),
+                  .withFields(SampleService.SPEC.fields())
+                  .expectingFields(SampleService.SPEC.fields())),
           Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
           Map.entry("compact", Map.of()));

@@ -166,6 +166,7 @@ public final class Drafts {
             return null;
           }
           receipt = receipt.saving(change.getAsLong());
+          planner.record(CallRules.body(planner.catalog(), guarded));
         }
       }
       planner.record(receipt);
