@@ -302,7 +302,7 @@ b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
 
 Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. `JobTest`'s shared store waits for the worker's mark. Their assertions are the same.
 
-Nobody else has checked these either. `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there.
+Nobody else has checked these either. `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409.
 
 ### Looser than needed
 

@@ -283,7 +283,9 @@ final class SimDriver {
 
     /** While reads are damaged, a checkpoint may seem lost. It is not, so that must not last. */
     private boolean blamesDamagedReads(TidemarkException why) {
-      return request.action() instanceof Action.Rollback && why.code() == ErrorCode.CONFLICT;
+      return request.action() instanceof Action.Rollback
+          && why.code() == ErrorCode.CONFLICT
+          && !why.getMessage().contains("Idempotency-Key");
     }
 
     private void done(Object value) {

@@ -103,7 +103,9 @@ final class Reference {
     for (Outcome each : fresh()) {
       if (each.code != DONE || each.next == null || !keepsKey(request)) {
         outcomes.add(each);
-      } else if (earlier.isEmpty() || !(request.action() instanceof Action.Write)) {
+      } else if (earlier.isEmpty()
+          || request.action() instanceof Action.Checkpoint
+          || anotherDraft) {
         outcomes.add(done(each.next.withKey(event)));
       }
     }
