@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Tracing every seal](tracing-a-seal.md): a critical path without comparing clocks.
 - [Patches and revisions](patches-and-revisions.md) †: edits that need no read. See [Pinned versions go to the disk](pins-on-disk.md), and the next two.
 - [Forgetting a revision in two steps](forgetting-a-revision.md): a live row keeps its revision, and no compaction changes an answer.
+- [A revision may expire where a trail cannot see it](expiry-beside-a-draft.md): when a late write's outcome is certain, and a 409 for the rest.
 - [Weighing a build by its heap](weighing-a-build.md): neither the stored nor the sent length says what rows take to build.
 - [Drafts are collections, and a publish is a seal](drafts-and-editions.md) †: publishing, resharding and rollback at one instant. See [A publish carries the collection's history over](carrying-a-publish-over.md).
 - [A publish carries the collection's history over](carrying-a-publish-over.md): a draft's trail, and rollbacks that load first.

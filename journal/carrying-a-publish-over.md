@@ -66,5 +66,4 @@ A refusal that took 2.5 s never reached the Java client on a cluster of three no
 ## Left as it is
 
 - A draft of 0.3.0 does not know where it began. Its publish gets 409 unless the collection was never written, or it is a following copy of one that was never published into. Its change numbers cannot prove more, since they start above a floor that other collections raise.
-- Writes that 0.3.0 saved behind a blocked rollback are still dropped by the next one.
 - A forgotten draft keeps its trail growing in the store. Only `import --replace` clears up after its own kind.

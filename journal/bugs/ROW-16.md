@@ -10,4 +10,4 @@
 
 **Test.** `RebuildTest.aRevisionThatWasDeletedBeforeTheDraftOutlastsWhatCameSince` printed `Expecting empty but was: {"again"=8L, "filtered"=8L}`, with and without `follow`.
 
-**Cost.** An empty draft that follows carries its trail once more at its first publish. A draft that 0.4.0 began keeps the old order, since its log must replay as it did.
+**Cost.** An empty draft that follows carries its trail once more at its first publish.

@@ -12,4 +12,12 @@
 
 **Cost.** A new field in the trail, in log format 4. Such a draft's own writes cannot name a field that its collection added later, which they could once the collection had been written to.
 
-**Still open.** A publish that keeps changes and is then refused, as for `min_rows_share`, has given the draft those definitions, and a later one that discards changes keeps them. Taking a field away again needs the draft's rows rewritten, since a compaction may have built them with it. `SwitchesTest.discardingLeavesOutTheDefinitionsThatARefusedPublishCarried` is expected to fail.
+## After a refused publish
+
+The first fix missed this. A publish that kept changes and was then refused, as for `min_rows_share`, had given the draft those definitions, and a later one that discarded changes kept them.
+
+Rewriting the draft's rows without the field was weighed, and is not needed. The draft's own rows and definition are now noted before it takes anything over, so the definitions lie on top with the trail, and are lifted off with it: at a final refusal, for a publish that discards, and before the draft gets a write, a field or index settings of its own. A write that was built while they lay there is built again.
+
+**Tests.** `SwitchesTest.discardingLeavesOutTheDefinitionsThatARefusedPublishCarried` was expected to fail, and found the field `colour`. It now also goes on with the draft in between. `aWriteThatWasBuiltForAnUnfinishedPublishIsBuiltAgain` is new.
+
+**Cost.** The publish after such a refusal carries the trail again. A draft of 0.4.0 keeps the definitions that it had taken over by the upgrade.

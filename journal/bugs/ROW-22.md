@@ -10,4 +10,4 @@
 
 **Test.** `TrailEditTest.aCopyNeverTakesTheLinesOfADeleteByFilter` found a seal of kind `FOLLOWED`, or the collection's own segment, where it expects `CARRIED`.
 
-**Cost.** Each such delete needs a job that reads the collection's rows in the shards that it touches. A draft that 0.4.0 began is still carried the old way.
+**Cost.** Each such delete needs a job that reads the collection's rows in the shards that it touches.

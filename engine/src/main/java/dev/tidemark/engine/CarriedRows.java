@@ -10,6 +10,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.io.IOException;
@@ -18,9 +19,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,20 +33,28 @@ public final class CarriedRows {
   private final RowMerge draft;
   private final RowParser parser;
   private final long number;
+  private final long began;
   private final Engine engine;
 
   /**
    * @param rules the draft's
    * @param from the collection's definition
+   * @param began the {@link BuildRules#age} at which the draft began
    */
   public CarriedRows(
-      Engine engine, BuildRules rules, CollectionSpec from, long number, ObjectSource source) {
+      Engine engine,
+      BuildRules rules,
+      CollectionSpec from,
+      long number,
+      long began,
+      ObjectSource source) {
     this.engine = engine;
     this.draftRules = rules;
     this.collection = new RowMerge(engine, rules.withSpec(from), source);
     this.draft = new RowMerge(engine, rules, source);
     this.parser = new RowParser(from);
     this.number = number;
+    this.began = began;
   }
 
   /**
@@ -70,7 +78,9 @@ public final class CarriedRows {
   /** A delete for each of the draft's rows that passes the filter of a delete by filter. */
   public void matches(List<Piece> delete, List<Piece> draftRows, SegmentBuilder.Outputs outputs)
       throws IOException {
-    RowConditions filter = filterOf(collection.open(delete, RowMerge.shardsOf(delete)).getFirst());
+    // Each of its lines has the filter as its condition.
+    PieceRows lines = collection.open(delete, RowMerge.shardsOf(delete)).getFirst();
+    RowConditions filter = filterOf(Step.unpack(lines.table().steps(0), number).getFirst());
     var own = new RowParser(draftRules.spec());
     RowConverter deletes = converter(draftRules.spec(), outputs);
     ShardSet shards = RowMerge.shardsOf(draftRows);
@@ -86,10 +96,30 @@ public final class CarriedRows {
     deletes.finish();
   }
 
-  private RowConditions filterOf(PieceRows delete) throws MisfitException {
+  /** A {@link FilterFold} leaves the filter on only one line of each delete. */
+  private SortedMap<Long, RowConditions> filtersIn(List<PieceRows> lines, List<Long> seals)
+      throws MisfitException {
+    var sought = new HashSet<>(seals);
+    var found = new TreeMap<Long, RowConditions>();
+    for (PieceRows each : lines) {
+      boolean folded = each.piece().segment().origin() != Segment.Origin.SEAL;
+      for (int row = 0; row < (folded ? each.table().size() : 1) && !sought.isEmpty(); row++) {
+        for (Step step : Step.unpack(each.table().steps(row), each.seal(row))) {
+          if (sought.contains(step.seal()) && parser.storedLine(step.line()).edit().readsRow()) {
+            sought.remove(step.seal());
+            found.put(step.seal(), filterOf(step));
+          }
+        }
+      }
+    }
+    if (!sought.isEmpty()) {
+      throw new MisfitException("the deletes by filter of changes " + sought + " have no filter");
+    }
+    return found;
+  }
+
+  private RowConditions filterOf(Step step) throws MisfitException {
     try {
-      // Each of its lines has the filter as its condition.
-      Step step = Step.unpack(delete.table().steps(0), number).getFirst();
       return RowConditions.carried(
           step, parser.storedLine(step.line()), parser.spec(), draftRules.spec());
     } catch (TidemarkException e) {
@@ -112,37 +142,26 @@ public final class CarriedRows {
     ShardSet shards = parser.spec().allShards();
     List<PieceRows> lines = collection.open(seals, shards);
     List<PieceRows> rows = collection.open(earlier, shards);
-    var conditions = new TreeMap<Long, RowConditions>();
-    for (PieceRows each : lines) {
-      if (filters.contains(each.piece().segment().change())) {
-        conditions.put(each.piece().segment().change(), filterOf(each));
-      }
-    }
     var replay =
         new Replay(
-            conditions,
-            Stream.concat(rows.stream(), lines.stream()).toList(),
-            parser,
+            filtersIn(lines, filters),
+            new Replay.History(rows, after, lines, parser),
             draftRules,
             number);
     RowConverter stored = converter(parser.spec(), outputs);
     RowConverter played = converter(draftRules.spec(), outputs);
     ShardSet ownShards = RowMerge.shardsOf(draftRows);
     List<PieceRows> own = draft.open(draftRows, ownShards);
-    var written = new HashSet<String>();
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
       var walk = new IdWalk(shard, PieceRows.having(shard, lines), PieceRows.having(shard, rows));
       while (walk.next()) {
         byte[] id = walk.id();
         String name = new String(id, StandardCharsets.UTF_8);
-        written.add(name);
         List<Entry> its =
             IdWalk.entriesOf(ShardHash.shard(id, draftRules.spec().shards()), id, own);
-        List<Step> effects;
+        List<Step> effects = effectsOf(walk, after);
         List<Step> steps;
         try {
-          effects =
-              RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), name, parser);
           steps = replay.play(id, its, effects, step -> stored.converted(unconditional(step)));
         } catch (TidemarkException e) {
           throw new MisfitException("row " + Checks.quote(name), e);
@@ -162,7 +181,7 @@ public final class CarriedRows {
         List.of(),
         walk -> {
           List<Step> steps =
-              written.contains(new String(walk.id(), StandardCharsets.UTF_8))
+              replay.hasLinesOf(walk.id())
                   ? List.of()
                   : replay.play(walk.id(), walk.entries(), List.of(), step -> step);
           return steps.isEmpty() ? null : replay.rowOf(walk.id(), steps);
@@ -222,25 +241,27 @@ public final class CarriedRows {
 
   private @Nullable SealedRow tombstone(IdWalk walk) {
     var history = new RowHistory(walk.entries(), parser);
-    return history.exists() || !history.mattersFrom(draftRules.age())
+    // One whose day is over may have passed to a row that the collection has written since.
+    return history.exists() || history.revision.value() == Edit.NO_REVISION
         ? null
         : row(walk, null, history.settled(Math.max(1, draftRules.age())));
   }
 
-  private @Nullable SealedRow outcome(IdWalk walk, long after, boolean revisions) {
+  private @Nullable SealedRow outcome(IdWalk walk, long after, boolean revisions)
+      throws MisfitException {
     List<Entry> lines = walk.entries().stream().filter(Entry::leads).toList();
     if (lines.stream()
         .noneMatch(entry -> entry.mark().isEdit() || (revisions && entry.isDelete()))) {
       Entry last = lines.getLast();
       return row(walk, last.isDelete() ? null : fieldsOf(last), RowMark.PLAIN);
     }
-    String id = new String(walk.id(), StandardCharsets.UTF_8);
-    var steps = new ArrayList<Step>();
-    for (Step step :
-        RowHistory.effectiveSteps(walk.entries(), after, draftRules.age(), id, parser)) {
-      steps.add(unconditional(step));
-    }
+    List<Step> steps = effectsOf(walk, after).stream().map(this::unconditional).toList();
     return steps.isEmpty() ? null : Step.pack(walk.shard(), walk.id(), steps);
+  }
+
+  private List<Step> effectsOf(IdWalk walk, long after) throws MisfitException {
+    String id = new String(walk.id(), StandardCharsets.UTF_8);
+    return new Effects(parser, began).of(walk.entries(), after, draftRules.age(), id);
   }
 
   private Step unconditional(Step step) {
@@ -269,18 +290,23 @@ public final class CarriedRows {
     return shards;
   }
 
+  /** The row that is passed on for an id, if any is. */
+  private interface Choice {
+    @Nullable SealedRow of(IdWalk walk) throws IOException;
+  }
+
   private static void walk(
       ShardSet shards,
       List<PieceRows> leading,
       List<PieceRows> others,
-      Function<IdWalk, @Nullable SealedRow> keep,
+      Choice keep,
       RowMerge.Sink sink)
       throws IOException {
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
       var walk =
           new IdWalk(shard, PieceRows.having(shard, leading), PieceRows.having(shard, others));
       while (walk.next()) {
-        SealedRow row = keep.apply(walk);
+        SealedRow row = keep.of(walk);
         if (row != null) {
           pass(row, sink);
         }

@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.api.Edit;
 import dev.tidemark.engine.RowMark.Kind;
+import dev.tidemark.model.BuildRules;
 
 /**
  * The last revision of one id, and which writes it stops. All its times are in the data, so no
@@ -21,13 +22,17 @@ import dev.tidemark.engine.RowMark.Kind;
  * if it has stopped a write by then ({@code LastRevisionTest}).
  */
 final class LastRevision {
-  /** A day, at the default of a minute for each upload epoch. */
-  static final long KEPT_EPOCHS = 24 * 60;
+  static final long KEPT_EPOCHS = BuildRules.DAY_EPOCHS;
 
   private RowMark mark = undated(Edit.NO_REVISION);
 
   long value() {
     return mark.revision();
+  }
+
+  /** Whether there is one, and it is to stop counting in a known epoch. */
+  boolean isDated() {
+    return value() != Edit.NO_REVISION && mark.epoch() != 0;
   }
 
   /** Whether a write from {@code epoch} must be above it. */

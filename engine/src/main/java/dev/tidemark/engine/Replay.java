@@ -25,27 +25,37 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class Replay {
+  /**
+   * The collection's writes.
+   *
+   * @param earlier has all through seal {@code after}, and maybe some later ones
+   * @param lines those after it that are played
+   */
+  record History(List<PieceRows> earlier, long after, List<PieceRows> lines, RowParser parser) {
+    RowHistory through(long seal, byte[] id) {
+      return RowHistory.through(after, entriesOf(id, earlier), parser)
+          .andThrough(seal, entriesOf(id, lines));
+    }
+
+    List<Entry> entriesOf(byte[] id, List<PieceRows> pieces) {
+      return IdWalk.entriesOf(ShardHash.shard(id, parser.spec().shards()), id, pieces);
+    }
+  }
+
   private final SortedMap<Long, RowConditions> filters;
-  private final List<PieceRows> collection;
-  private final RowParser collectionParser;
+  private final History collection;
   private final BuildRules draft;
   private final RowParser draftParser;
   private final long number;
 
   /**
    * @param filters by their seals in the collection
-   * @param collection all its writes through the last of those
    * @param number the seal that the draft's new rows get
    */
   Replay(
-      SortedMap<Long, RowConditions> filters,
-      List<PieceRows> collection,
-      RowParser collectionParser,
-      BuildRules draft,
-      long number) {
+      SortedMap<Long, RowConditions> filters, History collection, BuildRules draft, long number) {
     this.filters = filters;
     this.collection = collection;
-    this.collectionParser = collectionParser;
     this.draft = draft;
     this.draftParser = new RowParser(draft.spec());
     this.number = number;
@@ -78,7 +88,7 @@ final class Replay {
             add(new Step(number, RowMark.PLAIN, Row.deleteOf(name)), row, steps);
           }
           if (taken && !row.exists()) {
-            add(tombstoneAt(seal, id, name), row, steps);
+            add(tombstoneAt(seal, id, name, row), row, steps);
           }
         });
     left.forEach(effect -> add(inDraft.apply(effect), row, steps));
@@ -94,7 +104,7 @@ final class Replay {
   Optional<Entry> storedAs(List<Step> steps, List<Entry> lines, List<Step> effects) {
     if (steps.isEmpty()
         || steps.getLast().deletes()
-        || (steps.size() > 1 && steps.stream().anyMatch(step -> step.mark().isEdit()))) {
+        || (steps.size() > 1 && !steps.stream().allMatch(Replay::isPlain))) {
       return Optional.empty();
     }
     long seal =
@@ -108,6 +118,14 @@ final class Replay {
         .findFirst();
   }
 
+  boolean hasLinesOf(byte[] id) {
+    return !collection.entriesOf(id, collection.lines).isEmpty();
+  }
+
+  private static boolean isPlain(Step step) {
+    return step.mark().kind() == RowMark.Kind.PLAIN;
+  }
+
   private static void add(@Nullable Step step, RowHistory row, List<Step> steps) {
     if (step != null) {
       row.add(step);
@@ -115,18 +133,21 @@ final class Replay {
     }
   }
 
-  private @Nullable Step tombstoneAt(long seal, byte[] id, String name) {
-    List<Entry> entries =
-        IdWalk.entriesOf(ShardHash.shard(id, collectionParser.spec().shards()), id, collection);
-    return RowHistory.through(seal, entries, collectionParser)
-        .tombstone(number, draft.age(), name)
-        .orElse(null);
+  /** A revision keeps its date, or the draft would ignore a write that the collection took. */
+  private @Nullable Step tombstoneAt(long seal, byte[] id, String name, RowHistory own) {
+    RowHistory history = collection.through(seal, id);
+    if (history.exists() || !history.revision.isDated()) {
+      return history.tombstone(number, draft.age(), name).orElse(null);
+    }
+    return own.wasDeletedBelow(history.revision.value())
+        ? new Step(number, history.settled(draft.age()), Row.deleteOf(name))
+        : null;
   }
 
   /** Most are one plain delete, which needs no step. */
   SealedRow rowOf(byte[] id, List<Step> steps) {
     int shard = ShardHash.shard(id, draft.spec().shards());
-    return steps.size() == 1 && steps.getFirst().deletes() && !steps.getFirst().mark().isEdit()
+    return steps.size() == 1 && steps.getFirst().deletes() && isPlain(steps.getFirst())
         ? new SealedRow(shard, id, number, null, RowMark.PLAIN, SealedRow.NOTHING)
         : Step.pack(shard, id, steps);
   }

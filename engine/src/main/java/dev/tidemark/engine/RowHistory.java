@@ -6,7 +6,6 @@ import dev.tidemark.api.RowFields;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.api.RowValues;
 import dev.tidemark.engine.IdWalk.Entry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,32 +49,15 @@ final class RowHistory {
     return Write.allOf(entries).stream().map(write -> stepOf(write, id, parser)).toList();
   }
 
-  /**
-   * The writes in the leading entries that take effect after the others' writes through seal {@code
-   * after}, as steps. A delete that leaves a revision behind is followed by one that names it, as
-   * of {@code epoch}, for whoever carries the steps out without the others' writes.
-   */
-  static List<Step> effectiveSteps(
-      List<Entry> entries, long after, long epoch, String id, RowParser parser) {
-    RowHistory history =
-        through(after, entries.stream().filter(entry -> !entry.leads()).toList(), parser);
-    var steps = new ArrayList<Step>();
-    for (Write write : Write.allOf(entries.stream().filter(Entry::leads).toList())) {
-      if (history.carryOut(write)) {
-        steps.add(stepOf(write, id, parser));
-        if (write.mark().kind() == RowMark.Kind.PLAIN) {
-          history.tombstone(write.seal(), epoch, id).ifPresent(steps::add);
-        }
-      }
-    }
-    return steps;
-  }
-
   /** What an id's writes had come to by a seal. */
   static RowHistory through(long seal, List<Entry> entries, RowParser parser) {
-    var history = new RowHistory(List.of(), parser);
-    Write.allOf(entries).stream().filter(write -> write.seal() <= seal).forEach(history::carryOut);
-    return history;
+    return new RowHistory(List.of(), parser).andThrough(seal, entries);
+  }
+
+  /** Carries out later writes, up to a seal. */
+  RowHistory andThrough(long seal, List<Entry> entries) {
+    Write.allOf(entries).stream().filter(write -> write.seal() <= seal).forEach(this::carryOut);
+    return this;
   }
 
   /** A delete that names its revision, if the row is gone and that counts in {@code epoch}. */
@@ -88,9 +70,9 @@ final class RowHistory {
     return Optional.of(new Step(seal, mark, Row.deleteOf(id).with(edit)));
   }
 
-  /** Carries out one more write. */
-  void add(Step step) {
-    carryOut(new Write(step.seal(), step.mark(), null, step));
+  /** Carries out one more write. Returns false if it is ignored. */
+  boolean add(Step step) {
+    return carryOut(new Write(step.seal(), step.mark(), null, step));
   }
 
   /** Whether the row exists, and passes. */
@@ -106,7 +88,7 @@ final class RowHistory {
     return open;
   }
 
-  private static Step stepOf(Write write, String id, RowParser parser) {
+  static Step stepOf(Write write, String id, RowParser parser) {
     Entry entry = write.stored();
     if (entry == null) {
       return Objects.requireNonNull(write.step());
@@ -150,7 +132,7 @@ final class RowHistory {
   }
 
   /** Returns false if the write is ignored. */
-  private boolean carryOut(Write write) {
+  boolean carryOut(Write write) {
     if (revision.stops(write.mark())) {
       return false;
     }

@@ -42,7 +42,11 @@ public record SealedRow(
     return mark.isExpiring()
         || (steps.length > 0
             && Step.unpack(steps, seal).stream()
-                .anyMatch(step -> step.asWritten() || step.bound() == Step.Bound.SHORTEST));
+                .anyMatch(
+                    step ->
+                        step.asWritten()
+                            || step.mark().isExpiring()
+                            || step.bound() == Step.Bound.SHORTEST));
   }
 
   /** As {@link RowFields#json}, and empty for a delete. */

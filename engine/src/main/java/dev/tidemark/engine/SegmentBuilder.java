@@ -3,6 +3,7 @@ package dev.tidemark.engine;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.RowFields;
+import dev.tidemark.api.RowParser;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -138,11 +139,34 @@ public final class SegmentBuilder {
 
   /** Builds the outputs of a {@link Change.Fold}, in as little heap as a compaction. */
   public void fold(List<Segment> inputs, ObjectSource source, Outputs outputs) throws IOException {
+    fold(inputs, List.of(), List.of(), 0, source, outputs);
+  }
+
+  /**
+   * The same for a run of a draft's trail.
+   *
+   * @param deletes the seals among the inputs that are deletes by filter
+   * @param earlier has the collection's writes through seal {@code after}, the last before the run
+   */
+  public void fold(
+      List<Segment> inputs,
+      List<Long> deletes,
+      List<Piece> earlier,
+      long after,
+      ObjectSource source,
+      Outputs outputs)
+      throws IOException {
     var merge = new RowMerge(engine, rules, source);
     var cutter =
         new SegmentCutter(rows -> build(rows, true, merge), rules, spanningLimit(), outputs);
     List<Piece> pieces = inputs.stream().map(Piece::whole).toList();
-    merge.survivors(pieces, null, cutter);
+    List<PieceRows> rows = merge.open(earlier, FilterFold.shardsOf(deletes, pieces));
+    merge.survivors(
+        pieces,
+        null,
+        deletes.isEmpty()
+            ? cutter
+            : new FilterFold(deletes, rows, after, new RowParser(spec), cutter));
     cutter.finish();
   }
 

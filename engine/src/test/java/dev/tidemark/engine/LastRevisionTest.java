@@ -3,7 +3,6 @@ package dev.tidemark.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.Row;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import java.io.IOException;
@@ -44,24 +43,6 @@ class LastRevisionTest extends EditingTest {
     compactWithAWriteIn(11 + 2 * DAY);
     write("{'id':'a','_revision':3}");
     assertThat(all(shelf.slice())).containsExactly("a {}", "b {}");
-  }
-
-  @Test
-  @KnownBug(id = "ROW-24", fails = "the draft's rows")
-  void aDraftGetsARowThatWasMadeAgainAfterItsRevisionHadHadItsDay() throws IOException {
-    inEpoch(10);
-    var trail = new ArrayList<>(shelf.seal(rows("{'id':'a','_delete':true,'_revision':10}")));
-    compactAll();
-    inEpoch(11 + DAY);
-    trail.addAll(shelf.seal(rows("{'id':'a','_revision':1}")));
-    assertThat(all(shelf.slice())).containsExactly("a {}");
-
-    var carried = new ArrayList<BuiltSegment>();
-    new CarriedRows(shelf.engine, shelf.rules, shelf.spec(), 1, shelf::read)
-        .outcomes(trail.stream().map(Piece::whole).toList(), List.of(), 0, carried::add);
-    shelf.pieces.clear();
-    shelf.add(shelf.upload(carried), Segment.Origin.FOLD);
-    assertThat(all(shelf.slice())).as("the draft's rows").containsExactly("a {}");
   }
 
   @ParameterizedTest

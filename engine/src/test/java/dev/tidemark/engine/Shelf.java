@@ -48,6 +48,10 @@ final class Shelf implements AutoCloseable {
     return rules.spec();
   }
 
+  long lastNumber() {
+    return lastNumber;
+  }
+
   SegmentBuilder builder() {
     boolean edits = pieces.stream().anyMatch(piece -> piece.content().editCount() > 0);
     return new SegmentBuilder(engine, rules.withEdits(edits));

@@ -153,7 +153,7 @@ class SmallHeapTest {
     List<Piece> trail = List.copyOf(shelf.pieces);
     long filter = trail.getLast().segment().change();
     var built = new ArrayList<BuiltSegment>();
-    new CarriedRows(shelf.engine, shelf.rules, shelf.spec(), filter + 1, shelf::read)
+    new CarriedRows(shelf.engine, shelf.rules, shelf.spec(), filter + 1, 0, shelf::read)
         .replay(trail, List.of(filter), List.of(), 0, List.of(), built::add);
     assertThat(built.stream().mapToLong(BuiltSegment::charge).sum())
         .isLessThan(2 * trail.stream().mapToLong(piece -> piece.content().charge()).sum());

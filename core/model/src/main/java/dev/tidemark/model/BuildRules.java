@@ -19,6 +19,15 @@ public record BuildRules(
     long maxSpanningBytes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean edits,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skippedEpochs) {
+  /** A day, at the default of a minute for each upload epoch. */
+  public static final long DAY_EPOCHS = 24 * 60;
+
+  /**
+   * For this long after a cut of a collection, its later compactions let no revision expire. They
+   * give it a day, of which half is left to one that was already under way.
+   */
+  public static final long SURE_EPOCHS = DAY_EPOCHS / 2;
+
   /** The rules of a collection without edits. */
   public BuildRules(
       CollectionSpec spec, long uploadEpoch, long maxSegmentBytes, long maxSpanningBytes) {

@@ -11,6 +11,7 @@ import dev.tidemark.engine.SegmentBuilder;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
@@ -111,12 +112,15 @@ final class ChangeBuilder implements AutoCloseable {
         gather);
   }
 
-  Change.Fold fold(BuildRules rules, List<Segment> inputs) throws IOException {
+  Change.Fold fold(Job.Fold job) throws IOException {
+    BuildRules rules = job.rules();
+    List<Segment> inputs = job.inputs();
     var outputs = new Outputs(built -> uploader.uploadSeal(refresh.apply(rules), built));
     fetcher.with(
         List.of(),
         source -> {
-          new SegmentBuilder(engine, rules).fold(inputs, source, outputs);
+          new SegmentBuilder(engine, rules)
+              .fold(inputs, job.deletes(), job.earlier(), job.after(), source, outputs);
           return outputs;
         });
     return new Change.Fold(inputs.stream().map(Segment::id).toList(), outputs.finish());
@@ -145,7 +149,8 @@ final class ChangeBuilder implements AutoCloseable {
           .convert(job.source(), job.inputs(), job.whole(), source, outputs);
       return;
     }
-    var rows = new CarriedRows(engine, job.rules(), job.source(), carry.number(), source);
+    var rows =
+        new CarriedRows(engine, job.rules(), job.source(), carry.number(), carry.began(), source);
     switch (carry.kind()) {
       case OUTCOMES -> rows.outcomes(job.inputs(), carry.context(), carry.after(), outputs);
       case REPLAY -> {
@@ -164,12 +169,15 @@ final class ChangeBuilder implements AutoCloseable {
   }
 
   Change.Swap swap(BuildRules rules, Segment segment, String field) throws IOException {
-    Content content = segment.content();
+    return new Change.Swap(segment.id(), index(rules, segment.content(), field));
+  }
+
+  Index index(BuildRules rules, Content content, String field) throws IOException {
     BuiltIndex built =
         fetcher.with(
             List.of(content.rows()),
             source -> new SegmentBuilder(engine, rules).rebuild(content, field, source));
-    return new Change.Swap(segment.id(), uploader.uploadIndex(refresh.apply(rules), built));
+    return uploader.uploadIndex(refresh.apply(rules), built);
   }
 
   Change.Compact summarize(Job.Summarize job) throws IOException {

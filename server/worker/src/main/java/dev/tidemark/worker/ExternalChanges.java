@@ -4,8 +4,11 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.FileName;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.Sha256;
@@ -19,6 +22,7 @@ import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -78,14 +82,47 @@ final class ExternalChanges {
     }
     CallRules.requireSame(admitted.rules().spec(), request.collectionId());
     laps.ended(Stage.RULES);
+    Change fit;
     try {
       verify(admitted.rules(), change);
+      fit = withWantedRevisions(admitted.rules(), change);
       laps.ended(Stage.BUILD);
     } catch (TidemarkException refusal) {
       // Once a change is saved, its inputs and later its own objects go. A twin may just have been.
       return Optional.ofNullable(catalog.call(admit).saved()).orElseThrow(() -> refusal);
     }
-    return catalog.call(Call.Submit.of(admitted.rules().spec(), List.of(write), change, true));
+    return catalog.call(Call.Submit.of(admitted.rules().spec(), List.of(write), fit, true));
+  }
+
+  /**
+   * A pipeline knows only the revisions of an analyzer that its own release had. It would get 409
+   * however often it built again, so such an index is built here ({@code ExternalChangeTest}).
+   */
+  private Change withWantedRevisions(BuildRules rules, Change change) throws IOException {
+    return switch (change) {
+      case Change.Seal seal -> new Change.Seal(withWantedRevisions(rules, seal.segments()));
+      case Change.Compact it ->
+          new Change.Compact(it.inputs(), withWantedRevisions(rules, it.outputs()), it.gather());
+      case Change.Swap _, Change.Fold _ -> change;
+    };
+  }
+
+  private List<Content> withWantedRevisions(BuildRules rules, List<Content> segments)
+      throws IOException {
+    var fit = new ArrayList<Content>();
+    for (Content given : segments) {
+      Content content = given;
+      for (Index index : given.indexes()) {
+        if (index.settings() instanceof IndexSettings.Text built
+            && rules.spec().indexes().get(index.field()) instanceof IndexSettings.Text wanted
+            && built.analyzer().equals(wanted.analyzer())
+            && !built.equals(wanted)) {
+          content = content.with(builder.index(rules, given, index.field()));
+        }
+      }
+      fit.add(content);
+    }
+    return fit;
   }
 
   private void verify(BuildRules rules, Change change) throws IOException {

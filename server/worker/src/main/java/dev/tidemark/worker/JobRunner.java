@@ -62,7 +62,7 @@ final class JobRunner {
               job,
               fold.rules(),
               fold.inputs().stream().map(Piece::whole).toList(),
-              () -> builder.fold(fold.rules(), fold.inputs()));
+              () -> builder.fold(fold));
       case Job.Rebuild rebuild ->
           build(
               job,

@@ -10,6 +10,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +56,26 @@ class ExternalChangeTest extends WorkerFixture {
       coordinator.rules = new BuildRules(spec, 1, 8 << 20, 1 << 20);
       assertRefused(() -> submit(change), ErrorCode.CONFLICT, "build again");
     }
+  }
+
+  /** A pipeline of 0.3.0 knows only the first revision of an analyzer. */
+  @Test
+  void anIndexOfAnEarlierRevisionIsBuiltAgain() throws Exception {
+    BuildRules rules = coordinator.rules;
+    var wanted = new IndexSettings.Text("folded", 2);
+    coordinator.rules =
+        rules.withSpec(rules.spec().withIndex("title", new IndexSettings.Text("folded")));
+    Change.Seal old = built();
+    coordinator.rules = rules.withSpec(rules.spec().withIndex("title", wanted));
+
+    submit(old);
+
+    var saved = (Change.Seal) coordinator.saved.getFirst().change();
+    assertThat(saved.segments())
+        .allMatch(content -> content.index("title").orElseThrow().settings().equals(wanted))
+        .extracting(Content::rows)
+        .isEqualTo(old.segments().stream().map(Content::rows).toList());
+    assertSavedObjectsAreReadable();
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A switch overwrites only what it saw, and is saved only when it can be served. {@link History}
@@ -241,15 +242,49 @@ class SwitchesTest {
     sim.convergence.require();
   }
 
-  @Test
-  @KnownBug(id = "ROW-18", fails = "the fields after a refused publish")
-  void discardingLeavesOutTheDefinitionsThatARefusedPublishCarried() {
-    CollectionSpec before = redefineBesideADraft(false);
+  /** The draft is compacted, written and redefined after the refusal, or not. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void discardingLeavesOutTheDefinitionsThatARefusedPublishCarried(boolean goesOn) {
+    CollectionSpec own = redefineBesideADraft(false);
+    put(SHOP, 0, 1);
     steering.refusalOf(steering.publishing(DRAFT, 0.9));
+    if (goesOn) {
+      Field size = Field.of("size", FieldType.LONG);
+      sim.convergence.require();
+      sim.call(new Call.CompactAll(DRAFT));
+      put(DRAFT, 1, 2);
+      sim.convergence.require();
+      sim.call(new Call.AddField(DRAFT, size, null));
+      own = own.withField(size, null);
+    }
     sim.call(steering.publishing(DRAFT, 0, true));
     assertThat(sim.state(SHOP).newestSpec().fields())
         .as("the fields after a refused publish")
-        .isEqualTo(before.fields());
+        .isEqualTo(own.fields());
+    assertThat(sim.state(SHOP).newestSpec().indexes()).isEqualTo(own.indexes());
+    sim.convergence.require();
+  }
+
+  @Test
+  void aWriteThatWasBuiltForAnUnfinishedPublishIsBuiltAgain() {
+    CollectionSpec own = redefineBesideADraft(false);
+    sim.workers.getFirst().failsConversions = true;
+    steering.refusalOf(steering.publishing(DRAFT, 0));
+    assertThat(sim.state(DRAFT).newestSpec().fields()).contains(COLOUR);
+    sim.clock.run(11_000); // Until the writer has fetched the new rules.
+
+    assertThat(put(DRAFT, 1, 2).refusal).isNull();
+    assertThat(sim.state(DRAFT).newestSpec().hasLayoutOf(own)).isTrue();
+  }
+
+  @Test
+  void aDraftStaysItsMakersOnceItsCollectionHasGainedAField() {
+    redefineBesideADraft(false);
+    put(SHOP, 0, 1);
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "later", true))); // For a newer token.
+    sim.call(steering.guarded(new Call.Drop(DRAFT, false)));
+    assertThat(sim.log.catalog.draftsOf(SHOP)).isEmpty();
   }
 
   /** Returns the definition that the draft began with. */

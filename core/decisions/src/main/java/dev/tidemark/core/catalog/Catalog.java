@@ -153,7 +153,7 @@ public final class Catalog {
       case CatalogRecord.Drafted r -> draft(r, format);
       case CatalogRecord.Staged r -> stage(r);
       case CatalogRecord.OfTrail r ->
-          edit(r, edit -> edit.trail().apply(r, get(DraftName.owner(r.collection()))));
+          edit(r, edit -> edit.trail().apply(r, get(DraftName.owner(r.collection())), age()));
       case CatalogRecord.Published r -> {
         CollectionState draft = get(r.draft());
         SavedRows rows =
@@ -205,7 +205,7 @@ public final class Catalog {
             false,
             format < 3 ? owner.newestSpec().fieldsNotIn(record.spec()) : List.of(),
             false,
-            format < 3 ? null : Trail.from(rows, format));
+            format < 3 ? null : Trail.from(rows, format, age()));
     createDraft(record.spec(), draft, record.fromCurrent() ? rows : null);
   }
 
@@ -219,6 +219,13 @@ public final class Catalog {
             ? rows
             : new SavedRows(
                 rows.spec(), rows.through(), rows.storedBeyond(owner.current()), Map.of()));
+    if (record.withStranded()) {
+      CollectionState bare = get(record.name());
+      var edit = new CollectionEdit(bare);
+      edit.addWrites(owner.newestSpec(), owner.stranded());
+      collections.put(record.name(), edit.result());
+      loggedBytes += get(record.name()).loggedBytes() - bare.loggedBytes();
+    }
   }
 
   /** Its changes are numbered above the collection's, so they come after any row that it copies. */
@@ -366,6 +373,11 @@ public final class Catalog {
   /** The upload epochs that restores have jumped over, and that took no time. */
   public long skippedEpochs() {
     return skippedEpochs;
+  }
+
+  /** The upload epochs that have really passed. */
+  public long age() {
+    return uploadEpoch - skippedEpochs;
   }
 
   /** Files of upload epochs below this one can never be committed. */

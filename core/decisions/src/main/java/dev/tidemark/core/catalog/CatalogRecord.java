@@ -70,8 +70,14 @@ public sealed interface CatalogRecord {
    * Makes the draft that loads a checkpoint for a rollback.
    *
    * @param whole false to leave out the segments that the collection's current has
+   * @param withStranded whether the collection's {@link CollectionState#stranded} writes lie on top
    */
-  record Staged(String name, String checkpoint, boolean whole) implements CatalogRecord {}
+  record Staged(
+      String name,
+      String checkpoint,
+      boolean whole,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withStranded)
+      implements CatalogRecord {}
 
   /** A change of the {@link CellDirectory}. */
   sealed interface OfCells extends CatalogRecord {}
@@ -158,6 +164,13 @@ public sealed interface CatalogRecord {
 
   /** A draft has taken over what its collection's definition has gained. */
   record Inherited(String collection) implements OfTrail {}
+
+  /**
+   * A draft that 0.4.0 began goes on by this release's rules. Nothing lies on top of its rows.
+   *
+   * @param began no later than the {@link Trail#began age at which it began}
+   */
+  record Upgraded(String collection, long began) implements OfTrail {}
 
   /** A draft's collection has acknowledged something that cannot be carried over. */
   record Missed(String collection, String what) implements OfTrail {}

@@ -173,6 +173,17 @@ final class CollectionEdit {
     }
   }
 
+  /** Gives a stage writes that were built for {@code source}. Their rows keep their numbers. */
+  void addWrites(CollectionSpec source, List<Piece> writes) {
+    if (before.newestSpec().readsSegmentsOf(source)) {
+      waiting.add(
+          new Waiting.Seal(++lastChange, rename(writes.stream().map(Piece::segment).toList())));
+      sealed();
+    } else {
+      transfer(Transfer.Kind.FOLLOWED, source, writes);
+    }
+  }
+
   TrailEdit trail() {
     return new TrailEdit(this, before);
   }

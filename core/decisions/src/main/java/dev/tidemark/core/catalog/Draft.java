@@ -109,10 +109,6 @@ public record Draft(
           "%s was published or rolled back as change %d after the draft began, and that would be undone"
               .formatted(spec.name(), spec.edition()));
     }
-    if (trail.mayBeMisjudgedBy(draft.newestSpec(), fromCurrent)) {
-      return Optional.of(
-          "the draft is from before 0.5.0 and changes a field's type, so it may have misjudged later conditions or deletes by filter");
-    }
     return Optional.ofNullable(trail.missed())
         .map(what -> "the draft cannot take over %s, which would be lost".formatted(what));
   }

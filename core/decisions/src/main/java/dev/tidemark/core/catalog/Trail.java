@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param ownSources those of which the draft has saved a position. The collection's never move
  *     them.
  * @param noRevisions whether it is known that no row of the start or an entry has a revision
- * @param inFormat4 false if 0.4.0 began it. Its records then keep the meaning that they had there.
+ * @param inFormat4 false if 0.4.0 began it, until it is {@link CatalogRecord.Upgraded}. Its records
+ *     keep the meaning that they had there until then.
+ * @param began the {@link BuildRules#age} of the start, or an earlier one if 0.4.0 began it
  * @param inherited the older definition up to which the draft has taken it over, or null if it has
  *     all of {@code source}
  */
@@ -38,6 +41,7 @@ public record Trail(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ownSources,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noRevisions,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean inFormat4,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long began,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CollectionSpec inherited) {
   public Trail {
     ownSources = Objects.requireNonNullElse(ownSources, List.of());
@@ -47,15 +51,33 @@ public record Trail(
    * A seal, or a folded run of seals under the number of its last.
    *
    * @param byFilter whether it is one delete by filter, which is to run again on the draft's rows
+   * @param folded null unless it is a folded run that has such deletes
    */
   public record Entry(
       long through,
       List<Segment> segments,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byFilter,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Filters folded) {
+    /** The seals in it that are deletes by filter, in order. */
+    public List<Long> filters() {
+      return folded != null ? folded.seals() : byFilter ? List.of(through) : List.of();
+    }
+
+    /** No less than the length of their filters, which a replay holds on a worker's heap. */
+    public long filterBytes() {
+      if (folded != null) {
+        return folded.bytes();
+      }
+      return byFilter ? segments.getFirst().content().rows().length() : 0;
+    }
+
     public List<Piece> pieces() {
       return segments.stream().map(Piece::whole).toList();
     }
   }
+
+  /** The deletes by filter in a folded run. See {@link Entry#filterBytes}. */
+  public record Filters(List<Long> seals, long bytes) {}
 
   /**
    * What the draft goes back to if it gets another write of its own.
@@ -63,10 +85,16 @@ public record Trail(
    * @param beneath its rows before the first entry was laid on them
    * @param carried the trail's {@link Trail#carried} then
    * @param tombstones whether the revisions of rows that the collection had deleted are laid on too
+   * @param taken the trail's {@link Trail#taken} then, if the definitions that the draft has taken
+   *     over since are lifted off too. One that follows keeps them.
    */
-  public record Overlay(SavedRows beneath, long carried, boolean tombstones) {}
+  public record Overlay(
+      SavedRows beneath,
+      long carried,
+      boolean tombstones,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CollectionSpec taken) {}
 
-  static Trail from(SavedRows start, int format) {
+  static Trail from(SavedRows start, int format, long age) {
     return new Trail(
         start,
         start.spec(),
@@ -77,6 +105,7 @@ public record Trail(
         List.of(),
         lackRevisions(start.pieces()),
         format >= 4,
+        format >= 4 ? age : 0,
         null);
   }
 
@@ -90,17 +119,16 @@ public record Trail(
     return start.spec().edition() == collection.newestSpec().edition();
   }
 
-  /**
-   * Whether a draft with these fields may have judged a condition otherwise than its caller meant.
-   * A copy took every kind, and any other draft only deletes by filter.
-   */
-  boolean mayBeMisjudgedBy(CollectionSpec draft, boolean copy) {
-    return !inFormat4
-        && draft.retypesAnyOf(source)
-        && entries.stream()
-            .filter(entry -> copy || entry.byFilter())
-            .flatMap(entry -> entry.segments().stream())
-            .anyMatch(segment -> segment.content().editCount() > 0);
+  /** Whether any line on it has a revision or a condition, or is a patch. */
+  public boolean hasEdits() {
+    return entries.stream()
+        .flatMap(entry -> entry.segments().stream())
+        .anyMatch(segment -> segment.content().editCount() > 0);
+  }
+
+  /** Whether the collection may have let a revision expire by then that the start has not. */
+  boolean mayLackExpiries(long age) {
+    return age > began + BuildRules.SURE_EPOCHS;
   }
 
   public boolean isBehind() {
@@ -180,6 +208,7 @@ public record Trail(
         ownSources,
         noRevisions && lackRevisions(entry.pieces()),
         inFormat4,
+        began,
         inherited);
   }
 
@@ -187,7 +216,14 @@ public record Trail(
     var shorter = new ArrayList<>(entries);
     int at = shorter.indexOf(run.getFirst());
     shorter.subList(at, at + run.size()).clear();
-    shorter.add(at, new Entry(run.getLast().through(), outputs, false));
+    var filters =
+        new Filters(
+            run.stream().flatMap(entry -> entry.filters().stream()).toList(),
+            run.stream().mapToLong(Entry::filterBytes).sum());
+    shorter.add(
+        at,
+        new Entry(
+            run.getLast().through(), outputs, false, filters.seals().isEmpty() ? null : filters));
     return new Trail(
         start,
         source,
@@ -198,12 +234,23 @@ public record Trail(
         ownSources,
         noRevisions,
         inFormat4,
+        began,
         inherited);
   }
 
   Trail carriedThrough(long seal, @Nullable Overlay over) {
     return new Trail(
-        start, source, entries, seal, over, missed, ownSources, noRevisions, inFormat4, inherited);
+        start,
+        source,
+        entries,
+        seal,
+        over,
+        missed,
+        ownSources,
+        noRevisions,
+        inFormat4,
+        began,
+        inherited);
   }
 
   /** The collection's definition, as far as the draft has taken it over. */
@@ -222,7 +269,30 @@ public record Trail(
         ownSources,
         noRevisions,
         inFormat4,
+        began,
         takenOver ? null : taken());
+  }
+
+  Trail upgraded(long age) {
+    return new Trail(
+        start,
+        source,
+        entries,
+        carried,
+        overlay,
+        missed,
+        ownSources,
+        noRevisions,
+        true,
+        age,
+        inherited);
+  }
+
+  /** The draft has gone back to an earlier one of the collection's definitions. */
+  Trail takenOnlyUpTo(CollectionSpec older) {
+    return older.hasLayoutOf(source)
+        ? withSource(source, true)
+        : withSource(older, true).withSource(source, false);
   }
 
   Trail missing(String what) {
@@ -236,6 +306,7 @@ public record Trail(
         ownSources,
         noRevisions,
         inFormat4,
+        began,
         inherited);
   }
 
@@ -243,6 +314,16 @@ public record Trail(
     List<String> all =
         Stream.concat(ownSources.stream(), sources.stream()).distinct().sorted().toList();
     return new Trail(
-        start, source, entries, carried, overlay, missed, all, noRevisions, inFormat4, inherited);
+        start,
+        source,
+        entries,
+        carried,
+        overlay,
+        missed,
+        all,
+        noRevisions,
+        inFormat4,
+        began,
+        inherited);
   }
 }

@@ -23,27 +23,32 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   /** Bounds what a draft keeps on the coordinators' heaps while no worker folds its trail. */
   private static final long MAX_LOGGED_BYTES = 16 * LogRoom.COLLECTION_BYTES;
 
-  /** A replay holds the ids of its writes on a worker's heap. */
+  /** Each stays in the catalog as a number, and a publish tests every row against it. */
+  private static final int MAX_FILTERS = 100_000;
+
+  /** A replay reads all the draft's rows, so long runs of writes are carried without one. */
   private static final long MAX_REPLAYED_BYTES = 2 << 20;
 
-  void apply(CatalogRecord.OfTrail record, CollectionState collection) {
+  void apply(CatalogRecord.OfTrail record, CollectionState collection, long age) {
     switch (record) {
-      case CatalogRecord.Followed followed -> follow(collection, followed);
-      case CatalogRecord.Carried carried -> carry(carried);
+      case CatalogRecord.Followed followed -> follow(collection, followed, age);
+      case CatalogRecord.Carried carried -> carry(carried, age);
       case CatalogRecord.Lifted _ -> lift();
       case CatalogRecord.Refiltered _ -> edit.refilter();
       case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec(), true));
+      case CatalogRecord.Upgraded upgraded -> set(trail().upgraded(upgraded.began()));
       case CatalogRecord.Missed missed -> set(trail().missing(missed.what()));
     }
   }
 
   /** Notes the seal that the collection has just saved. */
-  private void follow(CollectionState collection, CatalogRecord.Followed record) {
+  private void follow(CollectionState collection, CatalogRecord.Followed record, long age) {
     var seal = (Waiting.Seal) collection.waiting().getLast();
     Trail trail = edit.draft().trail();
     if ((trail != null
             && (trail.entries().size() >= Draft.MAX_WAITING
-                || trail.loggedBytes() >= MAX_LOGGED_BYTES))
+                || trail.loggedBytes() >= MAX_LOGGED_BYTES
+                || (record.byFilter() && filtersOn(trail) >= MAX_FILTERS)))
         || (edit.draft().follows() && before.waiting().size() >= Draft.MAX_WAITING)) {
       edit.set(edit.draft().afterOverrun());
       return;
@@ -58,28 +63,35 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     }
     set(
         trail.with(
-            new Trail.Entry(seal.number(), edit.rename(seal.segments()), record.byFilter())));
+            new Trail.Entry(seal.number(), edit.rename(seal.segments()), record.byFilter(), null)));
     if (edit.draft().mirrors()) {
       var followed = new HashMap<>(record.sources());
       followed.keySet().removeAll(trail.ownSources());
       edit.advance(followed);
-      carryEntries(trail().notCarried(), null);
+      carryEntries(trail().notCarried(), null, age);
     }
   }
 
+  private static int filtersOn(Trail trail) {
+    return trail.entries().stream().mapToInt(entry -> entry.filters().size()).sum();
+  }
+
   /** Lays the entries, the start's revisions or both on the draft's rows. */
-  private void carry(CatalogRecord.Carried record) {
+  private void carry(CatalogRecord.Carried record, long age) {
     boolean tombstones = record.tombstones();
     Trail.Overlay old = trail().overlay();
     // Laid on last, a revision was lost wherever an entry had written its row again (RebuildTest).
     if (tombstones && trail().inFormat4()) {
       layTombstones();
     }
+    CollectionSpec taken = trail().inFormat4() && !edit.draft().follows() ? trail().taken() : null;
     carryEntries(
         record.withoutEntries() ? List.of() : trail().notCarried(),
         old == null
-            ? new Trail.Overlay(SavedRows.of(before), trail().carried(), tombstones)
-            : new Trail.Overlay(old.beneath(), old.carried(), old.tombstones() || tombstones));
+            ? new Trail.Overlay(SavedRows.of(before), trail().carried(), tombstones, taken)
+            : new Trail.Overlay(
+                old.beneath(), old.carried(), old.tombstones() || tombstones, old.taken()),
+        age);
     if (tombstones && !trail().inFormat4()) {
       layTombstones();
     }
@@ -90,15 +102,15 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     edit.convert(Transfer.Kind.TOMBSTONES, trail().source(), trail().rowsThrough(start), start);
   }
 
-  private void carryEntries(List<Trail.Entry> entries, Trail.@Nullable Overlay overlay) {
+  private void carryEntries(List<Trail.Entry> entries, Trail.@Nullable Overlay overlay, long age) {
     CollectionSpec source = trail().source();
     long after = trail().carried();
     var run = new ArrayList<Piece>();
     for (int at = 0; at < entries.size(); at++) {
       Trail.Entry entry = entries.get(at);
-      if (source.opaque() || (meansTheSameHere(entry) && !sharesAJob(entry, entries))) {
+      if (source.opaque() || (meansTheSameHere(entry, age) && !sharesAJob(entry, entries))) {
         edit.follow(source, entry.segments());
-      } else if (entry.byFilter() && !edit.draft().isUnchangedCopy() && trail().inFormat4()) {
+      } else if (hasFilters(entry) && !edit.draft().isUnchangedCopy() && trail().inFormat4()) {
         List<Trail.Entry> played = replayedTogether(entries.subList(at, entries.size()));
         List<Piece> pieces = played.stream().flatMap(each -> each.pieces().stream()).toList();
         edit.convert(Transfer.Kind.REPLAYED, source, pieces, after);
@@ -110,7 +122,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
         }
       } else {
         run.addAll(entry.pieces());
-        if (at + 1 < entries.size() && !entries.get(at + 1).byFilter()) {
+        if (at + 1 < entries.size() && !hasFilters(entries.get(at + 1))) {
           continue;
         }
         edit.convert(Transfer.Kind.CARRIED, source, run, after);
@@ -121,8 +133,12 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     set(trail().carriedThrough(after, overlay));
   }
 
+  private static boolean hasFilters(Trail.Entry entry) {
+    return !entry.filters().isEmpty();
+  }
+
   /**
-   * The first entry, which is a delete by filter, and as many as one job can take up to another.
+   * The first entry, which has a delete by filter, and as many as one job can take up to another.
    * Each such job reads all the draft's rows.
    */
   private static List<Trail.Entry> replayedTogether(List<Trail.Entry> entries) {
@@ -131,7 +147,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     for (int at = 1; at < entries.size() && bytes <= MAX_REPLAYED_BYTES; at++) {
       Trail.Entry entry = entries.get(at);
       bytes += entry.segments().stream().mapToLong(each -> each.content().charge()).sum();
-      end = entry.byFilter() && bytes <= MAX_REPLAYED_BYTES ? at + 1 : end;
+      end = hasFilters(entry) && bytes <= MAX_REPLAYED_BYTES ? at + 1 : end;
     }
     return entries.subList(0, end);
   }
@@ -147,17 +163,19 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
   /**
    * Whether a seal's lines do in the draft just what they did in the collection, so that no worker
    * need read any rows to find out. All do in a copy with no writes of its own, unless it has
-   * changed or dropped a field ({@code RetypedDraftTest}).
+   * changed or dropped a field ({@code RetypedDraftTest}), or is so old that its compactions and
+   * the collection's may have let other revisions expire.
    *
    * <p>Such a copy takes the outcome of a delete by filter. Run again, the filter could take a row
    * that was written beside it and spared. Taken as lines, it is repeated for each row once they
    * are rewritten, and fifty long ones ended the workers ({@code TrailEditTest}).
    */
-  private boolean meansTheSameHere(Trail.Entry entry) {
+  private boolean meansTheSameHere(Trail.Entry entry, long age) {
     Draft draft = edit.draft();
     boolean judgesAlike =
         !trail().inFormat4()
             || (!entry.byFilter()
+                && !trail().mayLackExpiries(age)
                 && before.newestSpec().fields().containsAll(trail().source().fields()));
     return entry.segments().stream()
         .allMatch(
@@ -178,13 +196,15 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
     return !entry.byFilter() && (carried.size() > 1 || behindOne);
   }
 
-  /** Takes the draft back to its own rows. */
+  /** Takes the draft back to its own rows and, unless it follows, its own definition. */
   private void lift() {
     Trail.Overlay overlay = Objects.requireNonNull(trail().overlay());
-    Draft lifted = edit.draft().with(trail().carriedThrough(overlay.carried(), null));
+    Trail trail = trail().carriedThrough(overlay.carried(), null);
+    CollectionSpec taken = overlay.taken();
+    Draft lifted = edit.draft().with(taken == null ? trail : trail.takenOnlyUpTo(taken));
     SavedRows own = overlay.beneath();
-    edit.openEdition(
-        new SavedRows(before.newestSpec(), own.through(), own.pieces(), before.sources()), 0);
+    CollectionSpec spec = taken == null ? before.newestSpec() : own.spec();
+    edit.openEdition(new SavedRows(spec, own.through(), own.pieces(), before.sources()), 0);
     edit.set(lifted);
   }
 

@@ -17,7 +17,6 @@ import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.write.Outcome;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
@@ -232,6 +231,10 @@ final class Calls {
     return version;
   }
 
+  private CollectionRuntime toRedefine(String collection) {
+    return drafts.trails().redefining(runtimes.get(collection));
+  }
+
   private Object answer(Call<?> call) {
     return switch (call) {
       case Call.Submit submit -> submissions.submit(runtimes.get(submit.collection()), submit);
@@ -266,14 +269,8 @@ final class Calls {
       case Call.AddSynonyms c ->
           statuses.status(lifecycle.addSynonyms(runtimes.get(c.collection()), c.groups()));
       case Call.SetIndex c ->
-          statuses.status(
-              lifecycle.setIndex(runtimes.get(c.collection()), c.field(), c.settings()));
-      case Call.AddField c -> {
-        CollectionRuntime runtime = runtimes.get(c.collection());
-        CollectionSpec before = runtime.state().spec();
-        drafts.trails().gainedFields(lifecycle.addField(runtime, c), before);
-        yield statuses.status(runtime);
-      }
+          statuses.status(lifecycle.setIndex(toRedefine(c.collection()), c.field(), c.settings()));
+      case Call.AddField c -> statuses.status(lifecycle.addField(toRedefine(c.collection()), c));
       case Call.CompactAll c -> statuses.status(lifecycle.compactAll(runtimes.get(c.collection())));
       case Call.Drop c -> lifecycle.drop(runtimes.get(c.collection()));
 

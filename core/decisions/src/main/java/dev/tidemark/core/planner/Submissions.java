@@ -33,6 +33,7 @@ record Submissions(PlannerState planner, Trails trails) {
       return earlier.get();
     }
     call.writes().forEach(write -> requireMatchedInEdition(state, write));
+    trails.checking(runtime, call);
     List<Waiting> superseded =
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
     ChangeRules.check(planner.catalog(), state, call.change(), superseded);

@@ -51,8 +51,22 @@ public sealed interface Job {
 
   /**
    * Keeps the newest row or delete of each id of waiting seals, and submits a {@link Change.Fold}.
+   *
+   * @param deletes the seals among them that are deletes by filter on a draft's trail
+   * @param earlier has the collection's writes through seal {@code after}, which say what those did
    */
-  record Fold(BuildRules rules, List<Segment> inputs, boolean quick) implements Job {}
+  record Fold(
+      BuildRules rules,
+      List<Segment> inputs,
+      boolean quick,
+      List<Long> deletes,
+      List<Piece> earlier,
+      long after)
+      implements Job {
+    public Fold(BuildRules rules, List<Segment> inputs, boolean quick) {
+      this(rules, inputs, quick, List.of(), List.of(), 0);
+    }
+  }
 
   /**
    * Builds one index from the rows alone, with the rules' settings, and submits a {@link
@@ -109,11 +123,18 @@ public sealed interface Job {
    *
    * @param number the seal number that every row of its outputs gets
    * @param after the collection's last seal before the writes that are carried
+   * @param began the {@link BuildRules#age} at which the draft began
    * @param replay null unless the kind is {@link Kind#REPLAY}
    */
-  record Carry(Kind kind, long number, long after, List<Piece> context, @Nullable Replay replay) {
-    public Carry(Kind kind, long number, long after, List<Piece> context) {
-      this(kind, number, after, context, null);
+  record Carry(
+      Kind kind,
+      long number,
+      long after,
+      long began,
+      List<Piece> context,
+      @Nullable Replay replay) {
+    public Carry(Kind kind, long number, long after, long began, List<Piece> context) {
+      this(kind, number, after, began, context, null);
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -84,20 +85,32 @@ class TrailEditTest {
     assertThat(carry()).contains(Transfer.Kind.REPLAYED);
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, FOLLOWED, true", "4, CARRIED, false"})
-  void aRetypedCopyTakesAnEditsOutcomeOrIsRefused(int format, Transfer.Kind kind, boolean refused) {
-    CollectionSpec dates = withOneField("days", FieldType.DATE);
-    catalog.replay(new CatalogRecord.Created(dates));
-    var copy = new CatalogRecord.Drafted(withOneField("days/copy", FieldType.KEYWORD), true, true);
-    catalog.apply(new Batch(catalog.position(), catalog.term(), List.of(copy)), format);
+  @Test
+  void aRetypedCopyTakesAnEditsOutcome() {
+    catalog.replay(new CatalogRecord.Created(withOneField("days", FieldType.DATE)));
+    catalog.replay(
+        new CatalogRecord.Drafted(withOneField("days/copy", FieldType.KEYWORD), true, true));
     save("days", 1);
-    catalog.replay(new CatalogRecord.Followed("days/copy", Map.of(), true));
+    catalog.replay(new CatalogRecord.Followed("days/copy", Map.of(), false));
 
     CollectionState draft = catalog.collection("days/copy").orElseThrow();
-    assertThat(draft.sealsBehindNext().getLast().transfer().kind()).isEqualTo(kind);
-    assertThat(draft.draft().obstacle(catalog.collection("days").orElseThrow(), draft).isPresent())
-        .isEqualTo(refused);
+    assertThat(draft.sealsBehindNext().getLast().transfer().kind())
+        .isEqualTo(Transfer.Kind.CARRIED);
+  }
+
+  /** Its own compactions would judge a late write by another date than the collection's. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void anOldCopyTakesAnEditsOutcome(int beyond, boolean converted) {
+    for (int epoch = 0; epoch < BuildRules.SURE_EPOCHS + beyond; epoch++) {
+      catalog.replay(new CatalogRecord.EpochStarted());
+    }
+    save("shop", 1);
+    catalog.replay(new CatalogRecord.Followed(DRAFT, Map.of(), false));
+    catalog.replay(new CatalogRecord.Carried(DRAFT, false, false));
+
+    Waiting.Seal edit = catalog.collection(DRAFT).orElseThrow().sealsBehindNext().getLast();
+    assertThat(edit.needsConverting()).isEqualTo(converted);
   }
 
   private static CollectionSpec withOneField(String name, FieldType type) {
@@ -137,19 +150,6 @@ class TrailEditTest {
     assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
     save("old", 0);
     assertThat(draft.draft().obstacle(catalog.collection("old").orElseThrow(), draft)).isPresent();
-  }
-
-  @Test
-  void aWidenedDraftOf040IsRefusedOnceItHasRunADeleteByFilter() {
-    catalog.replay(new CatalogRecord.Created(withOneField("days", FieldType.LONG)));
-    var empty = new CatalogRecord.Drafted(withOneField("days/new", FieldType.DOUBLE), false, true);
-    catalog.apply(new Batch(catalog.position(), catalog.term(), List.of(empty)), 3);
-    save("days", 1);
-    catalog.replay(new CatalogRecord.Followed("days/new", Map.of(), true));
-    catalog.replay(new CatalogRecord.Carried("days/new", false, false));
-
-    CollectionState draft = catalog.collection("days/new").orElseThrow();
-    assertThat(draft.draft().obstacle(catalog.collection("days").orElseThrow(), draft)).isPresent();
   }
 
   /** Its lines share one filter, and each gets its own once they are rewritten or merged. */

@@ -43,9 +43,9 @@ final class Rig implements Planner.Io {
   static final long MB = 1 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  final Catalog log = new Catalog();
+  final Catalog log;
   final Map<String, FakeNode> nodes = new LinkedHashMap<>();
-  final Planner planner = new Planner(log, PlannerSettings.DEFAULTS, this, 0);
+  final Planner planner;
   final Deque<ToPeer.Work> jobs = new ArrayDeque<>();
   boolean logStalls;
   int reportsPerTurn = Integer.MAX_VALUE;
@@ -65,6 +65,15 @@ final class Rig implements Planner.Io {
   private final Deque<Adviser.Question> questions = new ArrayDeque<>();
   private int rounds;
   private int files;
+
+  Rig() {
+    this(new Catalog());
+  }
+
+  Rig(Catalog log) {
+    this.log = log;
+    planner = new Planner(log, PlannerSettings.DEFAULTS, this, 0);
+  }
 
   void addNodes(int count, long budgetBytes) {
     for (int i = 0; i < count; i++) {

@@ -48,6 +48,8 @@ public final class Drafts {
   private final HeldWrites heldWrites = new HeldWrites(this::publishHolds);
   private final List<Pending> pending = new ArrayList<>();
   private final Unloaded unloaded = new Unloaded();
+  private final Consumer<CollectionRuntime> drop;
+  private boolean upgraded;
   private long tickedAt;
 
   public Drafts(
@@ -59,6 +61,7 @@ public final class Drafts {
     this.planner = planner;
     this.runtimes = runtimes;
     this.statuses = statuses;
+    this.drop = drop;
     this.checkpoints = new Checkpoints(planner, runtimes);
     this.trails = new Trails(planner, runtimes);
     this.publishes = new Publishes(trails, checkpoints, jobs, drop);
@@ -99,7 +102,7 @@ public final class Drafts {
     // maker's.
     CollectionSpec given =
         draft.trail() != null
-            ? draft.trail().source()
+            ? draft.trail().taken()
             : runtimes.get(DraftName.owner(call.collection())).state().newestSpec();
     if (!state.newestSpec().hasLayoutOf(given)) {
       throw new TidemarkException(
@@ -113,6 +116,7 @@ public final class Drafts {
     if (pending.size() >= MAX_PENDING) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "too many calls wait for drafts");
     }
+    upgradeOnce();
     var waiting = new Pending(call, outcome, planner.now() + PATIENCE_MS);
     pending.add(waiting);
     attempt(waiting);
@@ -120,6 +124,7 @@ public final class Drafts {
 
   /** Tries the waiting calls again. */
   public void advance() {
+    upgradeOnce();
     trails.advance();
     if (planner.now() - tickedAt >= Timing.TICK_MS) {
       tickedAt = planner.now();
@@ -130,6 +135,26 @@ public final class Drafts {
     }
     rollbacks.advance();
     heldWrites.advance();
+  }
+
+  private void upgradeOnce() {
+    if (!upgraded) {
+      upgraded = true;
+      new OlderDrafts(planner, runtimes, trails, this::copyAgain).upgrade();
+    }
+  }
+
+  private void copyAgain(CollectionRuntime draft) {
+    CollectionSpec spec = draft.state().newestSpec();
+    drop.accept(draft);
+    begin(new CatalogRecord.Drafted(spec.named(spec.name()), true, true));
+  }
+
+  private void begin(CatalogRecord.Drafted record) {
+    planner.record(record);
+    CollectionRuntime draft = runtimes.add(record.spec().name());
+    unloaded.watch(draft);
+    draft.replicas().wake();
   }
 
   private boolean publishHolds(String collection) {
@@ -220,10 +245,7 @@ public final class Drafts {
           ErrorCode.CONFLICT,
           "a collection has at most " + MAX_DRAFTS + " drafts; publish or discard one first");
     } else {
-      planner.record(new CatalogRecord.Drafted(spec, call.fromCurrent(), call.follow()));
-      CollectionRuntime draft = runtimes.add(call.draft());
-      unloaded.watch(draft);
-      draft.replicas().wake();
+      begin(new CatalogRecord.Drafted(spec, call.fromCurrent(), call.follow()));
     }
   }
 

@@ -67,7 +67,7 @@ final class Publishes {
       return isReady(checks, waiting) ? OptionalLong.of(save(checks)) : OptionalLong.empty();
     } catch (TidemarkException refusal) {
       if (!refusal.code().retryable()) {
-        trails.ended(checks.draft());
+        trails.refused(checks.draft());
       }
       throw refusal;
     }

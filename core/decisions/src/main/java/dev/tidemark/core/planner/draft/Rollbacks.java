@@ -3,6 +3,7 @@ package dev.tidemark.core.planner.draft;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.PlannerState;
@@ -21,6 +22,9 @@ import java.util.function.Consumer;
  * Rolls collections back. A checkpoint's files may have been lost since it was made, so a rollback
  * is saved only once the nodes hold them. What they lack is loaded as a draft that no user can
  * name, a <em>stage</em>, while the collection goes on as it was.
+ *
+ * <p>What a rollback replaces stays in a checkpoint. That of {@link CollectionState#stranded}
+ * writes could never be served, so the stage takes those on top, and is published.
  */
 final class Rollbacks {
   private final PlannerState planner;
@@ -49,23 +53,36 @@ final class Rollbacks {
   OptionalLong attempt(CollectionRuntime collection, String checkpoint, Pending waiting) {
     CollectionState state = collection.state();
     SavedRows rows = Checkpoints.find(state, checkpoint).rows();
-    String name = DraftName.stage(collection.name(), checkpoint, rows.through());
+    boolean keeps = !state.stranded().isEmpty() && rows.through() <= state.newestSpec().edition();
+    long through = keeps ? state.counters().seal() : rows.through();
+    String name = DraftName.stage(collection.name(), checkpoint, through);
+    if (keeps && state.spec().opaque() && !rows.spec().readsSegmentsOf(state.newestSpec())) {
+      throw wouldStrand("they were built for other shards");
+    }
     if (runtimes.find(name).isEmpty()) {
       collection.writes().admitEdition(rows.asEditionOf(state.spec()));
       ReplicaSet replicas = collection.replicas();
       boolean served = replicas.isCoveredBy(replicas.inSync());
-      if (served && rows.storedBeyond(state.current()).isEmpty()) {
+      if (served && !keeps && rows.storedBeyond(state.current()).isEmpty()) {
         return save(collection, checkpoint, rows);
       }
-      planner.record(new CatalogRecord.Staged(name, checkpoint, !served));
+      planner.record(new CatalogRecord.Staged(name, checkpoint, !served || keeps, keeps));
       runtimes.add(name).replicas().wake();
     }
     CollectionRuntime stage = runtimes.get(name);
     keep(stage);
     Unloaded.requireRoom(stage);
     requireIntact(stage, rows);
+    if (keeps
+        && state.stranded().stream().anyMatch(it -> stage.losses().isGone(it.content().rows()))) {
+      throw wouldStrand("the store has lost a file of theirs");
+    }
+    Conversions conversions = stage.jobs().conversions();
+    if (conversions.failsForGood()) {
+      throw wouldStrand(conversions.failure().orElseThrow());
+    }
     if (Drafts.isServed(stage)) {
-      OptionalLong change = save(collection, checkpoint, rows);
+      OptionalLong change = keeps ? publish(collection, stage) : save(collection, checkpoint, rows);
       drop.accept(stage);
       return change;
     }
@@ -97,6 +114,23 @@ final class Rollbacks {
     return OptionalLong.of(
         checkpoints.open(
             collection, rows, 0, new CatalogRecord.RolledBack(collection.name(), checkpoint)));
+  }
+
+  private OptionalLong publish(CollectionRuntime collection, CollectionRuntime stage) {
+    CollectionState state = stage.state();
+    return OptionalLong.of(
+        checkpoints.open(
+            collection,
+            SavedRows.of(state),
+            state.counters().change(),
+            new CatalogRecord.Published(collection.name(), stage.name(), false)));
+  }
+
+  private static TidemarkException wouldStrand(String why) {
+    return new TidemarkException(
+        ErrorCode.CONFLICT,
+        "the writes behind the last publish or rollback would be lost, since %s; choose a checkpoint that suits them, or publish a draft with discard_changes if that loss is meant"
+            .formatted(why));
   }
 
   /** The cluster can build an index again, unless it is an engine's own. */

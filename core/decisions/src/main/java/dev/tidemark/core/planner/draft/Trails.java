@@ -15,8 +15,10 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftName;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
+import dev.tidemark.model.TidemarkException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,18 +77,39 @@ public final class Trails {
   }
 
   /**
-   * To be called once a collection or draft may have gained fields. What a refused publish carried
-   * over lacks the collection's values for them, and is carried again ({@code RebuildTest}).
+   * To be called before a change is checked. A write that was built while a publish had given the
+   * draft its collection's definitions is built again without them ({@code SwitchesTest}).
    */
-  public void gainedFields(CollectionRuntime runtime, CollectionSpec before) {
-    CollectionState state = runtime.state();
-    List<String> gained = state.newestSpec().fieldsNotIn(before);
-    Optional<Trail> onTop = state.trail().filter(Trail::hasEntriesOnTop);
-    if (onTop.isPresent()
-        && onTop.get().source().fields().stream().map(Field::name).anyMatch(gained::contains)) {
+  public void checking(CollectionRuntime runtime, Call.Submit call) {
+    if (call.change() instanceof Change.Seal && hasDefinitionsOnTop(runtime)) {
+      publishing.remove(runtime);
+      lift(runtime);
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "these objects were built for a publish of %s; fetch the build rules and build again"
+              .formatted(runtime.name()));
+    }
+  }
+
+  /**
+   * To be called before a field is added or indexed anew. A draft's own definition goes beneath all
+   * that it carries, which may lack the collection's values for that field ({@code RebuildTest}).
+   */
+  public CollectionRuntime redefining(CollectionRuntime runtime) {
+    if (runtime.state().trail().map(Trail::overlay).map(Trail.Overlay::taken).isPresent()) {
       publishing.remove(runtime);
       lift(runtime);
     }
+    return runtime;
+  }
+
+  private static boolean hasDefinitionsOnTop(CollectionRuntime runtime) {
+    CollectionState state = runtime.state();
+    return state
+        .trail()
+        .map(Trail::overlay)
+        .filter(it -> it.taken() != null && !it.beneath().spec().hasLayoutOf(state.newestSpec()))
+        .isPresent();
   }
 
   /** To be called once a change has been saved. */
@@ -110,7 +133,8 @@ public final class Trails {
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
-        if (takesDefinitionsAtOnce(draft)) {
+        // Any other draft may yet be published without them, by one who discards changes.
+        if (Objects.requireNonNull(draft.state().draft()).follows()) {
           inherit(draft);
         }
         boolean byFilter = call.writes().stream().anyMatch(Call.Write::byFilter);
@@ -173,15 +197,16 @@ public final class Trails {
       its.forgets = true;
       its.bulk = UNKNOWN;
       lift(draft);
-    } else if ((discards || lacksTombstones(draft.state(), its))
-        && draft.state().trail().filter(Trail::hasEntriesOnTop).isPresent()) {
+    } else if ((discards && hasDefinitionsOnTop(draft))
+        || ((discards || lacksTombstones(draft.state(), its))
+            && draft.state().trail().filter(Trail::hasEntriesOnTop).isPresent())) {
       lift(draft);
     }
     if (draft.state().opening() != null) {
       return false;
     }
-    if (takesWrites(draft) && !discards) {
-      inherit(draft);
+    if (takesWrites(draft) && !discards && !inherit(draft)) {
+      return false;
     }
     return carry(draft) && draft.state().current().through() >= its.bulk;
   }
@@ -196,9 +221,17 @@ public final class Trails {
             .isPresent();
   }
 
-  /** A publish has been saved, or refused for good. */
+  /** A publish has been saved. */
   void ended(CollectionRuntime draft) {
     publishing.remove(draft);
+  }
+
+  /** A publish has been refused for good, and leaves the draft's definition as it found it. */
+  void refused(CollectionRuntime draft) {
+    publishing.remove(draft);
+    if (hasDefinitionsOnTop(draft)) {
+      lift(draft);
+    }
   }
 
   /** Returns false if it has to wait. */
@@ -243,7 +276,7 @@ public final class Trails {
         && (trail.overlay() == null || !trail.overlay().tombstones());
   }
 
-  private void lift(CollectionRuntime draft) {
+  void lift(CollectionRuntime draft) {
     if (draft.state().trail().map(Trail::overlay).isPresent()) {
       draft.replicas().record(new CatalogRecord.Lifted(draft.name()));
       draft.replicas().wake();
@@ -251,22 +284,22 @@ public final class Trails {
     }
   }
 
-  /** Any other draft may yet be published without them, by one who discards changes. */
-  private boolean takesDefinitionsAtOnce(CollectionRuntime runtime) {
-    Draft draft = Objects.requireNonNull(runtime.state().draft());
-    Publishing its = publishing.get(runtime);
-    return draft.follows()
-        || (its != null && !its.discards)
-        || (draft.trail() != null && !draft.trail().inFormat4());
-  }
-
-  /** Gives a draft the fields and index settings that its collection has got since it last did. */
-  private void inherit(CollectionRuntime draft) {
+  /**
+   * Gives a draft the fields and index settings that its collection has got since it last did.
+   * Unless it follows they lie on top, as its trail does. Returns false if it has to wait.
+   */
+  boolean inherit(CollectionRuntime draft) {
     ReplicaSet replicas = draft.replicas();
     Trail trail = Objects.requireNonNull(draft.state().draft()).trail();
     CollectionSpec now = collectionOf(draft).newestSpec();
     if (trail == null || (trail.inherited() == null && now.hasLayoutOf(trail.source()))) {
-      return;
+      return true;
+    }
+    if (trail.overlay() == null && !Objects.requireNonNull(draft.state().draft()).follows()) {
+      if (draft.jobs().conversions().oldest().isPresent()) {
+        return false;
+      }
+      replicas.record(new CatalogRecord.Carried(draft.name(), false, true));
     }
     CollectionSpec had = draft.state().newestSpec();
     CollectionSpec own = had;
@@ -283,6 +316,7 @@ public final class Trails {
       replicas.wake();
     }
     replicas.record(new CatalogRecord.Inherited(draft.name()));
+    return true;
   }
 
   /**
@@ -312,7 +346,7 @@ public final class Trails {
     return Objects.equals(has, old) ? own.withIndex(name, wanted) : null;
   }
 
-  private static void miss(CollectionRuntime draft, String what) {
+  static void miss(CollectionRuntime draft, String what) {
     if (draft.state().trail().filter(trail -> trail.missed() == null).isPresent()) {
       draft.replicas().record(new CatalogRecord.Missed(draft.name(), what));
     }

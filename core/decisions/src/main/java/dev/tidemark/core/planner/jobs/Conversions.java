@@ -127,6 +127,7 @@ public final class Conversions {
   private Job.@Nullable Carry carryOf(List<Waiting.Seal> run) {
     Transfer transfer = Objects.requireNonNull(run.getFirst().transfer());
     long number = run.getLast().number();
+    long began = collection.state().trail().map(Trail::began).orElse(0L);
     return switch (transfer.kind()) {
       case EDITION, COPY, FOLLOWED -> null;
       case CARRIED -> {
@@ -140,6 +141,7 @@ public final class Conversions {
             Job.Carry.Kind.OUTCOMES,
             number,
             transfer.after(),
+            began,
             edits ? trail.rowsThrough(transfer.after()) : List.of());
       }
       case REPLAYED -> {
@@ -147,20 +149,22 @@ public final class Conversions {
         long last = run.getLast().segments().getLast().change();
         List<Long> filters =
             trail.entries().stream()
-                .filter(Trail.Entry::byFilter)
-                .map(Trail.Entry::through)
+                .flatMap(entry -> entry.filters().stream())
                 .filter(seal -> seal > transfer.after() && seal <= last)
                 .toList();
         yield new Job.Carry(
             Job.Carry.Kind.REPLAY,
             number,
             transfer.after(),
+            began,
             trail.rowsThrough(transfer.after()),
             new Job.Carry.Replay(filters, rowsBefore(number)));
       }
-      case REFILTERED -> new Job.Carry(Job.Carry.Kind.MATCHES, number, 0, rowsBefore(number));
+      case REFILTERED ->
+          new Job.Carry(Job.Carry.Kind.MATCHES, number, 0, began, rowsBefore(number));
       case TOMBSTONES ->
-          new Job.Carry(Job.Carry.Kind.TOMBSTONES, number, transfer.after(), rowsBefore(number));
+          new Job.Carry(
+              Job.Carry.Kind.TOMBSTONES, number, transfer.after(), began, rowsBefore(number));
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.jobs;
 
+import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.LogRoom;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.protocol.Job;
@@ -22,45 +23,83 @@ final class TrailFolds {
 
   private static final long MAX_RUN_BYTES = 256 << 20;
 
+  /** Bounds the filters that one replay holds on a worker's heap. */
+  private static final long MAX_FILTER_BYTES = 2 << 20;
+
+  /** A fold reads the collection's rows for a delete by filter, so a few of those are left. */
+  private static final int CROWDED_ENTRIES = Draft.MAX_WAITING / 8;
+
   private TrailFolds() {}
 
   /** {@code rules} are the draft's. The entries stay as the collection defines them. */
   static Optional<Job> job(Trail trail, BuildRules rules) {
     boolean logDue = trail.loggedBytes() > LogRoom.COLLECTION_BYTES / 4;
+    boolean takesDeletes =
+        trail.entries().size() >= CROWDED_ENTRIES
+            || (logDue && loggedBytesOf(deletesIn(trail.entries())) > LogRoom.COLLECTION_BYTES / 8);
     var run = new ArrayList<Trail.Entry>();
     long bytes = 0;
+    long filterBytes = 0;
     for (Trail.Entry entry : trail.entries().reversed()) {
       long length = entry.segments().stream().mapToLong(each -> each.content().charge()).sum();
-      if (entry.byFilter()
+      boolean stays = entry.byFilter() && !takesDeletes;
+      if (stays
           || !trail.mayFoldPast(entry)
           || length > Math.max(SMALL_BYTES, 2 * bytes)
-          || bytes + length > MAX_RUN_BYTES) {
+          || bytes + length > MAX_RUN_BYTES
+          || filterBytes + entry.filterBytes() > MAX_FILTER_BYTES) {
         if (isDue(run, logDue)) {
           break;
         }
         run.clear();
         bytes = 0;
+        filterBytes = 0;
       }
-      if (!entry.byFilter()) {
+      if (!stays) {
         run.add(entry);
         bytes += length;
+        filterBytes += entry.filterBytes();
       }
     }
+    return isDue(run, logDue)
+        ? Optional.of(foldOf(run.reversed(), bytes, trail, rules))
+        : Optional.empty();
+  }
+
+  private static Job foldOf(List<Trail.Entry> run, long bytes, Trail trail, BuildRules rules) {
     CollectionSpec spec = rules.spec().inEdition(rules.spec().edition(), trail.source());
+    List<Long> deletes = deletesIn(run).stream().map(Trail.Entry::through).toList();
+    long after =
+        trail.entries().stream()
+            .mapToLong(Trail.Entry::through)
+            .takeWhile(seal -> seal < run.getFirst().through())
+            .max()
+            .orElse(trail.start().through());
     // The run has no gap, so an id's plain writes in it cannot have an edit between them. The last
     // stands for them all, unless a delete among them has a revision to take along (RebuildTest).
-    return isDue(run, logDue)
-        ? Optional.of(
-            new Job.Fold(
-                rules.withSpec(spec).withEdits(!trail.noRevisions()),
-                segmentsOf(run.reversed()),
-                bytes <= LogRoom.COLLECTION_BYTES))
-        : Optional.empty();
+    return new Job.Fold(
+        rules.withSpec(spec).withEdits(!trail.noRevisions()),
+        segmentsOf(run),
+        bytes <= LogRoom.COLLECTION_BYTES && deletes.isEmpty(),
+        deletes,
+        deletes.isEmpty() ? List.of() : trail.rowsThrough(after),
+        after);
+  }
+
+  private static List<Trail.Entry> deletesIn(List<Trail.Entry> entries) {
+    return entries.stream().filter(Trail.Entry::byFilter).toList();
+  }
+
+  private static long loggedBytesOf(List<Trail.Entry> entries) {
+    return segmentsOf(entries).stream().mapToLong(each -> each.content().loggedBytes()).sum();
   }
 
   private static boolean isDue(List<Trail.Entry> run, boolean logDue) {
     return run.size() >= RUN_ENTRIES
-        || (logDue && segmentsOf(run).stream().anyMatch(each -> each.content().loggedBytes() > 0));
+        || (logDue && loggedBytesOf(run) > 0)
+        || (run.size() > 1
+            && deletesIn(run).stream().mapToLong(Trail.Entry::filterBytes).sum()
+                > MAX_FILTER_BYTES / 2);
   }
 
   private static List<Segment> segmentsOf(List<Trail.Entry> run) {

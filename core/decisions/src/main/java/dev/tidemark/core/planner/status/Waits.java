@@ -57,7 +57,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
                     Weight.BLOCKING,
                     Cause.BUILDING,
                     Wait.UNCONVERTED + why,
-                    "if a row does not fit, mend it in the collection and make the draft again"));
+                    "make the draft again, and if a row does not fit, first mend it in the collection"));
   }
 
   private void lost(StoredObject object, long since) {

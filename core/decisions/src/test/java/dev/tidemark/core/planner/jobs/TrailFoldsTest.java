@@ -6,7 +6,6 @@ import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Trail;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -22,7 +21,6 @@ class TrailFoldsTest {
       new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of());
 
   @Test
-  @KnownBug(id = "ROW-19", fails = "a job that shortens the trail")
   void deletesByFilterAreFoldedBeforeTheyOverrunADraft() {
     var catalog = new Catalog();
     catalog.replay(new CatalogRecord.Created(SPEC));

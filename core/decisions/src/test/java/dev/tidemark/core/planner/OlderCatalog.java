@@ -1,0 +1,55 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+
+import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.FileName;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import java.util.List;
+
+/** Writes a log as an earlier release did, and then starts this one on it. */
+final class OlderCatalog {
+  private final Catalog catalog = new Catalog();
+  private final int format;
+  private int files;
+
+  OlderCatalog(int format) {
+    this.format = format;
+  }
+
+  void log(CatalogRecord... records) {
+    catalog.apply(new Batch(catalog.position(), List.of(records)), format);
+  }
+
+  /** Saves one line, which is an edit or not. */
+  Content save(String collection, int edits) {
+    long id = catalog.collection(collection).orElseThrow().spec().id();
+    String file = new FileName(id, catalog.uploadEpoch(), "old" + ++files).toString();
+    var content =
+        new Content(ShardSet.of(0), 1, edits, new StoredObject(file, 0, 100, 0), List.of(), edits);
+    log(
+        new CatalogRecord.Saved(
+            collection, new Change.Seal(List.of(content)), List.of(), 0, List.of()));
+    return content;
+  }
+
+  Rig upgrade() {
+    return upgrade(Long.MAX_VALUE);
+  }
+
+  /** Its node loads no version from this one on. */
+  Rig upgrade(long loadsBefore) {
+    var rig = new Rig(catalog);
+    rig.logStalls = true;
+    rig.addNodes(1, 100_000 * MB);
+    rig.nodes.get("n1").loadsBefore = loadsBefore;
+    rig.logStalls = false;
+    rig.pass(5_000);
+    return rig;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tidemark.core.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Transfer;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A draft that 0.4.0 began is carried over by this release's rules, or refused. */
+class OlderDraftsTest {
+  private static final String DRAFT = "shop/x";
+
+  private final OlderCatalog old = new OlderCatalog(3);
+
+  OlderDraftsTest() {
+    old.log(new CatalogRecord.Created(spec("shop", 1, FieldType.DATE)));
+    old.save("shop", 1);
+  }
+
+  private static CollectionSpec spec(String name, int shards, FieldType type) {
+    return new CollectionSpec(name, 0, shards, 1, List.of(Field.of("day", type)), Map.of());
+  }
+
+  private void deleteByFilter(int times) {
+    for (int n = 0; n < times; n++) {
+      old.save("shop", 1);
+      old.log(new CatalogRecord.Followed(DRAFT, Map.of(), true));
+    }
+  }
+
+  private static List<Transfer.Kind> jobsOfPublish(Rig rig) {
+    var publish = new Call.Publish("shop", DRAFT, null, 0.0, false, true);
+    rig.offer(new Call.Guarded<>(publish, "key", rig.log.token()), _ -> {}, _ -> {});
+    rig.pass(1_000);
+    return jobs(rig);
+  }
+
+  private static List<Transfer.Kind> jobs(Rig rig) {
+    return rig.state(DRAFT).sealsBehindNext().stream()
+        .map(Waiting.Seal::transfer)
+        .filter(Objects::nonNull)
+        .map(Transfer::kind)
+        .toList();
+  }
+
+  private static Optional<String> obstacle(Rig rig) {
+    CollectionState draft = rig.state(DRAFT);
+    return draft.draft().obstacle(rig.state("shop"), draft);
+  }
+
+  /** It laid the old revisions on last, and had two jobs for each delete. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyOneIsCarriedAgain(boolean triedBefore) {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), false, false));
+    deleteByFilter(20);
+    if (triedBefore) {
+      old.log(new CatalogRecord.Carried(DRAFT, true, false));
+    }
+    assertThat(jobsOfPublish(old.upgrade()))
+        .containsExactly(Transfer.Kind.TOMBSTONES, Transfer.Kind.REPLAYED);
+  }
+
+  @Test
+  void aCopyTakesTheOutcomeOfEachDeleteAndNotItsLines() {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), true, false));
+    deleteByFilter(2);
+    old.log(new CatalogRecord.Carried(DRAFT, false, false));
+    assertThat(jobsOfPublish(old.upgrade()))
+        .containsExactly(Transfer.Kind.CARRIED, Transfer.Kind.CARRIED);
+  }
+
+  @Test
+  void aFollowingCopyWithNoWritesOfItsOwnIsCopiedAgain() {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 2, FieldType.KEYWORD), true, true));
+    deleteByFilter(2);
+    Rig rig = old.upgrade();
+
+    assertThat(jobs(rig)).containsExactly(Transfer.Kind.COPY);
+    assertThat(rig.state(DRAFT).spec().hasLayoutOf(spec(DRAFT, 2, FieldType.KEYWORD))).isTrue();
+    assertThat(rig.state(DRAFT).draft().isAsNew(rig.state("shop"))).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATE, false, false", "KEYWORD, false, true", "DATE, true, true"})
+  void oneWithSomeIsRefusedIfItMayHaveMisjudged(FieldType type, boolean aged, boolean refused) {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, type), true, true));
+    for (int epoch = 0; aged && epoch < BuildRules.DAY_EPOCHS; epoch++) {
+      old.log(new CatalogRecord.EpochStarted());
+    }
+    deleteByFilter(1);
+    old.save(DRAFT, 0);
+    assertThat(obstacle(old.upgrade()).isPresent()).isEqualTo(refused);
+  }
+}
