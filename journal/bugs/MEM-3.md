@@ -1,11 +1,13 @@
-# Deleted rows' revisions fill the room for deletes
+# Deleted rows' revisions filled the room for deletes
 
 **Found by** a model that tested memory, hangs and crashes.
 
 **How it showed.** Full nodes took deletes with revisions, of ids that they never had, until those too were refused. A delete of real rows then got `no_room` for two minutes.
 
-**Cause.** Any batch of nothing but deletes may use the 2% between the lines, on the argument that it frees more than it takes. A delete with a revision leaves a tombstone for a day, whether or not it frees anything.
+**Cause.** Any batch of nothing but deletes could use the 2% between the lines, on the argument that it frees more than it takes. A delete with a revision leaves a tombstone for a day, whether or not it frees anything.
 
-**Open.** No fix has been tried. Stopping such deletes at the line for rows would be wrong the other way: a feed that always sends revisions could not empty a full node. Tombstones that stay need a bound of their own within that 2%.
+**Fix.** Whatever may stay stops half way between the lines, at 97%. That is any batch of deletes with an edit in it, unless a delete by filter made it. Such batches no longer share a seal with plain deletes. [A full node can be emptied](../emptying-a-full-node.md) has the options, and a second way in which that room filled for good: deletes of tiny rows.
 
-**Test.** `MemoryTest.deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode`, expected to fail.
+**Tests.** `MemoryTest.deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode` failed with `LOCKED_OUT: shop refused`. Beside it, a feed that always sends revisions empties a full node, and so do the deletes of rows that are as small as they are.
+
+**Cost.** A feed with revisions has 1% of a full node for its deletes, not 2%. The catalog knows no ids, so once tombstones have filled that, even its deletes of real rows are refused. The refusal says to delete by a filter or without revisions. A delete with an `_if` counts as one with a revision, since a segment's entry does not tell them apart.

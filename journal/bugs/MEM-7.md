@@ -1,11 +1,22 @@
-# With 256 shards on small budgets, segments are never merged
+# With 256 shards on small budgets, segments were never merged
 
 **Found by** a model that tested memory, hangs and crashes.
 
 **How it showed.** Three nodes of 16 MiB held 1,028 segments, and refused writes beside free room.
 
-**Cause.** By reading: each sparse segment is alone in its bucket, so none is merged, and each has its overhead.
+**Cause.** Segments are merged within a group of shards, and groups change as a collection grows and moves. A segment that lies across today's groups was a bucket by itself. In the simulator 632 were left, many of one row, which is charged seven times its length.
 
-**Open.** No fix has been tried.
+**Fix.** Once a node refuses writes, `Scraps` takes the segments that their buckets have no use for and whose overhead is a thirty-second of them or more. It joins neighbours up to a full segment, and turns two that lie over each other into two that lie side by side.
 
-**Test.** `MemoryTest.manyShardsOnSmallBudgetsCanFillThem`, expected to fail. It is refused at 89% of memory, before its rows come to 72%.
+| tried, in the simulator | segments | nodes when a write was refused |
+| --- | --- | --- |
+| Nothing | 632 | 88 to 90% |
+| Joining by the inputs' charges | 223 | 86 to 90% |
+| Joining by the output's charge | 181 | 83 to 90%, at the 85th batch. Most segments spanned dozens of shards, so no move freed one. |
+| That, leaving busy buckets alone, and cutting pairs | 179 | 87 to 89%, at the 88th |
+
+Those batches need 7% of a node, as the model cuts them by shard. Halved as by the real engine, they fill the nodes to 92 to 94%. Joining up to twice the usual size was rejected by reasoning: the slot would grow at once, and the gain come only with many segments.
+
+**Test.** `MemoryTest.manyShardsOnSmallBudgetsCanFillThem`, which [was changed](../changed-fault-tests.md#for-050).
+
+**Cost.** A full node rewrites its small segments a few times more. On budgets over about 60 MB, full segments are too large to be taken.

@@ -116,7 +116,7 @@ final class JobLanes implements AutoCloseable {
     StoredObject lost = null;
     boolean misfit = false;
     try {
-      runner.run(work.job());
+      runner.run(work);
       failure = null;
     } catch (LostObjectException e) {
       failure = e.getMessage();

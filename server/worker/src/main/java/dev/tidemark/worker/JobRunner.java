@@ -2,6 +2,7 @@ package dev.tidemark.worker;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -43,11 +44,11 @@ final class JobRunner {
     this.smallJobMemory = new BuildMemory(slots * SMALL_JOB_BYTES * BuildMemory.HEAP_PER_BYTE);
   }
 
-  void run(Job job) throws IOException {
-    switch (job) {
+  void run(ToPeer.Work work) throws IOException {
+    switch (work.job()) {
       case Job.Compact compact ->
           build(
-              job,
+              work,
               compact.rules(),
               compact.inputs(),
               () ->
@@ -59,34 +60,36 @@ final class JobRunner {
                       compact.gather()));
       case Job.Fold fold ->
           build(
-              job,
+              work,
               fold.rules(),
               fold.inputs().stream().map(Piece::whole).toList(),
               () -> builder.fold(fold));
       case Job.Rebuild rebuild ->
           build(
-              job,
+              work,
               rebuild.rules(),
               List.of(Piece.whole(rebuild.segment())),
               () -> builder.swap(rebuild.rules(), rebuild.segment(), rebuild.field()));
       case Job.Summarize summary ->
-          build(job, summary.rules(), List.of(), () -> builder.summarize(summary));
+          build(work, summary.rules(), List.of(), () -> builder.summarize(summary));
       case Job.Convert convert ->
-          build(job, convert.rules(), convert.inputs(), () -> builder.convert(convert));
+          build(work, convert.rules(), convert.inputs(), () -> builder.convert(convert));
       case Job.Delete delete -> store.delete(delete.files());
       case Job.Sweep order -> sweep.run(order.uploadFloor());
     }
   }
 
-  private void build(Job job, BuildRules rules, List<Piece> inputs, BuildMemory.Work<Change> work)
+  private void build(
+      ToPeer.Work work, BuildRules rules, List<Piece> inputs, BuildMemory.Work<Change> make)
       throws IOException {
+    Job job = work.job();
     CollectionSpec spec = rules.spec();
     courier.prepare(spec.name());
     // A job holds one output at a time, however much it reads.
     long read = inputs.stream().mapToLong(JobRunner::bytesOf).sum();
     long bytes = Math.min(read + patchedBytes(job), rules.maxSegmentBytes());
     boolean small = job.quick() && bytes <= SMALL_JOB_BYTES;
-    Change change = (small ? smallJobMemory : longJobMemory).with(bytes, work);
+    Change change = (small ? smallJobMemory : longJobMemory).with(bytes, make);
     courier.deliver(spec.name(), change);
     // A change's first file is its key, and a compaction may leave nothing.
     List<Call.Write> key =
@@ -94,7 +97,8 @@ final class JobRunner {
             ? List.of(new Call.Write(UUID.randomUUID().toString(), 0, null))
             : List.of();
 
-    catalog.submit(Call.Submit.of(spec, key, change, false), () -> builder.discard(change));
+    catalog.submit(
+        Call.Submit.of(spec, key, change, false).by(work), () -> builder.discard(change));
   }
 
   /** A patch is small, and the row that it is settled into may be as large as any. */

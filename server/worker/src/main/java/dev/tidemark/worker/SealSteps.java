@@ -85,6 +85,11 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
     public boolean onlyDeletes() {
       return rows.stream().allMatch(Row::delete);
     }
+
+    @Override
+    public boolean hasEdits() {
+      return rows.stream().anyMatch(row -> !row.edit().isNone());
+    }
   }
 
   private final Wire wire;

@@ -6,7 +6,6 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.Field;
@@ -28,7 +27,6 @@ class LongConversionTest {
   private static final String TOO_OLD = "uploaded too long ago";
 
   @Test
-  @KnownBug(id = "MEM-6", fails = TOO_OLD)
   void aDraftIsFilledHoweverLongAShardTakes() {
     try (LocalCluster cluster =
             Clusters.named("long-conversion")

@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -34,14 +35,20 @@ final class PatientWriter {
   }
 
   long save(String collection, Supplier<IntStream> ids, long bytes, boolean delete) {
+    return save(collection, () -> sim.client.rows(ids.get(), bytes, delete));
+  }
+
+  long save(String collection, Supplier<List<Row>> batch) {
     long startMs = sim.clock.nowMs();
     while (true) {
-      Client.Write write = sim.client.write(collection, sim.client.rows(ids.get(), bytes, delete));
+      List<Row> rows = batch.get();
+      Client.Write write = sim.client.write(collection, rows);
       sim.await(PATIENCE_MS, () -> write.ended() ? null : "an answer to a write");
       long waitedMs = sim.clock.nowMs() - startMs;
       if (write.refusal == null) {
         return waitedMs;
       } else if (waitedMs >= PATIENCE_MS) {
+        long bytes = rows.stream().mapToLong(Row::bytes).sum();
         throw new Violation(
             Violation.Kind.LOCKED_OUT,
             "%s refused %d bytes for %d ms, while %s: %s"

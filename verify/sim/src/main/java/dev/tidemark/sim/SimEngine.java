@@ -64,6 +64,9 @@ final class SimEngine {
    */
   boolean sizesVary;
 
+  /** Whether a large seal is halved until it may span, as by the real engine, or cut by shard. */
+  boolean halvesSeals;
+
   static long sum(long[] byShard, ShardSet shards) {
     long sum = 0;
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
@@ -234,9 +237,21 @@ final class SimEngine {
     }
 
     List<Content> batch(List<Row> rows) {
-      return bytes(rows) + overhead() <= rules.maxSpanningBytes()
-          ? List.of(segment(rows))
-          : split(rows);
+      if (bytes(rows) + overhead() <= rules.maxSpanningBytes()) {
+        return List.of(segment(rows));
+      }
+      int[] shards =
+          rows.stream().mapToInt(it -> it.shard(spec.shards())).distinct().sorted().toArray();
+      if (!halvesSeals || shards.length < 2) {
+        return split(rows);
+      }
+      int middle = shards[shards.length / 2];
+      return rows.stream()
+          .collect(Collectors.partitioningBy(row -> row.shard(spec.shards()) >= middle))
+          .values()
+          .stream()
+          .flatMap(half -> batch(half).stream())
+          .toList();
     }
 
     /** Segments of one shard each, under the size limit. */

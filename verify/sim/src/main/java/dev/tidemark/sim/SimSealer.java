@@ -32,6 +32,11 @@ final class SimSealer extends Peer implements Sealer.Io<SimSealer.Batch, SimSeal
     public boolean onlyDeletes() {
       return rows.stream().allMatch(Row::delete);
     }
+
+    @Override
+    public boolean hasEdits() {
+      return rows.stream().anyMatch(row -> row.mark() == Row.Mark.EDIT);
+    }
   }
 
   private Sealer<Batch, Batch> sealer = newSealer();

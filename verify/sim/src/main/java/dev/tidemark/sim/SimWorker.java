@@ -149,7 +149,8 @@ final class SimWorker extends Peer {
           sim.store.upload(change);
           call(
               Call.Submit.of(
-                  spec, List.of(new Call.Write("job-" + sim.nextId(), 0, null)), change, false),
+                      spec, List.of(new Call.Write("job-" + sim.nextId(), 0, null)), change, false)
+                  .by(work),
               _ -> end(work, null, null),
               why -> end(work, why.getMessage(), null));
         });

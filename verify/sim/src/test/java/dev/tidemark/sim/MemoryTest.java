@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
@@ -337,14 +336,121 @@ class MemoryTest extends Script {
   }
 
   @Test
-  @KnownBug(id = "MEM-4", fails = "LOCKED_OUT.*other refused")
   void exceptTheDeletesThatWouldMakeThatRoom() {
     blockOnMemory();
     new PatientWriter(sim).save("other", () -> IntStream.range(0, 4), MB, true);
   }
 
   @Test
-  @KnownBug(id = "MEM-3", fails = "LOCKED_OUT.*shop refused")
+  void aSavedSealThatCannotFitClearsWhenItsRowsAreDeleted() {
+    blockOnMemory();
+    for (int from = 50; from < 100; from += 10) {
+      int first = from;
+      new PatientWriter(sim).save(SHOP, () -> IntStream.range(first, first + 10), 10 * MB, true);
+    }
+    settle();
+    assertNoSearchWasRefused();
+  }
+
+  /** Leaves "old" with 12 MB of a node's 16, and owes the shop 8 MB in small seals. */
+  private void oweManySmallSeals() {
+    cluster(1, 64 * MB);
+    collection("old", 4, 1, 0);
+    collection(SHOP, 4, 1, 0);
+    new PatientWriter(sim).save("old", () -> IntStream.range(0, 6_000), 2_000);
+    settle();
+    SimNode node = sim.node("n1");
+    node.kill();
+    run(5 * SECOND);
+    for (int from = 0; from < 4_000; from += 100) {
+      int first = from;
+      new PatientWriter(sim).save(SHOP, () -> IntStream.range(first, first + 100), 2_000);
+    }
+    node.restartWith(16 * MB);
+    run(20 * SECOND);
+    assertThat(status(SHOP).blocked().cause()).isEqualTo(Wait.Cause.MEMORY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savedRowsDoNotTakeTheRoomOfTheDeletesThatLetThemLoad(boolean revisions) {
+    oweManySmallSeals();
+    deleteShuffled("old", 6_000, 2, revisions);
+    settle();
+  }
+
+  @Test
+  void deletesBehindASealWithoutRoomAreBoundedAndKeepOutNoOthers() {
+    oweManySmallSeals();
+    int batches = 0;
+    Client.Write write;
+    do {
+      IntStream absent = IntStream.range(100_000 + 10 * batches, 100_010 + 10 * batches);
+      write = sim.client.write(SHOP, sim.client.rows(absent, 500_000, true));
+      until(SECOND, "an answer", write::ended);
+      run(2 * SECOND);
+      assertThat(++batches).isLessThan(100);
+    } while (write.refusal == null);
+    deleteShuffled("old", 6_000, 2, false);
+    settle();
+  }
+
+  @Test
+  void aCollectionWhoseOnlyCopyLacksRoomIsServedOnceAnotherIsEmptied() {
+    cluster(1, 64 * MB);
+    List<String> names = List.of("a", "b");
+    for (String name : names) {
+      collection(name, 64, 1, 0);
+      new PatientWriter(sim).save(name, () -> IntStream.range(0, 5_000), 2_000);
+    }
+    settle();
+    sim.node("n1").restartWith(16 * MB);
+    run(20 * SECOND);
+    List<String> served =
+        names.stream()
+            .filter(name -> !status(name).waits().toString().contains("its copy"))
+            .toList();
+    assertThat(served).hasSize(1);
+    deleteShuffled(served.getFirst(), 5_000, 2, false);
+    settle();
+  }
+
+  /** Deletes ids from 0 in batches of 50. Each delete stands for {@code count} real ones. */
+  private void deleteShuffled(String name, int rows, int count, boolean revisions) {
+    var order = new ArrayList<>(IntStream.range(0, rows).boxed().toList());
+    Collections.shuffle(order, new Random(1));
+    for (int from = 0; from < rows; from += 50) {
+      List<Integer> ids = order.subList(from, Math.min(rows, from + 50));
+      new PatientWriter(sim)
+          .save(
+              name,
+              () -> {
+                long write = sim.nextId();
+                return ids.stream()
+                    .map(id -> Row.written(id, count, Row.Kind.DELETE, write, revisions ? 1 : 0))
+                    .toList();
+              });
+    }
+  }
+
+  /** The deletes fill their room before they have hidden a thirty-second of any segment. */
+  @Test
+  void aFullNodeOfRowsAsSmallAsTheirDeletesCanBeEmptied() {
+    int rows = fillToTheBrim();
+    deleteShuffled(SHOP, rows, 125, false);
+    settle();
+    assertThat(holderOf(0).memory().bytes()).isLessThan(2 * MB);
+  }
+
+  @Test
+  void aFeedThatAlwaysSendsRevisionsCanEmptyAFullNode() {
+    int rows = fillToTheBrim();
+    deleteShuffled(SHOP, rows, 30, true);
+    settle();
+    assertThat(holderOf(0).memory().bytes()).isLessThan(6 * MB);
+  }
+
+  @Test
   void deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode() {
     fillToTheBrim();
     int absent = 1_000_000;
@@ -359,14 +465,16 @@ class MemoryTest extends Script {
     new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 1_000), 2_000, true);
   }
 
-  @Test
-  @KnownBug(id = "MEM-7", fails = "LOCKED_OUT.*shop refused")
-  void manyShardsOnSmallBudgetsCanFillThem() {
+  /** A seal that is cut by shard takes seven times its rows, and so needs 7% of each node. */
+  @ParameterizedTest
+  @CsvSource({"true, 90", "false, 85"})
+  void manyShardsOnSmallBudgetsCanFillThem(boolean halvesSeals, int batches) {
     cluster(3, 16 * MB);
     sim.engine.sizesVary = true;
+    sim.engine.halvesSeals = halvesSeals;
     collection(SHOP, 256, 1, 0);
     var writer = new PatientWriter(sim);
-    for (int batch = 0; batch < 90; batch++) {
+    for (int batch = 0; batch < batches; batch++) {
       int from = 200 * batch;
       writer.save(SHOP, () -> IntStream.range(from, from + 200), 2_000);
     }

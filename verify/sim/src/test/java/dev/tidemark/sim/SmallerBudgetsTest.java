@@ -3,12 +3,13 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.status.Wait;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every node restarts on a budget that the data fills to 85%. Its segments were built for far
@@ -52,29 +53,86 @@ class SmallerBudgetsTest extends Script {
     settle();
   }
 
-  @Test
-  @KnownBug(id = "MEM-8", fails = "DEADLINE.*the splits")
-  void segmentsOfAThirdOfANodeAreSplitToo() {
-    cluster(3, GB);
+  /** Makes each shard one segment, and gives the nodes budgets of which that is 35%. */
+  private long shrinkAround(int nodes, int shards, int copies) {
+    cluster(nodes, GB);
     sim.engine.sizesVary = true;
-    collection(SHOP, 4, 2, 0);
-    new PatientWriter(sim)
-        .save(SHOP, () -> IntStream.range(0, (int) (44 * MB / ROW_BYTES)), ROW_BYTES);
+    collection(SHOP, shards, copies, 0);
+    new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, rowsOf(shards)), ROW_BYTES);
     sim.call(new Call.CompactAll(SHOP));
     settle();
-    String[] names = {SHOP};
-    long budget = (long) (largestSegment(names) / 0.35);
-
+    long budget = (long) (largestSegment(SHOP) / 0.35);
     sim.nodes.forEach(node -> node.restartWith(budget));
+    return budget;
+  }
 
-    until(150 * SECOND, "the splits", () -> largestSegment(names) < budget / 10);
+  private static int rowsOf(int shards) {
+    return (int) (11 * MB * shards / ROW_BYTES);
+  }
+
+  /** A segment can be split only on a node that has no other shard. */
+  @ParameterizedTest
+  @CsvSource({"3, 4, 2", "3, 4, 1", "4, 6, 2", "4, 6, 1", "5, 8, 3", "2, 2, 2"})
+  void segmentsOfAThirdOfANodeAreSplitToo(int nodes, int shards, int copies) {
+    long budget = shrinkAround(nodes, shards, copies);
+    until(150 * SECOND, "the splits", () -> largestSegment(SHOP) < budget / 10);
+    new PatientWriter(sim).save(SHOP, 0, ROW_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whereNoNodeCanBeClearedForThatItIsBlockedAndEachRemedyWorks(boolean deletes) {
+    long budget = shrinkAround(2, 4, 1);
+    run(30 * SECOND);
+    assertThat(status(SHOP).blocked().remedy()).contains("add a node", "delete rows");
+    if (deletes) {
+      new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, rowsOf(4) / 4), ROW_BYTES, true);
+    } else {
+      sim.addNode(budget);
+    }
+    until(150 * SECOND, "the splits", () -> largestSegment(SHOP) < budget / 10);
+    settle();
+  }
+
+  /** At this size no cut of the segments leaves room for their overhead and for a slot as well. */
+  @Test
+  void nodesThatTheSplitsLeaveFullAreBlockedUntilRowsAreDeleted() {
+    String[] names = {"a", "b", "c", "d"};
+    int rows = 231;
+    cluster(4, GB);
+    sim.engine.sizesVary = true;
+    var writer = new PatientWriter(sim);
+    for (String name : names) {
+      collection(name, 64, 2, 0);
+      writer.save(name, () -> IntStream.range(0, rows), ROW_BYTES);
+      sim.call(new Call.CompactAll(name));
+    }
+    settle();
+    long bytes = sim.nodes.stream().mapToLong(node -> node.memory().bytes()).sum();
+    sim.nodes.forEach(node -> node.restartWith((long) (bytes / 0.85 / 4)));
+    run(60 * SECOND);
+
+    int id = rows;
+    Client.Write write;
+    do {
+      write = write("a", IntStream.of(id++), ROW_BYTES);
+      until(SECOND, "an answer", write::ended);
+      run(10 * SECOND);
+    } while (write.refusal == null);
+    assertThat(status("a").blocked().cause()).isEqualTo(Wait.Cause.MEMORY);
+
+    for (String name : names) {
+      writer.save(name, () -> IntStream.range(0, rows / 4), ROW_BYTES, true);
+    }
+    writer.save("a", id, ROW_BYTES);
+    settle();
   }
 
   private String unsettled(String[] names, long budget) {
     return largestSegment(names) > budget / 20 ? "the splits" : sim.convergence.unsettled();
   }
 
-  private long largestSegment(String[] names) {
+  private long largestSegment(String... names) {
     return Stream.of(names)
         .flatMap(name -> current(name).rowPieces().stream())
         .mapToLong(piece -> piece.content().charge())

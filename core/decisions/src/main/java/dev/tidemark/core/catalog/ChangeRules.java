@@ -25,25 +25,29 @@ public final class ChangeRules {
 
   /** Throws a {@link TidemarkException} that says why, if the change is not valid now. */
   public static void check(Catalog catalog, CollectionState state, Change change) {
+    check(catalog, state, change, catalog.uploadFloor());
+  }
+
+  private static void check(Catalog catalog, CollectionState state, Change change, long floor) {
     Waiting.Seal opening = state.opening();
     if (change instanceof Change.Swap swap
         && !state.spec().opaque()
         && state.mendable(swap.segment()).isPresent()) {
-      checkFile(catalog, state.spec(), swap.index().object());
+      checkFile(catalog, state.spec(), swap.index().object(), floor);
       checkSettings(state.newestSpec(), swap.index());
       return; // It mends a seal that cannot be loaded for a lost index.
     }
     if (change instanceof Change.Fold fold
         && !fold.outputs().isEmpty()
         && state.trail().filter(it -> !it.runOf(Set.copyOf(fold.inputs())).isEmpty()).isPresent()) {
-      change.objects().forEach(object -> checkFile(catalog, state.spec(), object));
+      change.objects().forEach(object -> checkFile(catalog, state.spec(), object, floor));
       return; // It shortens a draft's trail, which no node loads.
     }
     if (opening != null && !(change instanceof Change.Seal)) {
       throw conflict("all of its rows are being replaced, by a publish or a rollback");
     }
     List<StoredObject> objects = change.objects();
-    objects.forEach(object -> checkFile(catalog, state.spec(), object));
+    objects.forEach(object -> checkFile(catalog, state.spec(), object, floor));
     if (new HashSet<>(objects).size() != objects.size()) {
       throw bad("the change names an object twice");
     }
@@ -63,16 +67,20 @@ public final class ChangeRules {
     }
   }
 
-  /** As {@link #check(Catalog, CollectionState, Change)} would once {@code discarded} had gone. */
+  /**
+   * As {@link #check(Catalog, CollectionState, Change)} would once {@code discarded} had gone.
+   *
+   * @param floor the oldest upload epoch of which no sweep can have taken its files
+   */
   public static void check(
-      Catalog catalog, CollectionState state, Change change, List<Waiting> discarded) {
+      Catalog catalog, CollectionState state, Change change, List<Waiting> discarded, long floor) {
     CollectionState without = state;
     for (Waiting each : discarded) {
       var edit = new CollectionEdit(without);
       edit.discard(each.number());
       without = edit.result();
     }
-    check(catalog, without, change);
+    check(catalog, without, change, floor);
   }
 
   /** Whether a change replaces all the rows, or the index, that an earlier one does. */
@@ -135,7 +143,8 @@ public final class ChangeRules {
     }
   }
 
-  private static void checkFile(Catalog catalog, CollectionSpec spec, StoredObject object) {
+  private static void checkFile(
+      Catalog catalog, CollectionSpec spec, StoredObject object, long floor) {
     FileName name =
         FileName.parse(object.file())
             .filter(parsed -> parsed.collectionId() == spec.id())
@@ -147,7 +156,7 @@ public final class ChangeRules {
     if (name.uploadEpoch() > catalog.uploadEpoch()) {
       throw bad("file " + name + " names an upload epoch that has not begun");
     }
-    if (name.uploadEpoch() < catalog.uploadFloor()) {
+    if (name.uploadEpoch() < floor) {
       throw conflict(
           "file " + name + " was uploaded too long ago and may have been swept; upload it again");
     }

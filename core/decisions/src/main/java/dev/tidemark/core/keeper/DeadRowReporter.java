@@ -45,6 +45,8 @@ final class DeadRowReporter {
         told.put(piece.id(), due ? now : before);
         if (due) {
           news.add(now);
+        } else if (!reported.containsKey(piece.id())) {
+          news.add(Waste.trace(piece.id()));
         }
       }
     }

@@ -160,7 +160,10 @@ final class Calls {
       case Call.ListCollections _ -> listings.list(CellView::summaries, outcome);
       case Call.Cluster _ -> listings.list(CellView::cluster, outcome);
       case Call.ListNodes _ -> listings.list(CellView::nodes, outcome);
-      case Call.Unused c -> planner.garbage().judge(planner.catalog(), c.files(), outcome::answer);
+      case Call.Unused c ->
+          planner
+              .garbage()
+              .judge(planner.catalog(), planner.uploads().withoutKept(c.files()), outcome::answer);
       case Call.InUse c ->
           planner.garbage().listUsed(planner.catalog(), c.collection(), outcome::answer);
       case Call.Drain c -> {

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.draft.Trails;
+import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
@@ -36,19 +37,18 @@ record Submissions(PlannerState planner, Trails trails) {
     trails.checking(runtime, call);
     List<Waiting> superseded =
         call.external() ? runtime.losses().supersededBy(call.change()) : List.of();
-    ChangeRules.check(planner.catalog(), state, call.change(), superseded);
+    ChangeRules.check(
+        planner.catalog(), state, call.change(), superseded, planner.uploads().floorFor(call));
     CatalogRecord.Saved saved = CallRules.saved(state.spec(), call);
     if (call.change() instanceof Change.Seal(List<Content> segments)) {
-      boolean onlyDeletes =
-          segments.stream()
-              .allMatch(
-                  content -> content.rowCount() > 0 && content.deleteCount() == content.rowCount());
+      Intake intake = Intake.of(segments, call.writes().stream().anyMatch(Call.Write::byFilter));
       HeldWrites.requireNoStalledSwitch(runtime);
-      PushBack.whenBuilt(runtime, segments, onlyDeletes).ifPresent(why -> refuse(runtime, why));
+      PushBack.whenBuilt(runtime, segments, intake != Intake.ROWS)
+          .ifPresent(why -> refuse(runtime, why));
       if (state.draft() == null) {
         runtime
             .gate()
-            .admit(call.writes().stream().map(Call.Write::key).toList(), segments, onlyDeletes);
+            .admit(call.writes().stream().map(Call.Write::key).toList(), segments, intake);
       }
       runtime
           .compaction()

@@ -272,6 +272,7 @@ public sealed interface Call<R> {
    * @param writes those whose rows it holds. Without any, its files make a repeat the same change.
    * @param external whether a user's pipeline built the objects, so that no planner bounds how many
    *     wait
+   * @param job the one that built it, whose files may be as old as it is
    */
   record Submit(
       String collection,
@@ -279,18 +280,25 @@ public sealed interface Call<R> {
       List<Write> writes,
       Change change,
       boolean external,
-      long edition)
+      long edition,
+      @Nullable JobId job)
       implements Call<Saved> {
     /** For a collection that has never been published or rolled back. */
     public Submit(
         String collection, long collectionId, List<Write> writes, Change change, boolean external) {
-      this(collection, collectionId, writes, change, external, 0);
+      this(collection, collectionId, writes, change, external, 0, null);
     }
 
     /** Of a change that was built for {@code spec}. */
     public static Submit of(
         CollectionSpec spec, List<Write> writes, Change change, boolean external) {
-      return new Submit(spec.name(), spec.id(), writes, change, external, spec.edition());
+      return new Submit(spec.name(), spec.id(), writes, change, external, spec.edition(), null);
+    }
+
+    /** The same, as the result of a job. */
+    public Submit by(ToPeer.Work work) {
+      var id = new JobId(work.term(), work.id());
+      return new Submit(collection, collectionId, writes, change, external, edition, id);
     }
 
     @Override
@@ -298,6 +306,9 @@ public sealed interface Call<R> {
       return Saved.class;
     }
   }
+
+  /** Names a {@link ToPeer.Work}. */
+  record JobId(long term, long id) {}
 
   /**
    * What tells one write from another, through all its attempts.

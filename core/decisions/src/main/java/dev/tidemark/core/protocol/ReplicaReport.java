@@ -54,6 +54,11 @@ public record ReplicaReport(
   public record Waste(long segment, int hiddenRows, long hiddenBytes) {
     /** A segment is reported again when its waste has grown by one in this many rows or bytes. */
     public static final int STEPS = 32;
+
+    /** Says that a segment has hidden rows, though fewer than a step. */
+    public static Waste trace(long segment) {
+      return new Waste(segment, 0, 0);
+    }
   }
 
   /**

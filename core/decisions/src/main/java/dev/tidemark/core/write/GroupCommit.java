@@ -135,8 +135,8 @@ final class GroupCommit<W extends Write, R extends Write.Rows> {
     }
 
     /**
-     * A full node takes a seal of nothing but deletes, which other rows would spoil. A delete by
-     * filter goes alone, since a draft runs it again in place of its whole seal.
+     * A full node takes a seal of nothing but deletes, which other rows or revisions would spoil. A
+     * delete by filter goes alone, since a draft runs it again in place of its whole seal.
      */
     boolean fits(Parsed<W, R> write) {
       Parsed<W, R> first = writes.getFirst();
@@ -145,6 +145,7 @@ final class GroupCommit<W extends Write, R extends Write.Rows> {
       return bytes + write.write().bytes() <= maxBytes
           && ids.size() + write.rows().ids().size() <= Segment.TINY_ROWS
           && write.rows().onlyDeletes() == first.rows().onlyDeletes()
+          && (!first.rows().onlyDeletes() || write.rows().hasEdits() == first.rows().hasEdits())
           && !write.write().identity().byFilter()
           && !first.write().identity().byFilter()
           && Objects.equals(write.rules().spec(), first.rules().spec())

@@ -20,5 +20,8 @@ public interface Write {
     List<String> ids();
 
     boolean onlyDeletes();
+
+    /** Whether any line has a revision or a condition, or is a patch. */
+    boolean hasEdits();
   }
 }

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.*;
 import dev.tidemark.core.protocol.*;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.*;
+import dev.tidemark.model.status.Wait;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The jobs that fill a draft of other shards, and that keep a draft's trail short. */
 class DraftJobsTest {
@@ -46,6 +51,21 @@ class DraftJobsTest {
   void aDraftIsCopiedByFourJobsAtOnce() {
     start(16, 400 * MB, true);
     assertThat(worker.work(1_000, Job.Convert.class)).hasSize(4).allMatch(Job.Convert::whole);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConversionFailsForGoodOnlyIfTheFileThatItMissedIsStillNeeded(boolean needed) {
+    start(1, MB, true);
+    Job.Convert job = worker.work(1_000, Job.Convert.class).getFirst();
+    Content missed =
+        needed ? job.inputs().getFirst().content() : rig.content("shop", ShardSet.of(0), 1, KB);
+    ToPeer.Work work =
+        worker.running.stream().filter(it -> it.job().equals(job)).findAny().orElseThrow();
+    rig.planner.receive("w", new FromPeer.JobEnded(work.term(), work.id(), "gone", missed.rows()));
+    rig.settle();
+    assertThat(rig.status("shop/new").waits().toString().contains(Wait.UNCONVERTED))
+        .isEqualTo(needed);
   }
 
   @Test

@@ -32,6 +32,11 @@ class SealerTest implements Sealer.Io<SealerTest.Batch, SealerTest.Batch>, Seale
     }
 
     @Override
+    public boolean hasEdits() {
+      return identity.key().startsWith("revised");
+    }
+
+    @Override
     public boolean isAbandoned() {
       return gone.get();
     }
@@ -86,6 +91,15 @@ class SealerTest implements Sealer.Io<SealerTest.Batch, SealerTest.Batch>, Seale
     send("f", 100, "w", true, 1);
     save("a");
     assertThat(submitted).extracting(Submitted::keys).containsExactly("b", "cb", "ef");
+  }
+
+  @Test
+  void deletesWithRevisionsShareNoSealWithOtherDeletes() {
+    write("a", "x");
+    send("b", 100, "y", true, 1);
+    send("revised", 100, "z", true, 1);
+    save("a");
+    assertThat(submitted).extracting(Submitted::keys).containsExactly("b", "revised");
   }
 
   @Test

@@ -30,7 +30,7 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
   static final double GROWTH = 1.5;
 
   /** A backlog is cut into runs of this many segments, so that all workers share it. */
-  private static final int MAX_INPUTS = 64;
+  static final int MAX_INPUTS = 64;
 
   final Segments segments;
   final List<Piece> pieces;
@@ -173,8 +173,12 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
 
   /** No finer than need be, since each segment has its overhead and the nodes may be full. */
   private Run splitOversize(List<Piece> inputs) {
-    List<ShardSet> parts = Groups.bySize(segments.nodeRuns, inputs, 2 * segments.maxRunBytes);
-    return Run.split(inputs, parts.stream().filter(shardsOf(inputs)::intersects).toList(), false);
+    List<ShardSet> parts =
+        segments.nodeRuns.stream()
+            .flatMap(run -> Groups.evenly(run, inputs, 2 * segments.maxRunBytes).stream())
+            .filter(shardsOf(inputs)::intersects)
+            .toList();
+    return Run.split(inputs, parts, false);
   }
 
   static ShardSet shardsOf(List<Piece> inputs) {

@@ -45,6 +45,14 @@ record CompactionPolicy(List<Run> runs, int debt) {
     }
     var runs = new ArrayList<Run>();
     buckets.forEach(bucket -> runs.addAll(bucket.choose()));
+    if (segments.pressure.isDemand()) {
+      List<Piece> idle =
+          buckets.stream()
+              .filter(it -> it instanceof GroupBucket && it.runs.isEmpty() && !it.hasJob())
+              .flatMap(bucket -> bucket.free.stream())
+              .toList();
+      runs.addAll(Scraps.runs(segments, idle));
+    }
     runs.sort(Comparator.comparing(Run::minor).thenComparingDouble(Run::gain).reversed());
     return new CompactionPolicy(runs, buckets.stream().mapToInt(Bucket::debt).sum());
   }

@@ -116,7 +116,7 @@ final class FreshBucket extends Bucket {
   boolean isWasteful(Piece piece) {
     boolean soonRewrittenAnyway =
         (!tight && canSplit(piece)) || Segments.length(piece) <= Segments.TINY_BYTES / TIER_RATIO;
-    return !soonRewrittenAnyway && segments.isWasteful(piece);
+    return (!soonRewrittenAnyway || segments.pressure.isLastResort()) && segments.isWasteful(piece);
   }
 
   /** It is only in the log, which is getting full. */

@@ -20,7 +20,7 @@ final class GroupBucket extends Bucket {
     busy |= takeTiers(TIER_RATIO);
     if (!busy) {
       // Each segment has its overhead, and waste that is too little to be reported.
-      double growth = segments.pressure.equals(Pressure.DEMAND) ? 1 : GROWTH;
+      double growth = segments.pressure.isDemand() ? 1 : GROWTH;
       List<Piece> run = eagerRun(segments.maxRunBytes, growth);
       if (run.size() >= 2) {
         add(run, true);
@@ -61,7 +61,7 @@ final class GroupBucket extends Bucket {
     boolean cleans =
         inputs.stream().anyMatch(this::needsCleaning)
             || dirty * DIRTY_SHARE >= Segments.length(inputs)
-            || segments.pressure.equals(Pressure.DEMAND);
+            || segments.pressure.isDemand();
     Run merge = Run.merge(inputs, shardsOf(inputs), eager);
     return cleans ? merge.cleaning(freed) : merge;
   }

@@ -6,6 +6,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * Cuts a collection's shards into groups. A group is a run of shards that is on the same nodes and
@@ -35,6 +36,47 @@ final class Groups {
 
   /** Halves each of {@code runs} until it is under {@code spanBytes}. */
   static List<ShardSet> bySize(List<ShardSet> runs, List<Piece> pieces, long spanBytes) {
+    long[] bytesOf = bytesByShard(pieces);
+    var groups = new ArrayList<ShardSet>();
+    runs.forEach(run -> halve(run.first(), run.first() + run.size(), bytesOf, spanBytes, groups));
+    return groups;
+  }
+
+  /** Cuts a run into the fewest parts, of about one size, that are each under {@code spanBytes}. */
+  static List<ShardSet> evenly(ShardSet run, List<Piece> pieces, long spanBytes) {
+    long[] bytesOf = bytesByShard(pieces);
+    long bytes = run.stream().mapToLong(shard -> bytesOf[shard]).sum();
+    for (long count = Math.max(1, Math.ceilDiv(bytes, spanBytes)); count < run.size(); count++) {
+      List<ShardSet> parts = into((int) count, run, bytesOf);
+      if (parts.stream()
+          .allMatch(
+              part ->
+                  part.size() == 1
+                      || part.stream().mapToLong(shard -> bytesOf[shard]).sum() < spanBytes)) {
+        return parts;
+      }
+    }
+    return run.stream().mapToObj(ShardSet::of).toList();
+  }
+
+  /** Cuts a run into at most so many parts, each with about as much of {@code pieces}. */
+  static List<ShardSet> into(int count, ShardSet run, List<Piece> pieces) {
+    return into(count, run, bytesByShard(pieces));
+  }
+
+  private static List<ShardSet> into(int count, ShardSet run, long[] bytesOf) {
+    long bytes = 1 + run.stream().mapToLong(shard -> bytesOf[shard]).sum();
+    var parts = new TreeMap<Long, ShardSet>();
+    long before = 0;
+    for (int shard = run.first(); shard >= 0; shard = run.next(shard + 1)) {
+      long part = (before + bytesOf[shard] / 2) * count / bytes;
+      parts.merge(part, ShardSet.of(shard), ShardSet::union);
+      before += bytesOf[shard];
+    }
+    return List.copyOf(parts.values());
+  }
+
+  private static long[] bytesByShard(List<Piece> pieces) {
     long[] bytesOf = new long[ShardSet.MAX_SHARDS];
     for (Piece piece : pieces) {
       long each = Segments.length(piece) / piece.content().shards().size();
@@ -43,9 +85,7 @@ final class Groups {
         bytesOf[shard] += each;
       }
     }
-    var groups = new ArrayList<ShardSet>();
-    runs.forEach(run -> halve(run.first(), run.first() + run.size(), bytesOf, spanBytes, groups));
-    return groups;
+    return bytesOf;
   }
 
   private static void halve(

@@ -12,11 +12,22 @@ record Pressure(int bytesPerByteFreed) {
   static final Pressure NONE = new Pressure(5);
   private static final int AT_THE_LINE = 32;
 
-  /** Writes are being refused, so any waste at all is worth it. */
-  static final Pressure DEMAND = new Pressure(Integer.MAX_VALUE);
+  static final Pressure TIGHT = new Pressure(AT_THE_LINE);
+
+  /** Writes are being refused, so any waste but a trace is worth it. */
+  static final Pressure DEMAND = new Pressure(Integer.MAX_VALUE - 1);
+
+  /**
+   * Deletes are too. Those of small rows fill their room before they have hidden more than a trace
+   * of any segment, so even that is worth it ({@code MemoryTest}).
+   */
+  static final Pressure LAST_RESORT = new Pressure(Integer.MAX_VALUE);
 
   /** The price halves with each step of room, so waste settles well short of the line. */
   static Pressure of(Ledger ledger) {
+    if (ledger.refusesDeletes()) {
+      return LAST_RESORT;
+    }
     long room = ledger.room(Ledger.Line.ROWS, 0);
     int steps = (int) Math.min(room / Math.max(1, ledger.step()), Integer.SIZE - 1);
     return room <= 0 || ledger.isInDemand()
@@ -31,6 +42,14 @@ record Pressure(int bytesPerByteFreed) {
   /** Whether the node is within a step of its line. */
   boolean isTight() {
     return bytesPerByteFreed >= AT_THE_LINE;
+  }
+
+  boolean isDemand() {
+    return bytesPerByteFreed >= DEMAND.bytesPerByteFreed;
+  }
+
+  boolean isLastResort() {
+    return equals(LAST_RESORT);
   }
 
   boolean isWorth(long bytesFreed, long bytesRead) {

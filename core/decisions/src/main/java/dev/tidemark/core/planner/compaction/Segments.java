@@ -162,7 +162,7 @@ public final class Segments {
 
   /**
    * About what a piece's deletes which hide nothing come to. Each of the others hides a row of
-   * another segment, and nodes report those once they are a thirty-second of it.
+   * another segment, which may have a thirty-second more of those than was reported.
    */
   private long idleDeleteBytes(Piece piece) {
     long idle =
@@ -174,7 +174,8 @@ public final class Segments {
       if (other.id() != piece.id() && other.shards().intersects(piece.shards())) {
         ReplicaReport.Waste its = waste.get(other.id());
         int rows = other.content().rowCount() - other.content().deleteCount();
-        idle -= (its == null ? 0 : its.hiddenRows()) + rows / ReplicaReport.Waste.STEPS;
+        boolean clean = its == null && pressure.isLastResort();
+        idle -= clean ? 0 : (its == null ? 0 : its.hiddenRows()) + rows / ReplicaReport.Waste.STEPS;
       }
     }
     return piece.content().lengthOf((int) Math.max(0, idle));
@@ -182,12 +183,18 @@ public final class Segments {
 
   long hiddenBytes(Piece piece) {
     ReplicaReport.Waste its = waste.get(piece.id());
-    return its == null ? 0 : Math.min(its.hiddenBytes(), length(piece));
+    long least = pressure.isLastResort() ? 1 : 0;
+    return its == null ? 0 : Math.clamp(its.hiddenBytes(), least, length(piece));
   }
 
   /** What a piece adds to a run's output. A split drops no row that is hidden from outside it. */
   long liveBytes(Piece piece) {
     return length(piece) - (homeOf(piece) == null ? 0 : hiddenBytes(piece));
+  }
+
+  /** Whether one more segment with a piece's overhead is much beside so many bytes. */
+  static boolean overheadMatters(Piece piece, long bytes) {
+    return Pressure.TIGHT.isWorth(piece.content().charge() - length(piece), bytes);
   }
 
   public static long length(List<Piece> pieces) {

@@ -65,6 +65,9 @@ final class Surveyor {
 
   private long maxSegmentBytes;
 
+  /** How many rows, hidden or not, the collection had at the last survey of last resort. */
+  private long rowsAtLastResort;
+
   Survey survey(Situation now) {
     remember(now);
     Set<Long> taken = Compaction.taken(now.state(), now.running());
@@ -201,6 +204,14 @@ final class Surveyor {
       rewritten.clear();
     }
     maxSegmentBytes = now.rules().maxSegmentBytes();
+    if (now.conditions().pressure().isLastResort()) {
+      // Deletes that had to stay can go once the rows that they hid have.
+      long rows = state.current().pieces().stream().mapToLong(it -> it.content().rowCount()).sum();
+      if (rows < rowsAtLastResort) {
+        rewritten.keySet().removeIf(each -> each.deletes() > 0);
+      }
+      rowsAtLastResort = rows;
+    }
     if (!indexes.equals(now.rules().spec().indexes())) {
       indexes = now.rules().spec().indexes();
       coarser.clear();
@@ -272,29 +283,42 @@ final class Surveyor {
         context == null
             ? run.minor() || Compaction.isQuick(run.inputs().stream())
             : Compaction.isQuick(Stream.concat(run.inputs().stream(), context.stream()));
-    // The worker would cut a part of several shards by shard if it were over the limit.
+    CollectionSpec spec = now.rules().spec();
+    for (var kept : segments.keptSettings(run.inputs().getFirst()).entrySet()) {
+      spec = spec.withIndex(kept.getKey(), kept.getValue());
+    }
+    return new Job.Compact(
+        now.rules().withSpec(spec).withMaxSegmentBytes(maxOutputBytes(segments, run)),
+        run.inputs(),
+        context,
+        run.parts(),
+        run.minor(),
+        quick && (run.minor() || !behind));
+  }
+
+  /**
+   * A worker cuts a part that is over the limit, by shard if it has several. On small full nodes
+   * the overhead of those cuts is more than they gain ({@code SmallerBudgetsTest}).
+   */
+  private static long maxOutputBytes(Segments segments, Run run) {
+    long usual = segments.situation.rules().maxSegmentBytes();
     long largest =
         run.inputs().stream()
             .filter(piece -> piece.shards().size() > 1)
             .mapToLong(piece -> piece.content().charge())
             .max()
             .orElse(0);
-    long usual = now.rules().maxSegmentBytes();
-    boolean spans =
-        largest > Segments.maxRunBytes(usual)
-            && run.parts().stream().anyMatch(part -> part.size() > 1);
-    CollectionSpec spec = now.rules().spec();
-    for (var kept : segments.keptSettings(run.inputs().getFirst()).entrySet()) {
-      spec = spec.withIndex(kept.getKey(), kept.getValue());
+    boolean spans = run.parts().stream().anyMatch(part -> part.size() > 1);
+    if (spans && largest > segments.maxRunBytes) {
+      return 2 * (run.parts().size() == 1 ? largest : usual);
     }
-    return new Job.Compact(
-        now.rules()
-            .withSpec(spec)
-            .withMaxSegmentBytes(!spans ? usual : 2 * (run.parts().size() == 1 ? largest : usual)),
-        run.inputs(),
-        context,
-        run.parts(),
-        run.minor(),
-        quick && (run.minor() || !behind));
+    boolean large =
+        Segments.length(run.inputs()) > segments.maxRunBytes
+            || run.inputs().getFirst().content().charge() > usual;
+    return large
+            && segments.pressure.isTight()
+            && Segments.overheadMatters(run.inputs().getFirst(), usual)
+        ? 2 * usual
+        : usual;
   }
 }

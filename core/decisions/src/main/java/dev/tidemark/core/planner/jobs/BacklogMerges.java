@@ -3,7 +3,6 @@ package dev.tidemark.core.planner.jobs;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Segments;
 import dev.tidemark.core.planner.memory.Reservations;
-import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.BuildRules;
 import java.util.ArrayList;
@@ -22,12 +21,7 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
 
   /** Says cheaply whether {@link #choose} is worth asking. */
   boolean mayHaveWork() {
-    return collection.backlog().seals().size() >= BACKLOG || lacksRoom();
-  }
-
-  private boolean lacksRoom() {
-    Shortage shortage = reservations.shortage();
-    return shortage != null && shortage.lasting() && shortage.subject() == Shortage.Subject.SEAL;
+    return collection.backlog().seals().size() >= BACKLOG || reservations.sealLacksRoom();
   }
 
   /**
@@ -38,7 +32,7 @@ record BacklogMerges(ReplicaSet collection, Reservations reservations) {
    */
   List<Waiting.Seal> choose(BuildRules rules, long buildableBytes, boolean compacts) {
     List<Waiting.Seal> seals = Conversions.lastConvertedRun(collection);
-    if (lacksRoom()) {
+    if (reservations.sealLacksRoom()) {
       // Seals need room only for their outcome, and later ones may replace the rows that don't fit.
       // It is the last resort: one at a time they might pass, with waste compacted between them.
       boolean stuck =

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.jobs;
 
+import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Reservations;
@@ -10,6 +11,7 @@ import dev.tidemark.core.protocol.Job;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
+import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -108,9 +110,10 @@ public final class CollectionJobs {
     return true;
   }
 
-  /** {@code news} is null if the job was lost. */
+  /** {@code told} is null if the job was lost. */
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
-  void ended(Job job, FromPeer.@Nullable JobEnded news) {
+  void ended(Job job, FromPeer.@Nullable JobEnded told) {
+    FromPeer.JobEnded news = told == null || wasOvertaken(told) ? null : told;
     running.removeIf(each -> each == job);
     conversions.ended(job, news);
     compaction.jobEnded();
@@ -122,12 +125,25 @@ public final class CollectionJobs {
     collection.wake();
   }
 
+  /**
+   * Whether it missed a file that was rightly deleted while it ran. That says nothing of the next
+   * try, but once ended a draft's publish with a conflict ({@code DraftJobsTest}).
+   */
+  private boolean wasOvertaken(FromPeer.JobEnded news) {
+    StoredObject lost = news.lost();
+    return lost != null && !lost.inLog() && !FileUse.needed(collection.state()).contains(lost);
+  }
+
   /** Whether a job runs, or is known to be needed. */
   public boolean hasWork() {
     return !running.isEmpty()
         || compaction.hasWork()
         || conversions.oldest().isPresent()
         || (!collection.state().spec().opaque() && !forWaitingSeals().isEmpty());
+  }
+
+  long collectionId() {
+    return collection.state().spec().id();
   }
 
   boolean isDropped() {

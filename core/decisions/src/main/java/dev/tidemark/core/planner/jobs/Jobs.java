@@ -89,6 +89,7 @@ public final class Jobs {
 
   private void end(Workers.Worker worker, long id, boolean done, FromPeer.@Nullable JobEnded news) {
     Workers.Running job = worker.end(id);
+    planner.uploads().end(id);
     CollectionJobs owner = job.owner();
     if (owner != null) {
       owner.ended(job.job(), news);
@@ -217,6 +218,9 @@ public final class Jobs {
       return false;
     }
     worker.start(++lastJob, new Workers.Running(owner, job, planner.now()));
+    if (owner != null) {
+      planner.uploads().begin(lastJob, owner.collectionId());
+    }
     planner.output().send(worker.id, new ToPeer.Work(planner.catalog().term(), lastJob, job));
     return true;
   }

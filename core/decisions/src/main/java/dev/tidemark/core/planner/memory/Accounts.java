@@ -78,8 +78,21 @@ public record Accounts(ReplicaSet collection, Reservations reservations, Ledgers
               kept.isEmpty() ? steady : 0,
               saved + growth,
               patchRoom,
+              kept.isEmpty() ? 0 : owed(replica, kept, ahead),
               Math.max(0, footprint.expected(kept) - saved)));
     }
+  }
+
+  /** What waits for room that will not come by itself: inactive copies, and the seals' backlog. */
+  private long owed(ReplicaState replica, ShardSet kept, List<Waiting.Seal> ahead) {
+    Footprint footprint = reservations.footprint();
+    boolean lacksCopy =
+        replica.waitsForRoom() && ledgers.of(replica.node()).waitlist().lacksCopyOf(collection);
+    ShardSet loads = lacksCopy ? replica.activeShards() : kept;
+    if (reservations.sealLacksRoom()) {
+      return Math.max(0, footprint.saved(kept) - footprint.steady(loads, ahead, List.of()));
+    }
+    return lacksCopy ? footprint.saved(kept) - footprint.saved(loads) : 0;
   }
 
   public void checkInvariants() {

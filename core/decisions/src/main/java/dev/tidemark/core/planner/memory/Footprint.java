@@ -202,6 +202,11 @@ public final class Footprint {
     return weigh(version.pieces(), shards).charge();
   }
 
+  /** The charge of the largest segment that a copy has once next is current. For advisers. */
+  public static long largestSegment(CollectionState state, ShardSet shards) {
+    return weigh(state.newest().pieces(), state.shardsIn(state.newest(), shards)).largestSegment();
+  }
+
   /** The charge of those of {@code contents} that have any of {@code shards}. */
   public static long charge(List<Content> contents, ShardSet shards) {
     long charge = 0;

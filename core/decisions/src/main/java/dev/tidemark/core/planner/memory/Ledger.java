@@ -16,13 +16,14 @@ import java.util.SequencedSet;
  * ledger makes sure that whatever the node is told to load will come to fit.
  *
  * <pre>
- * 0 .... kept .... 94% .. headroom .. 96% ........ 98% .... slot .... budget
- *                CAN_WAIT            ROWS       DELETES
+ * 0 .... kept .... 94% .. headroom .. 96% ...... 97% ...... 98% .... slot .... budget
+ *                CAN_WAIT            ROWS    TOMBSTONES   DELETES
  * </pre>
  *
  * Rows stop at the first line. Deletes, which cost a little before they free more, stop at the
- * second. Nothing stays in the slot, so any segment can be loaded beside the one that it replaces.
- * The step below the first line is the writers' headroom, which work that can wait leaves alone.
+ * second, and half way there if they may stay. Nothing stays in the slot, so any segment can be
+ * loaded beside the one that it replaces. The step below the first line is the writers' headroom,
+ * which work that can wait leaves alone.
  *
  * <p>A claim is asked two questions. Does it fit once all that is in passing has gone ({@link
  * #lack})? If not, shards must move away. And may it load now ({@link #delay})? If not, superseded
@@ -40,7 +41,11 @@ public final class Ledger {
     /** A step short of {@link #ROWS}, unless writes are refused and the work may be their cure. */
     CAN_WAIT,
     ROWS,
+    /** The last for anything that may stay. What lies above it comes free by compaction alone. */
+    TOMBSTONES,
     DELETES,
+    /** Where {@link #DELETES} would be if no segment enlarged the slot. */
+    USUAL_SLOT,
     /** All of it: for a shard's only copy, and for what gives the node its slot back. */
     BUDGET
   }
@@ -57,7 +62,14 @@ public final class Ledger {
   /** The replicas that can be evicted, oldest first. */
   private final SequencedSet<ReplicaState> optional = new LinkedHashSet<>();
 
+  /** Whether more is saved than the node can hold, from then until all of it may stay. */
+  private boolean inDebt;
+
+  /** Whether it has taken deletes since then. */
+  private boolean paysByDeletes;
+
   private long demandUntil;
+  private long deletesRefusedUntil;
 
   private long unstuckAt;
 
@@ -74,17 +86,68 @@ public final class Ledger {
     return switch (line) {
       case CAN_WAIT -> capacity() - slot - (isInDemand() ? 1 : 2) * step();
       case ROWS -> capacity() - slot - step();
+      case TOMBSTONES -> capacity() - slot - step() / 2;
       case DELETES -> capacity() - slot;
+      case USUAL_SLOT -> capacity() - step();
       case BUDGET -> capacity();
     };
   }
 
-  /**
-   * How much more can be kept. It is negative past the line. The room for patches is kept from new
-   * rows, but not from deletes, which may be what makes it ({@code WriteAdmissionTest}).
-   */
+  /** How much more can be kept. It is negative past the line. */
   public long room(Line line, long newSegment) {
-    return line(line, newSegment) - (line == Line.DELETES ? total.firm() : total.kept());
+    return line(line, newSegment) - total.kept();
+  }
+
+  /**
+   * The same for a new seal. Neither the room for patches nor what the node owes is kept from
+   * deletes, which may be what makes that room ({@code WriteAdmissionTest}).
+   */
+  long roomFor(Intake intake, long newSegment) {
+    long ahead = total.firm() - (inDebt ? total.owed() : 0);
+    return switch (intake) {
+      case ROWS -> room(Line.ROWS, newSegment);
+      case TOMBSTONES -> line(Line.TOMBSTONES, newSegment) - ahead;
+      case DELETES -> line(lineToLoad(true), newSegment) - ahead;
+    };
+  }
+
+  /**
+   * How far a saved seal may fill the node. In debt, rows would load as fast as deletes made room,
+   * and end up in the deletes' own. A slot that is too large to be had is not kept from deletes,
+   * since only they can shrink its segment ({@code MemoryTest}).
+   */
+  Line lineToLoad(boolean onlyDeletes) {
+    if (onlyDeletes) {
+      return staying() > line(Line.DELETES, 0) ? Line.USUAL_SLOT : Line.DELETES;
+    }
+    return inDebt ? Line.TOMBSTONES : Line.DELETES;
+  }
+
+  /** Whether deletes can help, which they cannot once a smaller budget has left them no room. */
+  public boolean takesDeletes() {
+    return staying() < line(Line.USUAL_SLOT, 0);
+  }
+
+  /** Deletes were saved here. */
+  void tookDeletes() {
+    paysByDeletes = inDebt;
+  }
+
+  /**
+   * How far a shard's only copy may fill the node. If deletes are making its room, it must leave
+   * theirs, or it would stop them half way ({@code MemoryTest}).
+   */
+  Line lineOfOnlyCopy() {
+    return paysByDeletes ? Line.TOMBSTONES : Line.BUDGET;
+  }
+
+  boolean isInDebt() {
+    return inDebt;
+  }
+
+  private void noteDebt() {
+    inDebt = total.firm() > line(inDebt ? Line.TOMBSTONES : Line.DELETES, 0);
+    paysByDeletes &= inDebt;
   }
 
   /** What optional claims may still take. While it is negative, they are evicted. */
@@ -157,6 +220,19 @@ public final class Ledger {
     demandUntil = planner.now() + DEMAND_MS;
   }
 
+  /** Deletes found no room here, so the least waste is worth a rewrite. */
+  void refusedDeletes() {
+    if (!refusesDeletes()) {
+      node.wakeCollections();
+    }
+    deletesRefusedUntil = planner.now() + DEMAND_MS;
+    refused();
+  }
+
+  public boolean refusesDeletes() {
+    return planner.now() < deletesRefusedUntil;
+  }
+
   /**
    * What it should keep at most, if other nodes have headroom to spare. It ignores a larger slot,
    * which would follow its segment to the next node.
@@ -193,6 +269,7 @@ public final class Ledger {
   }
 
   void tick() {
+    noteDebt();
     boolean lacking = isCornered() || waitlist.lacking(it -> it != Shortage.Subject.COPY) > 0;
     // A failed free is retried, and a staged replacement frees its inputs once it can be promoted.
     boolean mayFree = capacity() < budget() || (total.staged() > 0 && !lacksAnOnlyCopy());
@@ -215,6 +292,7 @@ public final class Ledger {
       oversize.remove(replica);
     }
     total = total.plus(share, 1).plus(old, -1);
+    noteDebt();
     if (share.optional() > 0) {
       optional.add(replica);
     } else if (old.optional() > 0) {
@@ -246,6 +324,10 @@ public final class Ledger {
     return waitlist;
   }
 
+  public NodeState node() {
+    return node;
+  }
+
   public long budget() {
     return node.budgetBytes();
   }
@@ -258,6 +340,11 @@ public final class Ledger {
   /** Whether a segment enlarges the slot by so much that it is worth splitting. */
   public static boolean isOversize(long charge, long step) {
     return charge > 2 * step;
+  }
+
+  /** What is kept free for replacing the largest segment. */
+  public long slot() {
+    return capacity() - line(Line.DELETES, 0);
   }
 
   /** The part of the budget that rows may not use. */

@@ -122,7 +122,8 @@ public final class ReplicaAdmission {
       return claim;
     }
     giveWay.run();
-    return claim(replica, copy, Ledger.Line.BUDGET);
+    Ledger.Line line = lineOf(replica, copy);
+    return claim(replica, copy, line == Ledger.Line.BUDGET ? line : ledger.lineOfOnlyCopy());
   }
 
   private Claim claimOfOtherCopy(ReplicaState replica, Copy copy) {

@@ -135,6 +135,13 @@ public final class Reservations {
         return;
       }
       Ask ask = ask(seal);
+      boolean onlyDeletes =
+          seal.transfer() == null
+              && seal.segments().stream().map(Segment::content).allMatch(Intake::hasOnlyDeletes);
+      ask.claims()
+          .replaceAll(
+              (replica, claim) ->
+                  claim.stoppingAt(ledgers.of(replica.node()).lineToLoad(onlyDeletes)));
       if (awaitRoom(seal, ask.claims()) > 0 || awaitsTurn(seal, ask.claims())) {
         return;
       }
@@ -318,6 +325,7 @@ public final class Reservations {
         claim.kind() == Claim.Kind.OPTIONAL ? claim.growth() : 0,
         claim.kind() == Claim.Kind.PASSING ? Math.max(0, claim.growth()) : 0,
         0,
+        0,
         0);
   }
 
@@ -400,6 +408,11 @@ public final class Reservations {
   /** What the first change that found no room is short of. Seals ask first. */
   public @Nullable Shortage shortage() {
     return shortage;
+  }
+
+  /** Whether the first seal that is not reserved waits until somebody makes room. */
+  public boolean sealLacksRoom() {
+    return shortage != null && shortage.lasting() && shortage.subject() == Shortage.Subject.SEAL;
   }
 
   public Footprint footprint() {

@@ -40,6 +40,10 @@ public record Shortage(
     return collection().now() - since;
   }
 
+  boolean isOfCopy() {
+    return subject == Subject.ONLY_COPY || subject == Subject.COPY;
+  }
+
   public boolean isOptional() {
     return claim.kind() == Claim.Kind.OPTIONAL;
   }

@@ -68,6 +68,16 @@ public final class Waitlist {
                 : 0);
   }
 
+  /** Whether a copy of this collection lacks room here for good. */
+  boolean lacksCopyOf(ReplicaSet collection) {
+    return most(
+            waiter ->
+                waiter.lasting() && waiter.isOfCopy() && waiter.collection().equals(collection)
+                    ? waiter.bytes()
+                    : 0)
+        > 0;
+  }
+
   public boolean hasOthersThan(ReplicaSet collection) {
     return most(waiter -> waiter.collection().equals(collection) ? 0 : waiter.bytes()) > 0;
   }

@@ -8,10 +8,12 @@ import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -31,7 +33,7 @@ public final class WriteAdmission {
   private static final List<String> SWITCH = List.of("");
 
   /** A write or a switch that found no room. */
-  private record Refused(List<String> keys, Demand demand, Ledger.Line line, long until) {}
+  private record Refused(List<String> keys, Demand demand, Intake intake, long until) {}
 
   private final ReplicaSet collection;
   private final Footprint footprint;
@@ -50,8 +52,8 @@ public final class WriteAdmission {
    * @param keys those of the writes that it holds
    * @throws TidemarkException with NO_ROOM if one of them lacks the room
    */
-  public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
-    requireRoom(keys, contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS);
+  public void admit(List<String> keys, List<Content> contents, Intake intake) {
+    requireRoom(keys, contents, intake);
     if (!refused.isEmpty()) {
       // This may be one of them under a new key, which would then weigh twice (sim HeatTest).
       long saved = charge(demandOf(contents));
@@ -63,6 +65,9 @@ public final class WriteAdmission {
       if (bytes > 0) {
         long patchRoom = footprint.patchRoom(contents, kept.on(replica));
         ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes, patchRoom));
+        if (intake != Intake.ROWS && replica.share().owed() == 0) {
+          ledgers.of(replica.node()).tookDeletes();
+        }
       }
     }
   }
@@ -76,10 +81,10 @@ public final class WriteAdmission {
     refused.stream()
         .filter(each -> each.keys().equals(List.of(key)))
         .findFirst()
-        .ifPresent(it -> requireRoom(it.keys(), it.demand().contents(), it.line()));
+        .ifPresent(it -> requireRoom(it.keys(), it.demand().contents(), it.intake()));
   }
 
-  private void requireRoom(List<String> keys, List<Content> contents, Ledger.Line line) {
+  private void requireRoom(List<String> keys, List<Content> contents, Intake intake) {
     if (!refused.isEmpty()) {
       refused.removeIf(each -> each.keys().equals(keys));
     }
@@ -87,22 +92,39 @@ public final class WriteAdmission {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE, collection.name() + " is still being placed on nodes");
     }
-    String lack = lack(contents, line, Ledger::refused);
+    String lack =
+        lack(contents, intake, intake == Intake.ROWS ? Ledger::refused : Ledger::refusedDeletes);
     if (lack != null) {
-      remember(keys, demandOf(contents), line);
+      remember(keys, demandOf(contents), intake);
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
           lack
-              + "; compactions and moves are making what room they can. If this lasts, add a node,"
-              + " delete rows, or write smaller batches");
+              + "; compactions and moves are making what room they can. If this lasts, "
+              + remedy(intake));
     }
   }
 
-  private void remember(List<String> keys, Demand demand, Ledger.Line line) {
+  /** What cures a refusal. */
+  public String remedy(Intake intake) {
+    boolean deletes =
+        collection.replicas().stream().allMatch(it -> ledgers.of(it.node()).takesDeletes());
+    String more = "add a node, give the nodes a larger memory budget, ";
+    if (!deletes) {
+      return more + "or drop a collection";
+    }
+    return more
+        + switch (intake) {
+          case ROWS -> "delete rows, or write smaller batches";
+          case TOMBSTONES -> "or first delete rows by a filter, or without _revision and _if";
+          case DELETES -> "or delete in smaller batches";
+        };
+  }
+
+  private void remember(List<String> keys, Demand demand, Intake intake) {
     if (refused.size() == MAX_REFUSED) {
       refused.removeFirst();
     }
-    refused.add(new Refused(keys, demand, line, collection.now() + Ledger.DEMAND_MS));
+    refused.add(new Refused(keys, demand, intake, collection.now() + Ledger.DEMAND_MS));
     collection.wake();
   }
 
@@ -112,16 +134,23 @@ public final class WriteAdmission {
   }
 
   /** Which node would lack the room for these rows now, and how much. It changes nothing. */
-  public @Nullable String lack(List<Content> contents, boolean onlyDeletes) {
-    return lack(contents, onlyDeletes ? Ledger.Line.DELETES : Ledger.Line.ROWS, _ -> {});
+  public @Nullable String lack(List<Content> contents, Intake intake) {
+    return lack(contents, intake, _ -> {});
   }
 
-  private @Nullable String lack(List<Content> contents, Ledger.Line line, Consumer<Ledger> full) {
+  /** The ledgers of all those nodes. */
+  public List<Ledger> lacking(List<Content> contents, Intake intake) {
+    var full = new ArrayList<Ledger>();
+    lack(contents, intake, full::add);
+    return full;
+  }
+
+  private @Nullable String lack(List<Content> contents, Intake intake, Consumer<Ledger> full) {
     String lack = null;
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
       ShardSet shards = inNewest(kept.on(replica));
-      long bytes = line == Ledger.Line.ROWS ? footprint.patchRoom(contents, kept.on(replica)) : 0;
+      long bytes = intake == Intake.ROWS ? footprint.patchRoom(contents, kept.on(replica)) : 0;
       long largest = 0;
       for (Content content : contents) {
         long charge = content.shards().intersects(shards) ? content.charge() : 0;
@@ -132,13 +161,31 @@ public final class WriteAdmission {
         continue;
       }
       Ledger ledger = ledgers.of(replica.node());
-      long missing = bytes - ledger.room(line, largest);
+      if (intake != Intake.ROWS && ledger.isInDebt() && replica.share().owed() > 0) {
+        bytes += waitingDeletes(contents, shards);
+      }
+      long missing = bytes - ledger.roomFor(intake, largest);
       if (missing > 0 && counts(replica.node())) {
         full.accept(ledger);
         lack = "node %s lacks %d bytes for these rows".formatted(replica.node().id(), missing);
       }
     }
     return lack;
+  }
+
+  /**
+   * About what the deletes take that wait behind a seal without room. They can load only with it,
+   * so they count against more of their kind and against nothing else. Once merged with rows they
+   * are known only by number, and taken to be as long as the new ones.
+   */
+  private long waitingDeletes(List<Content> fresh, ShardSet shards) {
+    long each = fresh.stream().mapToLong(content -> content.lengthOf(1)).min().orElse(0);
+    return collection.backlog().seals().stream()
+        .flatMap(seal -> seal.segments().stream())
+        .map(Segment::content)
+        .filter(content -> content.shards().intersects(shards))
+        .mapToLong(it -> Math.min(it.lengthOf(it.deleteCount()), each * it.deleteCount()))
+        .sum();
   }
 
   /** A node that is down stops no write. One that a new planner has yet to hear from may be up. */
@@ -202,7 +249,7 @@ public final class WriteAdmission {
       }
     }
     if (lack != null) {
-      remember(SWITCH, new Demand(List.of(), bytesPerShard), Ledger.Line.ROWS);
+      remember(SWITCH, new Demand(List.of(), bytesPerShard), Intake.ROWS);
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
           lack

@@ -128,6 +128,7 @@ public final class Allocator {
         node.downMs(planner.now()),
         handover.isLost(node),
         ledger.line(Ledger.Line.ROWS, 0),
+        ledger.line(Ledger.Line.USUAL_SLOT, 0) - ledger.step(),
         ledger.comfortable(),
         ledger.step(),
         ledger.total().firm(),

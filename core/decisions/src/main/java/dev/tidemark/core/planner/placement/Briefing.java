@@ -23,6 +23,7 @@ record Briefing(
    *
    * @param lost whether it has been down for so long that its copies are made again elsewhere
    * @param line how much it may keep
+   * @param usualLine the same if no segment enlarged its slot
    * @param comfortable how much it should keep at most, so that no write is refused
    * @param kept without the room for patches, which holds up no move ({@code HeadroomTest})
    * @param lacking the most that a waiting change or copy lacks there for good
@@ -36,6 +37,7 @@ record Briefing(
       long downMs,
       boolean lost,
       long line,
+      long usualLine,
       long comfortable,
       long step,
       long kept,

@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Clearing {
   /** Shards that are to be placed together, and to leave {@code from} if there is one. */
-  record Want(CollectionPlan collection, ShardSet shards, @Nullable NodePlan from) {}
+  record Want(CollectionPlan collection, ShardSet shards, @Nullable NodePlan from) {
+    /** Whether they lie on a node that can rewrite nothing until they have gone. */
+    boolean isCornered() {
+      return from != null && from.view().cornered() && from.secondCopies() == 0;
+    }
+  }
 
   /** A node that will have the room once these moves, and those under way, are done. */
-  record Plan(NodePlan home, List<Move> moves) {}
+  record Plan(Want want, NodePlan home, List<Move> moves) {}
 
   private record Option(Want want, NodePlan home, long lack) {}
 
@@ -64,13 +69,14 @@ final class Clearing {
     var rooms = new LinkedHashMap<NodePlan, Long>();
     nodes.forEach(node -> rooms.put(node, node.equals(home) ? 0 : Math.max(0, room.on(node))));
     long lack = option.lack();
-    if (lack > rooms.values().stream().mapToLong(Long::longValue).sum()) {
+    boolean cornered = option.want().isCornered();
+    if (!cornered && lack > rooms.values().stream().mapToLong(Long::longValue).sum()) {
       return Optional.empty();
     }
     var moves = new ArrayList<Move>();
     for (CollectionPlan collection : home.collections()) {
-      ShardSet stays =
-          collection.equals(option.want().collection()) ? ShardSet.EMPTY : collection.askedOn(home);
+      boolean own = collection.equals(option.want().collection());
+      ShardSet stays = own && !cornered ? ShardSet.EMPTY : collection.askedOn(home);
       for (Map.Entry<NodePlan, Long> target : rooms.entrySet()) {
         ShardSet taken = ShardSet.EMPTY;
         long freed = 0;
@@ -89,8 +95,31 @@ final class Clearing {
           lack -= freed;
         }
       }
+      if (cornered && lack > 0) {
+        ShardSet given = secondCopies(collection, home, stays, lack);
+        long freed = collection.saved(stays) - collection.saved(stays.minus(given));
+        if (freed > 0) {
+          moves.add(new Move(collection, home, null, given));
+          lack -= freed;
+        }
+      }
     }
-    return lack > 0 ? Optional.empty() : Optional.of(new Plan(home, moves));
+    return lack > 0 ? Optional.empty() : Optional.of(new Plan(option.want(), home, moves));
+  }
+
+  /**
+   * The fewest of a node's shards that are in sync elsewhere and free so much. They give way to a
+   * cornered node's, since nothing else would ever make its room ({@code SmallerBudgetsTest}).
+   */
+  private static ShardSet secondCopies(
+      CollectionPlan collection, NodePlan home, ShardSet stays, long bytes) {
+    ShardSet given = ShardSet.EMPTY;
+    for (int shard : stays.intersection(collection.inSyncBeside(home)).stream().toArray()) {
+      if (collection.saved(stays) - collection.saved(stays.minus(given)) < bytes) {
+        given = given.union(ShardSet.of(shard));
+      }
+    }
+    return given;
   }
 
   /** Those of the shards that can go to a node, and then share no machine that they need not. */
@@ -108,6 +137,7 @@ final class Clearing {
 
   private static long gained(CollectionPlan collection, NodePlan node, ShardSet shards) {
     ShardSet has = collection.servedOn(node);
-    return collection.saved(has.union(shards)) - collection.saved(has);
+    ShardSet all = has.union(shards);
+    return collection.saved(all) - collection.saved(has) + node.slotGrowth(collection, all);
   }
 }

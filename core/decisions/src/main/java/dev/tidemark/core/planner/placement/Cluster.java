@@ -37,6 +37,9 @@ final class Cluster {
   /** Until when the room that comes free on a node is meant for a shard that fits nowhere else. */
   private final Map<NodePlan, Long> clearedUntil = new HashMap<>();
 
+  /** Until when no missing copy takes that room, as the shard's own node can rewrite nothing. */
+  private final Map<NodePlan, Long> keptUntil = new HashMap<>();
+
   private boolean outage;
   private long now;
 
@@ -50,6 +53,7 @@ final class Cluster {
     proposals.clear();
     failedUntil.values().removeIf(until -> until < now);
     clearedUntil.values().removeIf(until -> until < now);
+    keptUntil.values().removeIf(until -> until < now);
     var known = new HashSet<String>();
     for (Briefing.NodeView view : briefing.nodes()) {
       nodes.computeIfAbsent(view.info().id(), _ -> new NodePlan(view)).update(view);
@@ -175,8 +179,16 @@ final class Cluster {
   }
 
   /** Each round renews this for as long as the shard waits. */
-  void noteCleared(NodePlan node) {
-    clearedUntil.put(node, now + 2 * PlacementAdviser.ROUND_MS);
+  void noteCleared(Clearing.Plan plan) {
+    long until = now + 2 * PlacementAdviser.ROUND_MS;
+    clearedUntil.put(plan.home(), until);
+    if (plan.want().isCornered()) {
+      keptUntil.put(plan.home(), until);
+    }
+  }
+
+  boolean isKeptForCornered(NodePlan node) {
+    return keptUntil.containsKey(node);
   }
 
   boolean hasFailed(NodePlan node) {

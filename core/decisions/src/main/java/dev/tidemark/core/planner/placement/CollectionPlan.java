@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The adviser's picture of one collection, with the moves that it has just proposed. */
 final class CollectionPlan {
   private final Map<ShardSet, Long> saved = new HashMap<>();
+  private final Map<ShardSet, Long> largest = new HashMap<>();
   private Briefing.CollectionView view;
   private Placement placement;
   private List<Copy> asked = List.of();
@@ -30,6 +31,7 @@ final class CollectionPlan {
   void update(Briefing.CollectionView newer) {
     view = newer;
     saved.clear();
+    largest.clear();
     demand = Demand.NONE;
     place(newer.state().placement());
   }
@@ -91,6 +93,14 @@ final class CollectionPlan {
     return shardsOn(node, view.inSync());
   }
 
+  /** The shards that serving copies on other nodes have in sync. */
+  ShardSet inSyncBeside(NodePlan node) {
+    return Copy.shardsOf(
+        view.inSync().stream()
+            .filter(copy -> !copy.node().equals(node.id()) && serving().contains(copy))
+            .toList());
+  }
+
   /** Whether its copy there has long lacked room. */
   boolean isCrampedOn(NodePlan node) {
     return troubleOf(new Copy(node.id(), servedOn(node))) == Briefing.Trouble.CRAMPED;
@@ -129,7 +139,21 @@ final class CollectionPlan {
             + uncharged(shards);
   }
 
-  /** The part of that which is in no ledger. */
+  /**
+   * The slot that some shards need on a node, which is the usual one unless a segment is larger.
+   */
+  long slotOf(ShardSet shards, NodePlan node) {
+    long step = node.view().step();
+    return shards.isEmpty() || largestOf(spec().allShards()) <= step
+        ? step
+        : Math.max(step, largestOf(shards));
+  }
+
+  private long largestOf(ShardSet shards) {
+    return largest.computeIfAbsent(shards, _ -> Footprint.largestSegment(view.state(), shards));
+  }
+
+  /** The part of {@link #saved} which is in no ledger. */
   private long uncharged(ShardSet shards) {
     return demand.charge(shards) + view.unbuiltPerShard() * shards.size();
   }

@@ -89,9 +89,9 @@ final class Cost {
     return 0;
   }
 
-  /** Adds what a node's terms change by when it gains these bytes, which may be negative. */
-  void addNode(NodePlan node, long bytes) {
-    addPast(Term.OVERFLOW, node.excess(), bytes);
+  /** Adds what a node's terms change by when it and its slot grow so much, or shrink. */
+  void addNode(NodePlan node, long bytes, long slotBytes) {
+    addPast(Term.OVERFLOW, node.excess(), bytes + slotBytes);
     addPast(Term.HEADROOM, node.inHeadroom(), bytes);
     long planned = node.planned();
     add(

@@ -68,7 +68,8 @@ final class MoveRules {
     }
     ShardSet held = collection.heldOn(to);
     long toLoad = weigh(held.union(move.shards())) - weigh(held);
-    return toLoad == 0 || toLoad <= room(to, room);
+    long slot = room == Room.ONLY_COPY ? 0 : to.slotGrowth(collection, held.union(move.shards()));
+    return toLoad == 0 || (double) toLoad + slot <= room(to, room);
   }
 
   boolean allow(Move.Weighed weighed) {
@@ -80,6 +81,7 @@ final class MoveRules {
       return !gain.isBalance(); // Heat would only place that copy again.
     }
     return !sharesAMachine(weighed)
+        && !(gain == Cost.Term.MISSING && cluster.isKeptForCornered(to))
         && (gain.room != Room.OPTIONAL || isCalm(from, to))
         && !(from != null && (drainCannotFinish(from, gain) || splitsInVain(move, from, gain)))
         && fits(move, roomFor(from, gain));

@@ -169,19 +169,22 @@ final class MoveSearch {
     NodePlan to = move.to();
     // A node that is down gains nothing, and a copy for heat was never counted.
     if (from != null && from.isLive() && !collection.askedOn(from).isEmpty()) {
-      ShardSet served = collection.servedOn(from);
-      change.addNode(from, rules.weigh(served.minus(move.shards())) - rules.weigh(served));
+      addNode(change, from, collection.servedOn(from).minus(move.shards()));
     }
     // Two moves may each wait for the room that the other's old copy holds. They end by going back,
     // however full that node is (PlacementTest.aMoveWhoseRoomHasGone...).
     if (to != null && !(from != null && collection.isCrampedOn(from) && move.goesBack())) {
-      ShardSet served = collection.servedOn(to);
-      change.addNode(to, rules.weigh(served.union(move.shards())) - rules.weigh(served));
+      addNode(change, to, collection.servedOn(to).union(move.shards()));
     }
     long budget = Objects.requireNonNull(to == null ? from : to).budget();
     int parts = serving.size() - collection.serving().size();
     change.add(Cost.Term.IMBALANCE, Cost.PRICE_OF_A_PART * budget * parts);
     return change;
+  }
+
+  private void addNode(Cost change, NodePlan node, ShardSet after) {
+    long bytes = rules.weigh(after) - rules.weigh(collection.servedOn(node));
+    change.addNode(node, bytes, node.slotGrowth(collection, after));
   }
 
   private Move.Reluctance reluctance(Move move) {

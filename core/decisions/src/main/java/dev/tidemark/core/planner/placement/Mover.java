@@ -184,7 +184,7 @@ final class Mover {
         cluster.isOutage() ? Optional.empty() : new Clearing(cluster, room).plan(wants);
     found.ifPresent(
         plan -> {
-          cluster.noteCleared(plan.home());
+          cluster.noteCleared(plan);
           plan.moves()
               .forEach(move -> cluster.propose(move.collection(), move.assignments(), false));
         });

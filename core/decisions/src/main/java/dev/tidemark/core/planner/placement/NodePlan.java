@@ -1,8 +1,9 @@
 package dev.tidemark.core.planner.placement;
 
 import dev.tidemark.core.planner.state.NodeState;
-import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,10 @@ final class NodePlan {
   private static final int MAX_INCOMING = 4;
 
   private final Map<CollectionPlan, Booking> bookings = new LinkedHashMap<>();
+
+  /** The slots that its serving copies need, where those are larger than usual. */
+  private final Map<CollectionPlan, Long> slots = new HashMap<>();
+
   private Briefing.NodeView view;
   private Booking total = Booking.NONE;
 
@@ -64,6 +69,35 @@ final class NodePlan {
         total
             .plus(Objects.requireNonNullElse(booking, Booking.NONE), 1)
             .plus(Objects.requireNonNullElse(old, Booking.NONE), -1);
+    long slot = booking == null ? 0 : collection.slotOf(collection.askedOn(this), this);
+    if (slot > view.step()) {
+      slots.put(collection, slot);
+    } else {
+      slots.remove(collection);
+    }
+  }
+
+  /** The slot that it needs once its moves are done. */
+  private long slot() {
+    return slots.isEmpty() ? view.step() : Collections.max(slots.values());
+  }
+
+  /**
+   * By how much its slot grows if it serves these shards of a collection. A segment from the days
+   * of a larger budget was otherwise moved to where it could not be split either ({@code
+   * SmallerBudgetsTest}).
+   */
+  long slotGrowth(CollectionPlan collection, ShardSet shards) {
+    long slot = collection.slotOf(shards, this);
+    for (Map.Entry<CollectionPlan, Long> each : slots.entrySet()) {
+      slot = each.getKey().equals(collection) ? slot : Math.max(slot, each.getValue());
+    }
+    return slot - slot();
+  }
+
+  /** How much it may keep once its moves are done. */
+  long line() {
+    return view.usualLine() - (slot() - view.step());
   }
 
   List<CollectionPlan> collections() {
@@ -114,7 +148,7 @@ final class NodePlan {
 
   /** What must move to other nodes. It is negative if there is that much to spare. */
   long excess() {
-    long over = kept() - view.line();
+    long over = kept() - line();
     return (view.lacking() == 0 ? over : Math.max(over, view.lacking())) - total.leaving();
   }
 
@@ -137,12 +171,8 @@ final class NodePlan {
   long secondCopies() {
     long bytes = 0;
     for (CollectionPlan each : bookings.keySet()) {
-      List<Copy> elsewhere =
-          each.view().inSync().stream()
-              .filter(copy -> !copy.node().equals(id()) && each.serving().contains(copy))
-              .toList();
       ShardSet asked = each.askedOn(this);
-      bytes += each.saved(asked) - each.saved(asked.minus(Copy.shardsOf(elsewhere)));
+      bytes += each.saved(asked) - each.saved(asked.minus(each.inSyncBeside(this)));
     }
     return bytes;
   }

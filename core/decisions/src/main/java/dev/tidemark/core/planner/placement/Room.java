@@ -7,7 +7,7 @@ package dev.tidemark.core.planner.placement;
  * OPTIONAL   what nobody uses or expects, below the writers' headroom
  * CAN_WAIT   also the room of copies for heat, which are evicted
  * NEEDED     also the headroom, and what collections are only expected to grow by
- * ONLY_COPY  also the room of second copies, which the node gives up once it is cornered
+ * ONLY_COPY  also a large segment's slot, and second copies' room, which a cornered node gives up
  * </pre>
  *
  * {@code MoveRulesTest} has a case for each step.
@@ -22,8 +22,8 @@ enum Room {
     return switch (this) {
       case OPTIONAL -> CAN_WAIT.on(node) - node.total().extra();
       case CAN_WAIT -> NEEDED.on(node) - node.view().step() - node.total().expected();
-      case NEEDED -> node.view().line() - node.kept();
-      case ONLY_COPY -> NEEDED.on(node) + node.secondCopies();
+      case NEEDED -> Math.min(node.view().line(), node.line()) - node.kept();
+      case ONLY_COPY -> node.view().usualLine() - node.kept() + node.secondCopies();
     };
   }
 

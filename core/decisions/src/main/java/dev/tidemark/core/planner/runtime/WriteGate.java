@@ -1,5 +1,7 @@
 package dev.tidemark.core.planner.runtime;
 
+import dev.tidemark.core.planner.memory.Intake;
+import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.model.Content;
@@ -28,7 +30,7 @@ public final class WriteGate {
    */
   private static final long BACKLOG_SHOWN_MS = 5_000;
 
-  private record Refused(List<String> keys, List<Content> contents, boolean onlyDeletes) {}
+  private record Refused(List<String> keys, List<Content> contents, Intake intake) {}
 
   private final ReplicaSet collection;
   private final Quota quota;
@@ -54,23 +56,23 @@ public final class WriteGate {
    *
    * @throws TidemarkException with OVER_QUOTA or NO_ROOM if it does not fit
    */
-  public void admit(List<String> keys, List<Content> contents, boolean onlyDeletes) {
+  public void admit(List<String> keys, List<Content> contents, Intake intake) {
     if (lackOfRoom().isEmpty()) {
       last = null; // Or it would come back as later rows fill the room.
     }
     try {
-      if (!onlyDeletes) {
+      if (intake == Intake.ROWS) {
         quota.admit(keys, contents);
       }
-      room.admit(keys, contents, onlyDeletes);
+      room.admit(keys, contents, intake);
     } catch (TidemarkException refusal) {
       if (refusal.code() == ErrorCode.OVER_QUOTA || refusal.code() == ErrorCode.NO_ROOM) {
-        last = new Refused(keys, contents, onlyDeletes);
+        last = new Refused(keys, contents, intake);
         refusedAt = collection.now();
       }
       throw refusal;
     }
-    if (!onlyDeletes && collection.now() - refusedAt >= REMEMBERED_MS) {
+    if (intake == Intake.ROWS && collection.now() - refusedAt >= REMEMBERED_MS) {
       last = null;
     }
   }
@@ -102,6 +104,11 @@ public final class WriteGate {
     return lackOfRoom().or(this::recentBacklog);
   }
 
+  /** The ledgers that still lack the room for the last write that was refused. */
+  public List<Ledger> full() {
+    return last == null ? List.of() : room.lacking(last.contents(), last.intake());
+  }
+
   private Optional<Problem> recentBacklog() {
     return Optional.ofNullable(backlog)
         .filter(_ -> collection.now() - backlogAt < BACKLOG_SHOWN_MS)
@@ -117,18 +124,14 @@ public final class WriteGate {
     if (last == null) {
       return Optional.empty();
     }
-    String excess = last.onlyDeletes() ? null : quota.excess(last.contents());
+    String excess = last.intake() == Intake.ROWS ? quota.excess(last.contents()) : null;
     if (excess != null) {
       return Optional.of(
           problem(Problem.Kind.OVER_QUOTA, excess, "delete rows, or raise its quota"));
     }
-    return Optional.ofNullable(room.lack(last.contents(), last.onlyDeletes()))
-        .map(
-            lack ->
-                problem(
-                    Problem.Kind.NO_ROOM,
-                    lack,
-                    "add a node, give the nodes a larger memory budget, delete rows, or write smaller batches"));
+    Intake intake = last.intake();
+    return Optional.ofNullable(room.lack(last.contents(), intake))
+        .map(lack -> problem(Problem.Kind.NO_ROOM, lack, room.remedy(intake)));
   }
 
   private Problem problem(Problem.Kind kind, String why, String remedy) {

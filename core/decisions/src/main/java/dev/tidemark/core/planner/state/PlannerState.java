@@ -21,6 +21,7 @@ public final class PlannerState {
   private final Map<String, NodeState> nodes = new LinkedHashMap<>();
   private final Agenda agenda = new Agenda();
   private final Garbage garbage;
+  private final Uploads uploads;
   private long now;
   private long ticks;
   private int nodesKnown;
@@ -31,6 +32,7 @@ public final class PlannerState {
     this.settings = settings;
     this.output = output;
     garbage = new Garbage(advisers);
+    uploads = new Uploads(catalog);
     catalog.nodes().forEach(node -> nodes.put(node.info().id(), new NodeState(node, nodesKnown++)));
   }
 
@@ -90,6 +92,10 @@ public final class PlannerState {
 
   public Agenda agenda() {
     return agenda;
+  }
+
+  public Uploads uploads() {
+    return uploads;
   }
 
   public Garbage garbage() {

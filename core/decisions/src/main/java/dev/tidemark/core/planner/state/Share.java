@@ -9,14 +9,22 @@ package dev.tidemark.core.planner.state;
  * @param optional how much of {@code steady} can be evicted
  * @param kept what the other replicas come to with every saved seal, loaded yet or not
  * @param patchRoom how much of {@code kept} is set aside for rows that patches are yet to give
+ * @param owed how much of {@code kept} cannot load until somebody makes room
  * @param expected what their creators expect them to grow by, which keeps no room from anything
  */
 public record Share(
-    long held, long staged, long steady, long optional, long kept, long patchRoom, long expected) {
-  public static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0);
+    long held,
+    long staged,
+    long steady,
+    long optional,
+    long kept,
+    long patchRoom,
+    long owed,
+    long expected) {
+  public static final Share NONE = new Share(0, 0, 0, 0, 0, 0, 0, 0);
 
   public static Share ofSaved(long bytes, long patchRoom) {
-    return new Share(0, 0, 0, 0, bytes + patchRoom, patchRoom, 0);
+    return new Share(0, 0, 0, 0, bytes + patchRoom, patchRoom, 0, 0);
   }
 
   public Share plus(Share other, int sign) {
@@ -27,6 +35,7 @@ public record Share(
         optional + sign * other.optional,
         kept + sign * other.kept,
         patchRoom + sign * other.patchRoom,
+        owed + sign * other.owed,
         expected + sign * other.expected);
   }
 

@@ -79,7 +79,7 @@ record CopyWaits(CollectionRuntime runtime, Allocator allocator, Findings findin
             Cause.MEMORY,
             "node %s lacks %d bytes for its copy of shards %s"
                 .formatted(copy.node(), bytes, copy.shards()),
-            Waits.MORE_MEMORY,
+            shortage == null ? "add a node" : Waits.remedyFor(runtime, shortage),
             place,
             bytes,
             shortage == null ? 0 : shortage.waitedMs());

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
+import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The waits that concern a collection's changes: objects, memory, loads and jobs. */
 record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
-  static final String MORE_MEMORY = "add a node, give this one a larger budget, or delete rows";
+  private static final String MORE_MEMORY = "add a node, give this one a larger budget, or ";
 
   /** A lack of memory is reported as a blockage once it has lasted this long. */
   private static final long BLOCKED_AFTER_MS = 1_000;
@@ -131,6 +132,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
   private void memory() {
     Shortage shortage = runtime.reservations().shortage();
     if (shortage == null) {
+      largeSegments();
       return;
     }
     long waited = shortage.waitedMs();
@@ -142,9 +144,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
               (shortage.blocks() || shortage.isOptional()) && waited >= BLOCKED_AFTER_MS),
           Cause.MEMORY,
           "node %s lacks %d bytes for the next change".formatted(node, shortage.bytes()),
-          shortage.subject() == Shortage.Subject.REPLACEMENT && !runtime.state().spec().opaque()
-              ? MORE_MEMORY + "; if new index settings take more room, you can also set them back"
-              : MORE_MEMORY,
+          remedyFor(runtime, shortage),
           place,
           shortage.bytes(),
           waited);
@@ -159,6 +159,47 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
           shortage.bytes(),
           waited);
     }
+  }
+
+  /**
+   * A node that is merely full has nothing left to do. One that refuses writes and still has
+   * segments of a larger budget has stopped short of what it was to do ({@code
+   * SmallerBudgetsTest}).
+   */
+  private void largeSegments() {
+    for (Ledger ledger : runtime.gate().full()) {
+      long usual = Math.max(ledger.step(), runtime.compaction().rules().maxSegmentBytes());
+      if (ledger.slot() > usual + usual / 2 && !runtime.jobs().hasWork()) {
+        String node = ledger.node().id();
+        findings.add(
+            Weight.BLOCKING,
+            Cause.MEMORY,
+            "node %s is full, and keeps %d bytes free for a segment that it cannot make smaller"
+                .formatted(node, ledger.slot()),
+            MORE_MEMORY + (ledger.takesDeletes() ? "delete rows" : "drop a collection"),
+            Place.at(null, node),
+            ledger.slot(),
+            0);
+      }
+    }
+  }
+
+  /** Deletes take effect in order, so a collection's own cannot pass a write that waits. */
+  static String remedyFor(CollectionRuntime runtime, Shortage shortage) {
+    if (!runtime.accounts().ledgers().of(shortage.node()).takesDeletes()) {
+      return MORE_MEMORY + "drop a collection";
+    }
+    return MORE_MEMORY
+        + switch (shortage.subject()) {
+          case ONLY_COPY -> "delete rows of its other collections";
+          case COPY -> "delete rows";
+          case SEAL ->
+              "delete rows of its other collections, or those that the waiting writes bring";
+          case REPLACEMENT ->
+              runtime.state().spec().opaque()
+                  ? "delete rows"
+                  : "delete rows; if new index settings take more room, you can also set them back";
+        };
   }
 
   private void loads() {

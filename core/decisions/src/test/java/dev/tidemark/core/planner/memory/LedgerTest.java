@@ -43,7 +43,9 @@ class LedgerTest {
 
   private void hold(long steady, long superseded, long optional) {
     ledger.book(
-        replica, new Share(steady + superseded, 0, steady, optional, steady - optional, 0, 0), 0);
+        replica,
+        new Share(steady + superseded, 0, steady, optional, steady - optional, 0, 0, 0),
+        0);
   }
 
   private static Claim replacement(long bytes) {
@@ -62,7 +64,7 @@ class LedgerTest {
   void rowsAndDeletesStopAtTheirLines() {
     hold(900, 0, 0);
     assertThat(Stream.of(Ledger.Line.values()).map(line -> ledger.room(line, 0)))
-        .containsExactly(40L, 60L, 80L, 100L);
+        .containsExactly(40L, 60L, 70L, 80L, 80L, 100L);
     assertThat(ledger.lack(rows(Claim.Kind.KEPT, 80))).isZero();
     assertThat(ledger.lack(rows(Claim.Kind.KEPT, 90))).isEqualTo(10);
   }
@@ -105,10 +107,10 @@ class LedgerTest {
 
   @Test
   void replacementsLeaveSealsTwoStepsOrHalfOfLess() {
-    ledger.book(replica, new Share(900, 100, 800, 0, 800, 0, 0), 0);
+    ledger.book(replica, new Share(900, 100, 800, 0, 800, 0, 0, 0), 0);
     assertThat(ledger.delay(replacement(60), 1)).isZero();
     assertThat(ledger.delay(replacement(61), 1)).isOne();
-    ledger.book(replica, new Share(970, 10, 960, 0, 960, 0, 0), 0);
+    ledger.book(replica, new Share(970, 10, 960, 0, 960, 0, 0, 0), 0);
     assertThat(ledger.delay(replacement(10), 1)).isZero();
     assertThat(ledger.delay(replacement(11), 1)).isOne();
   }
