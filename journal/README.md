@@ -109,6 +109,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Scores without collection statistics](scores-without-statistics.md) †: why `text` ignores rarity.
 - [One analyzer for every way to write a word](folded-analyzer.md) †: case, accents, codes and scripts. See [Typos, forms, synonyms and sizes that work together](composed-expansions.md).
 - [Typos, forms, synonyms and sizes that work together](composed-expansions.md): how expansions compose, and revisions of analyzers.
+- [A query loosens by counts that it takes itself](loosening-in-rounds.md): why the summary decides no match, and what that costs.
 - [Graphs without a second copy of the vectors](vectors-once.md) †: our own HNSW layout.
 
 ## The query node

@@ -1,17 +1,13 @@
-# A compaction changes which rows a query matches
-
-**Open.** `KnownMissesTest.aCompactionChangesNoMatches` is expected to fail.
+# A compaction changed which rows a query matches
 
 **Found by** a model that tested rows, drafts and searches.
 
-**How it shows.** Of 2,000 cables all but three are deleted. `cable` matches those three. After a compaction it also matches 20,000 tables, as a typo.
+**How it showed.** Of 2,000 cables all but three were deleted. `cable` matched those three. After a compaction it also matched 20,000 tables, as a typo.
 
-**Cause.** A word is sought with typos if the summary says that under 10 rows have it. The summary counts deleted rows until they are compacted away, and the compaction then shrinks the count of stored rows, which calls for a new summary.
+**Cause.** The summary's counts decided matches, and they include dead rows and are as old as the summary. They did so in seven places: whether a word is sought with typos, with two, and in its other forms; whether a correction brings its forms; whether a first letter is corrected; whether words are joined or cut; and which words are given up first.
 
-**Why it is not fixed.** I worked through three ways, and built none.
+**Fix.** None of these reads the summary now. A query [counts the live rows itself](../loosening-in-rounds.md), and loosens in up to three rounds at one version.
 
-| way | what stands against it |
-| --- | --- |
-| Count each word's live rows in the search itself. | It is the only exact one. The count spans all shards and decides what each must look for, so every query needs a second round. |
-| Call for a summary by the nodes' exact count of live rows, which a compaction does not change. | Alone it is worse than the bug: the summary would be made before the compaction, count the dead rows, and never be put right. |
-| That, and leave dead rows out of the summary. | This is the one to build. The job must then read the rows objects of the shards that it samples, vectors included, and carry out their patches. It changes `Engine.writeSummary` and the sample, and so needs the relevance benchmarks. There was no time to do it well. |
+**Tests.** `SameRowsSameMatchesTest.whateverTheHistory` reaches the same rows by seeded histories, under no summary, a stale one, one with dead rows and a fresh one. All 12 seeds failed without the fix, the first with a total of 22 for 32. `aCompactionChangesNoMatches` printed `expected: 23L but was: 3L`. `QueryModel` now counts live rows too, and is held to the engine with a summary as well as without.
+
+**Cost.** A query with ten rows that have all its words takes one round, as before. One that loosens takes two or three, and about three times the CPU. A row that lacks some words or has typos can change its score when a write takes one of the query's words to ten rows. An ask between nodes and a part of an answer have new fields.

@@ -74,7 +74,8 @@ final class Merge {
     }
     List<Matches> levels =
         byLevel.values().stream().map(level -> new Merge(query, level, List.of()).sum()).toList();
-    return new Partial(some.shards(), levels, List.copyOf(views.values()));
+    return new Partial(
+        some.shards(), some.census().plus(others.census()), levels, List.copyOf(views.values()));
   }
 
   /** Like a search, it stops after the hit that passes the limit on a page. */

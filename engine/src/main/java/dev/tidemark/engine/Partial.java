@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param explain what each shard read, if the search asked
  */
-public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> explain) {
+public record Partial(
+    ShardSet shards, Census census, List<Matches> levels, List<ShardView> explain) {
   private static final byte FORMAT = 4;
 
   /**
@@ -57,6 +58,7 @@ public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> exp
       List<ShardView> explain) {
     this(
         shards,
+        Census.NONE,
         List.of(new Matches(Matches.ALL_WORDS, total, total, total, hits, facets, List.of(), null)),
         explain);
   }
@@ -65,7 +67,7 @@ public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> exp
   public Partial servedBy(String node) {
     List<ShardView> named =
         explain.stream().map(view -> new ShardView(view.shard(), node, view.segments())).toList();
-    return new Partial(shards, levels, named);
+    return new Partial(shards, census, levels, named);
   }
 
   /** Roughly what it takes of the heap. */
@@ -82,6 +84,7 @@ public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> exp
     var out = new ByteBuffersDataOutput();
     try {
       out.writeByte(FORMAT);
+      census.write(out);
       for (long word : new long[] {shards.w0(), shards.w1(), shards.w2(), shards.w3()}) {
         out.writeZLong(word);
       }
@@ -101,11 +104,9 @@ public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> exp
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Partial fromBytes(byte[] bytes) {
-    var in = new ByteArrayDataInput(bytes);
-    if (in.readByte() != FORMAT) {
-      throw new IllegalArgumentException("a part of an answer has unknown format " + bytes[0]);
-    }
+    DataInput in = open(bytes);
     try {
+      Census census = Census.read(in);
       var shards = new ShardSet(in.readZLong(), in.readZLong(), in.readZLong(), in.readZLong());
       var levels = new ArrayList<Matches>();
       for (int left = in.readVInt(); left > 0; left--) {
@@ -115,10 +116,27 @@ public record Partial(ShardSet shards, List<Matches> levels, List<ShardView> exp
       for (int left = in.readVInt(); left > 0; left--) {
         explain.add(Json.REPLIES.readValue(readBytes(in), ShardView.class));
       }
-      return new Partial(shards, levels, explain);
+      return new Partial(shards, census, levels, explain);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Reads only the first few bytes, so an event loop may call it. */
+  public static Census censusOf(byte[] bytes) {
+    try {
+      return Census.read(open(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static DataInput open(byte[] bytes) {
+    var in = new ByteArrayDataInput(bytes);
+    if (in.readByte() != FORMAT) {
+      throw new IllegalArgumentException("a part of an answer has unknown format " + bytes[0]);
+    }
+    return in;
   }
 
   static void writeBytes(DataOutput out, byte[] bytes) throws IOException {

@@ -30,6 +30,36 @@ public record Queries(CollectionSpec spec, List<Query> each) {
     return new Queries(spec, each);
   }
 
+  /**
+   * How far each search must loosen in another round, or nothing if these parts make the answers.
+   *
+   * @param found for each set of shards, the census of each of its parts
+   */
+  public List<Loosening> nextRound(List<List<Census>> found) {
+    var next = new ArrayList<Loosening>(each.size());
+    for (Query query : each) {
+      next.add(
+          query
+              .loosening()
+              .next(found.stream().map(ofShards -> ofShards.get(next.size())).toList()));
+    }
+    return next.equals(each.stream().map(Query::loosening).toList()) ? List.of() : next;
+  }
+
+  /** The searches of the round that {@link #nextRound} called for, or these if it did not. */
+  public Queries inRound(List<Loosening> round) {
+    if (round.isEmpty()) {
+      return this;
+    }
+    var loosened = new ArrayList<Query>(each.size());
+    each.forEach(query -> loosened.add(query.loosened(round.get(loosened.size()))));
+    return new Queries(spec, loosened);
+  }
+
+  public boolean mayLoosen() {
+    return any(request -> request.query() != null);
+  }
+
   /** The shards that can have a match of any. */
   public ShardSet shards() {
     ShardSet shards = ShardSet.EMPTY;

@@ -11,6 +11,7 @@ import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +30,10 @@ public final class Query {
   private final List<Field> facets;
   private final List<Field> stats;
   private final ShardSet shards;
+  private final Loosening loosening;
 
-  private Query(CollectionSpec spec, SearchRequest request) {
+  private Query(CollectionSpec spec, SearchRequest request, Loosening loosening) {
+    this.loosening = loosening;
     this.spec = spec;
     this.request = request;
     words = words(request.query() != null ? request.query() : request.text());
@@ -62,7 +65,16 @@ public final class Query {
    * @throws TidemarkException a {@code bad_request} that names the key and field at fault
    */
   public static Query compile(CollectionSpec spec, SearchRequest request) {
-    return new Query(spec, request.check(spec));
+    return new Query(spec, request.check(spec), Loosening.NONE);
+  }
+
+  /** The same search in a later round. */
+  Query loosened(Loosening next) {
+    return new Query(spec, request, next);
+  }
+
+  public Loosening loosening() {
+    return loosening;
   }
 
   public CollectionSpec spec() {
@@ -136,10 +148,27 @@ public final class Query {
   /**
    * Joins the parts of an answer.
    *
-   * @throws IllegalStateException unless they cover each of {@link #shards}, and no shard twice
+   * @throws IllegalStateException unless they cover each of {@link #shards}, and no shard twice, or
+   *     if they call for another round
    */
   public SearchResponse merge(long version, long through, List<Partial> partials) {
+    if (loosens() && !next(partials).equals(loosening)) {
+      throw new IllegalStateException("the query has too few matches, and was not loosened");
+    }
     return new Merge(this, partials).answer(version, through);
+  }
+
+  /** Carries it out in one process. {@code search} gives the parts for all its shards. */
+  public SearchResponse answer(long version, long through, Function<Query, List<Partial>> search) {
+    List<Partial> partials = search.apply(this);
+    Loosening next = next(partials);
+    return next.equals(loosening)
+        ? merge(version, through, partials)
+        : loosened(next).answer(version, through, search);
+  }
+
+  private Loosening next(List<Partial> partials) {
+    return loosening.next(partials.stream().map(Partial::census).toList());
   }
 
   private List<Field> fields(String key, List<String> names) {

@@ -6,10 +6,8 @@ import dev.tidemark.api.Hit;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.IndexSettings;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Searches that do not yet find what a user expects. */
@@ -49,25 +47,6 @@ class KnownMissesTest extends ShelfTest {
     assertThat(ids(weighted("salt & pepper")))
         .as("the matches with weights")
         .isEqualTo(find("salt & pepper"));
-  }
-
-  /** The planner makes a new summary once a compaction has changed the count of stored rows. */
-  @Test
-  @KnownBug(id = "FIND-2", fails = "the matches after a compaction")
-  void aCompactionChangesNoMatches() throws IOException {
-    seal("{'id':'t%d','title':'oak table'}", 20);
-    seal("{'id':'c%d','title':'usb cable'}", 20);
-    seal("{'id':'c%d','_delete':true}", 17);
-    SearchRequest.Builder cable = SearchRequest.builder().query("cable ").limit(100);
-    shelf.summarize();
-    List<String> before = ids(cable);
-    shelf.compact(_ -> true, shelf.spec().allShards(), true);
-    shelf.summarize();
-    assertThat(ids(cable)).as("the matches after a compaction").isEqualTo(before);
-  }
-
-  private void seal(String line, int count) {
-    shelf.seal(rows(IntStream.range(0, count).mapToObj(line::formatted).toArray(String[]::new)));
   }
 
   private static SearchRequest.Builder weighted(String text) {

@@ -44,8 +44,7 @@ class PartsTest extends ShelfTest {
     for (int i = 0; i < 100; i++) {
       SearchRequest drawn = i % 2 == 0 ? shop.search() : plain.search();
       SearchRequest request = drawn.toBuilder().vector(null).explain(true).build();
-      Queries queries = Queries.compile(spec, request);
-      List<Partial> sum =
+      List<Searchable> parts =
           pieces.stream()
               .gather(Gatherers.windowFixed(atOnce))
               .map(
@@ -56,16 +55,21 @@ class PartsTest extends ShelfTest {
                           some,
                           this::open,
                           id -> dead.getOrDefault(id, new BitSet())))
-              .map(
-                  part ->
-                      queries.search(
-                          part, queries.shards(), Shelf::noDeadline, HeapAllowance.unlimited()))
-              .reduce(queries::add)
-              .orElseThrow();
-      assertThat(queries.merge(1, 1, List.of(sum)))
+              .toList();
+      assertThat(Query.compile(spec, request).answer(1, 1, round -> sum(round, parts)))
           .as("%s", request)
-          .containsExactly(shelf.search(whole, request));
+          .isEqualTo(shelf.search(whole, request));
     }
+  }
+
+  private static List<Partial> sum(Query query, List<Searchable> parts) {
+    var queries = new Queries(query.spec(), List.of(query));
+    return parts.stream()
+        .map(
+            part ->
+                queries.search(part, query.shards(), Shelf::noDeadline, HeapAllowance.unlimited()))
+        .reduce(queries::add)
+        .orElseThrow();
   }
 
   private List<OpenObject> keep(Piece piece, List<byte[]> objects) throws IOException {

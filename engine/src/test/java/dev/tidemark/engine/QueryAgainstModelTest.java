@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Through seals, deletes, compactions, swaps and new summaries, a query's answer from two parts is
- * the very one that a single fresh segment of the live rows gives. Until there is a summary, it is
+ * the very one that a single fresh segment of the live rows gives. Until there are synonyms, it is
  * also what {@link QueryModel} says.
  */
 class QueryAgainstModelTest {
@@ -60,6 +60,8 @@ class QueryAgainstModelTest {
           shelf.rules =
               new BuildRules(shelf.spec().withSynonyms(ShopSamples.SYNONYMS), 0, 1 << 20, 120_000);
           shelf.summarize();
+        } else if (step == 6) {
+          shelf.summarize();
         }
         ShardSet some = someShards();
         Slice near = shelf.slice(spec.allShards().minus(some), null);
@@ -68,9 +70,15 @@ class QueryAgainstModelTest {
         for (int i = 0; i < 25; i++) {
           SearchRequest request = samples.search();
           Query query = Query.compile(spec, request);
-          Partial sent = Partial.fromBytes(far.search(query, some, Shelf.noDeadline()).toBytes());
-          Partial own = near.search(query, spec.allShards().minus(some), Shelf.noDeadline());
-          SearchResponse answer = query.merge(1, 1, List.of(own, sent));
+          SearchResponse answer =
+              query.answer(
+                  1,
+                  1,
+                  round ->
+                      List.of(
+                          near.search(round, spec.allShards().minus(some), Shelf.noDeadline()),
+                          Partial.fromBytes(
+                              far.search(round, some, Shelf.noDeadline()).toBytes())));
           assertThat(answer).as("%s", request).isEqualTo(shelf.search(fresh, request));
           if (step < 12) {
             checkAgainstModel(request, answer, fresh);
@@ -103,8 +111,8 @@ class QueryAgainstModelTest {
   }
 
   private void checkAgainstModel(SearchRequest request, SearchResponse answer, Slice fresh) {
-    var model = new QueryModel(request);
-    Map<String, Integer> ranks = model.ranks(rows.values());
+    var model = new QueryModel(request, rows.values());
+    Map<String, Integer> ranks = model.ranks();
     SearchRequest unpaged = request.toBuilder().offset(0).limit(1000).groupBy(null).build();
     List<Hit> byWords = shelf.search(fresh, unpaged.toBuilder().vector(null).build()).hits();
     assertThat(byWords.stream().collect(toMap(Hit::id, hit -> (int) hit.score())))
@@ -196,7 +204,9 @@ class QueryAgainstModelTest {
                           ? "<mark>" + term + "</mark>"
                           : term)
               .collect(joining(" "));
-      assertThat(hit.highlight().tree().get("title").asString()).isEqualTo(marked);
+      assertThat(hit.highlight().tree().get("title").asString())
+          .as("%s", model.request().query())
+          .isEqualTo(marked);
     }
   }
 }

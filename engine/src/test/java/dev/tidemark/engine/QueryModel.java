@@ -5,7 +5,7 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Plurals;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,18 +14,48 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * Which rows a query settles on, the slow and obvious way, for plain lower-case words in a
- * collection that has no summary.
- */
-record QueryModel(SearchRequest request) {
+/** Which rows a query settles on, the slow and obvious way, for plain lower-case words. */
+final class QueryModel {
   private static final Analysis ENGLISH = Analysis.named("english_folded");
 
   private record Graded(Row row, int level, int rank) {}
 
+  private final SearchRequest request;
+  private final Collection<Row> rows;
+
+  /** By word: the rows that have it without typos, or all rows if enough have every word. */
+  private final long[] spelt;
+
+  /** By word, with the typos that it may have. */
+  private final float[] rarities;
+
+  QueryModel(SearchRequest request, Collection<Row> rows) {
+    this.request = request;
+    this.rows = rows;
+    spelt = new long[words().size()];
+    Arrays.fill(spelt, Long.MAX_VALUE);
+    if (rows.stream().filter(row -> IntStream.of(closest(row)).allMatch(c -> c > 0)).count() < 10) {
+      Arrays.setAll(spelt, this::rowsWith);
+    }
+    rarities = new float[spelt.length];
+    for (int word = 0; word < spelt.length; word++) {
+      long some = Math.max(1, rowsWith(word));
+      rarities[word] = (float) Math.log(1 + (rows.size() - some + 0.5) / (some + 0.5));
+    }
+  }
+
+  SearchRequest request() {
+    return request;
+  }
+
+  private long rowsWith(int word) {
+    return rows.stream().filter(row -> closest(row, word) > 0).count();
+  }
+
   /** The matches, each with the whole part of its score. */
-  Map<String, Integer> ranks(Collection<Row> rows) {
+  Map<String, Integer> ranks() {
     List<Graded> all =
         rows.stream()
             .map(this::grade)
@@ -59,20 +89,28 @@ record QueryModel(SearchRequest request) {
         || (word.length() > 2 && ENGLISH.stem(term).equals(ENGLISH.stem(word)))) {
       return 2;
     }
+    if (spelt[place] >= 10) {
+      return 0;
+    }
     int shortest = unfinished && word.length() >= 5 ? 0 : term.length();
     boolean one =
         word.length() >= 4
             && IntStream.rangeClosed(shortest, term.length())
                 .anyMatch(end -> edits(word, term.substring(0, end)) <= 1);
+    List<String> forms =
+        spelt[place] > 0
+            ? List.of()
+            : Plurals.otherNumber(word).stream().filter(form -> form.length() >= 4).toList();
     boolean two =
         word.length() >= 8
             && term.charAt(0) == word.charAt(0)
-            && edits(word.substring(1), term.substring(1)) <= 2;
+            && Stream.concat(Stream.of(word), forms.stream())
+                .anyMatch(form -> edits(form.substring(1), term.substring(1)) <= 2);
     boolean ofForm =
         word.length() >= 4
-            && Plurals.otherNumber(word).stream()
+            && forms.stream()
                 .filter(form -> shortest > 0 || !form.startsWith(word))
-                .anyMatch(form -> form.length() >= 4 && edits(form, term) <= 1);
+                .anyMatch(form -> edits(form, term) <= 1);
     return one || two || ofForm ? 1 : 0;
   }
 
@@ -80,20 +118,30 @@ record QueryModel(SearchRequest request) {
     return List.of(request.query().split(" "));
   }
 
+  private int closest(Row row, int word) {
+    return searched().stream()
+        .flatMap(field -> valuesOf(row, field).stream())
+        .flatMap(text -> Stream.of(((String) text).split(" ")))
+        .mapToInt(term -> closeness(word, term))
+        .max()
+        .orElse(0);
+  }
+
+  private int[] closest(Row row) {
+    return IntStream.range(0, spelt.length).map(word -> closest(row, word)).toArray();
+  }
+
   private Graded grade(Row row) {
-    var terms = new ArrayList<String>();
-    for (String field : searched()) {
-      valuesOf(row, field).forEach(text -> terms.addAll(List.of(((String) text).split(" "))));
+    int[] closest = closest(row);
+    float all = 0;
+    float lacking = 0;
+    for (int word = 0; word < closest.length; word++) {
+      all += rarities[word];
+      lacking += closest[word] == 0 ? rarities[word] : 0;
     }
-    int size = words().size();
-    int[] closest =
-        IntStream.range(0, size)
-            .map(w -> terms.stream().mapToInt(term -> closeness(w, term)).max().orElse(0))
-            .toArray();
-    int lacking = (int) IntStream.of(closest).filter(each -> each == 0).count();
     int rank = IntStream.of(closest).min().orElseThrow();
-    int level = rank >= 2 ? 0 : rank == 1 ? 1 : 2 + 8 * lacking / size;
-    return lacking == size ? null : new Graded(row, level, rank);
+    int level = rank >= 2 ? 0 : rank == 1 ? 1 : 2 + Math.min(7, (int) (8 * lacking / all));
+    return IntStream.of(closest).sum() == 0 ? null : new Graded(row, level, rank);
   }
 
   private Set<String> searched() {

@@ -173,7 +173,7 @@ final class Shelf implements AutoCloseable {
 
   SearchResponse search(Slice slice, SearchRequest request) {
     Query query = Query.compile(spec(), request);
-    return query.merge(1, 1, List.of(slice.search(query, query.shards(), noDeadline())));
+    return query.answer(1, 1, round -> List.of(slice.search(round, round.shards(), noDeadline())));
   }
 
   static long noDeadline() {

@@ -10,22 +10,17 @@ import java.util.BitSet;
  * whole collection takes linear time.
  */
 record AllRows(Query query, RowsObject rows, ShardSet shards, BitSet dead) {
-  /** Offers the rows that could be hits, through an empty block, and returns how many match. */
-  int offerTo(TopHits.InSegment top, IdMerge byId, Block block) {
-    int live = 0;
+  /** Offers the rows that could be hits, through an empty block. */
+  void offerTo(TopHits.InSegment top, IdMerge byId, Block block) {
     int stored = 0;
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
-      int from = rows.start(shard);
-      int to = rows.start(shard + 1);
-      stored += to - from;
-      live += to - from - (dead.isEmpty() ? 0 : dead.get(from, to).cardinality());
+      stored += rows.start(shard + 1) - rows.start(shard);
     }
     if (query.ordering().keys().isEmpty()) {
       byId.add(rows, shards, dead, top);
     } else {
       byFirstKey(top, block, stored == rows.size());
     }
-    return live;
   }
 
   private void byFirstKey(TopHits.InSegment top, Block block, boolean whole) {

@@ -6,6 +6,8 @@ enum Closeness {
   /** Another form of the word, or a synonym. */
   FORM(0.9f),
   COMPLETION(0.8f),
+  /** The two halves of the word, written apart. */
+  HALVES(0.9f),
   ONE_TYPO(0.6f),
   TWO_TYPOS(0.4f);
 
@@ -18,6 +20,11 @@ enum Closeness {
 
   boolean isTypo() {
     return this == ONE_TYPO || this == TWO_TYPOS;
+  }
+
+  /** Whether it is sought only for a word that few rows have. */
+  boolean isGuess() {
+    return this == HALVES || isTypo();
   }
 
   /** Whether it is the same word, so that having it in several places adds to a row's score. */

@@ -89,7 +89,8 @@ final class Collector {
             && (facets.isEmpty() || segment.isAllIn(shards));
     if (can) {
       RowsObject rows = segment.rows;
-      total += new AllRows(query, rows, shards, dead).offerTo(top.enter(segment), byId, block);
+      total += segment.liveRows(shards, dead);
+      new AllRows(query, rows, shards, dead).offerTo(top.enter(segment), byId, block);
       passed = total;
       facets.forEach(facet -> facet.countAll(rows, dead));
     }

@@ -10,6 +10,7 @@ import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Highlights;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,18 +69,48 @@ final class HitWriter {
     context.checkDeadline();
     Analysis analysis = Analysis.named(analyzer);
     Map<String, Boolean> known = matching.computeIfAbsent(analyzer, _ -> new HashMap<>());
+    List<Variants> halves = halvesIn(text, analyzer);
     return Highlights.asHtml(
         text,
         analysis,
         term ->
             known.computeIfAbsent(
-                term, _ -> matches(term, analyzer) || matches(analysis.stem(term), analyzer)));
+                    term, _ -> matches(term, analyzer) || matches(analysis.stem(term), analyzer))
+                || halves.stream().anyMatch(half -> includes(half, term, analysis)));
+  }
+
+  /** A word is cut at every place, so one half alone means nothing: light is not in lightning. */
+  private List<Variants> halvesIn(String text, String analyzer) {
+    List<Wanted> cuts =
+        context.words().wanted(analyzer).stream()
+            .filter(wanted -> wanted.closeness() == Closeness.HALVES)
+            .toList();
+    if (cuts.isEmpty()) {
+      return List.of();
+    }
+    Analysis analysis = Analysis.named(analyzer);
+    List<String> terms =
+        analysis.tokens(text).stream().map(Analysis.Token::term).distinct().toList();
+    var found = new ArrayList<Variants>();
+    for (Wanted cut : cuts) {
+      context.checkDeadline();
+      if (cut.terms().stream()
+          .allMatch(half -> terms.stream().anyMatch(term -> includes(half, term, analysis)))) {
+        found.addAll(cut.terms());
+      }
+    }
+    return found;
+  }
+
+  private static boolean includes(Variants variants, String term, Analysis analysis) {
+    return variants.includes(term.getBytes(UTF_8))
+        || (analysis.stems() && variants.includes(analysis.stem(term).getBytes(UTF_8)));
   }
 
   private boolean matches(String term, String analyzer) {
     byte[] bytes = term.getBytes(UTF_8);
     return context.words().wanted(analyzer).stream()
-        .filter(wanted -> wanted.sought().words() != 0)
+        .filter(wanted -> wanted.sought().words() != 0 && wanted.closeness() != Closeness.HALVES)
         .flatMap(wanted -> wanted.terms().stream())
         .anyMatch(variants -> variants.includes(bytes));
   }

@@ -13,6 +13,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -132,6 +133,16 @@ final class OpenSegment implements Patcher.Opened {
   /** Whether a search of these of the piece's shards reads every row of the segment. */
   boolean isAllIn(ShardSet shards) {
     return whole && shards.equals(piece.shards());
+  }
+
+  int liveRows(ShardSet shards, BitSet dead) {
+    int live = 0;
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      int from = rows.start(shard);
+      int to = rows.start(shard + 1);
+      live += to - from - (dead.isEmpty() ? 0 : dead.get(from, to).cardinality());
+    }
+    return live;
   }
 
   /** The analyzer of a text or keyword field's words. */

@@ -7,6 +7,7 @@ import dev.tidemark.engine.flat.Wanted.Sought;
 import dev.tidemark.model.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,12 @@ final class QueryPlan {
   /** The scored rows of one term in one field, and what the term counts for there. */
   record Postings(RowSource rows, Closeness closeness, float factor) {}
 
-  /** All the postings that stand for one thing in the query. */
-  record Clause(long words, List<Postings> postings) {}
+  /**
+   * Postings that stand for one thing in the query.
+   *
+   * @param guess whether they are all {@link Closeness#isGuess guesses}. If not, none is.
+   */
+  record Clause(long words, boolean guess, List<Postings> postings) {}
 
   private record InField(Searched searched, Wanted wanted) {}
 
@@ -36,8 +41,15 @@ final class QueryPlan {
   /** A bit for each word that some analyzer keeps. */
   private long needed;
 
+  /** By word, as the summary has it. These make scores. */
   private final float[] rarities;
-  private float allRarity;
+
+  private final float allRarity;
+
+  /** By word, as the census has it. These make levels. */
+  private final float[] needs;
+
+  private final float allNeed;
 
   QueryPlan(QueryWords words, List<Searched> fields, OpenSegment segment) {
     table = words.table();
@@ -49,7 +61,7 @@ final class QueryPlan {
         clauses.computeIfAbsent(sought, _ -> new ArrayList<>()).add(new InField(searched, wanted));
         if (sought.role() == Role.WORD && !sought.synonym()) {
           needed |= sought.words();
-          float rarity = wanted.terms().getFirst().rarity(Closeness.ONE_TYPO);
+          float rarity = wanted.terms().getFirst().rarity(Closeness.COMPLETION);
           for (long left = sought.words(); left != 0; left &= left - 1) {
             int word = Long.numberOfTrailingZeros(left);
             rarities[word] = Math.min(rarities[word], rarity);
@@ -57,7 +69,12 @@ final class QueryPlan {
         }
       }
     }
-    allRarity = rarityOf(needed);
+    allRarity = sum(rarities, needed);
+    needs = new float[words.size()];
+    for (int word = 0; word < needs.length; word++) {
+      needs[word] = words.loosening().rarityOf(word);
+    }
+    allNeed = sum(needs, needed);
   }
 
   boolean isAll(long words) {
@@ -66,7 +83,7 @@ final class QueryPlan {
 
   /** The level of a row that lacks some words. A rare word counts for more than a common one. */
   int relaxedLevel(long words) {
-    int steps = (int) (STEPS * rarityOf(needed & ~words) / allRarity);
+    int steps = (int) (STEPS * sum(needs, needed & ~words) / allNeed);
     return Matches.WITH_TYPOS + 1 + Math.min(steps, STEPS - 1);
   }
 
@@ -75,15 +92,15 @@ final class QueryPlan {
     return allRarity;
   }
 
-  private float rarityOf(long words) {
+  private static float sum(float[] byWord, long words) {
     float sum = 0;
     for (long left = words; left != 0; left &= left - 1) {
-      sum += rarities[Long.numberOfTrailingZeros(left)];
+      sum += byWord[Long.numberOfTrailingZeros(left)];
     }
     return sum;
   }
 
-  /** Those clauses that have any rows in a segment. */
+  /** Those clauses that have any rows in a segment, with the guesses last. */
   List<Clause> open(OpenSegment segment, SearchContext context) {
     var opened = new ArrayList<Clause>();
     clauses.forEach(
@@ -92,11 +109,15 @@ final class QueryPlan {
           for (InField each : fields) {
             open(each, segment, context, postings);
           }
-          if (!postings.isEmpty() && needed != 0) {
-            opened.add(new Clause(sought.words() & needed, postings));
-          }
+          var guesses = new ArrayList<>(postings);
+          guesses.removeIf(each -> !each.closeness.isGuess());
+          postings.removeIf(each -> each.closeness.isGuess());
+          opened.add(new Clause(sought.words() & needed, false, postings));
+          opened.add(new Clause(sought.words() & needed, true, guesses));
           context.checkDeadline();
         });
+    opened.removeIf(clause -> clause.postings.isEmpty() || needed == 0);
+    opened.sort(Comparator.comparing(Clause::guess));
     return opened;
   }
 
@@ -136,7 +157,7 @@ final class QueryPlan {
     for (Variants term : wanted.terms()) {
       own += term.rarity(Closeness.FORM);
     }
-    return Math.min(own, rarityOf(wanted.sought().words() & needed));
+    return Math.min(own, sum(rarities, wanted.sought().words() & needed));
   }
 
   /** A keyword's index lists its values, each of which has rows of its own. */

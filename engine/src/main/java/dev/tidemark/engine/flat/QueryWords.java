@@ -3,27 +3,30 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.engine.Loosening;
+import dev.tidemark.engine.Matches;
+import dev.tidemark.engine.Query;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Analysis.Token;
 import dev.tidemark.engine.analysis.EnglishForms;
+import dev.tidemark.engine.analysis.Plurals;
 import dev.tidemark.engine.analysis.Synonyms;
 import dev.tidemark.engine.flat.Variants.Reach;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
-/** What a search's words ask of each analyzer, worked out once against the version's summary. */
+/** What a search's words ask of each analyzer, worked out once for all segments. */
 final class QueryWords {
   /** Neither half of a compound is shorter. */
   private static final int SHORTEST_HALF = 3;
 
   private final String text;
   private final boolean strict;
+  private final Loosening loosening;
   private final TermCounts table;
   private final Synonyms synonyms;
 
@@ -34,7 +37,9 @@ final class QueryWords {
 
   private final Map<String, List<Wanted>> byAnalyzer = new HashMap<>();
 
-  QueryWords(SearchRequest request, TermCounts table, Synonyms synonyms) {
+  QueryWords(Query query, TermCounts table, Synonyms synonyms) {
+    SearchRequest request = query.request();
+    this.loosening = query.loosening();
     this.strict = request.query() == null;
     this.text = Objects.requireNonNullElse(strict ? request.text() : request.query(), "");
     this.table = table;
@@ -51,6 +56,10 @@ final class QueryWords {
 
   int size() {
     return words.size();
+  }
+
+  Loosening loosening() {
+    return loosening;
   }
 
   TermCounts table() {
@@ -71,7 +80,8 @@ final class QueryWords {
           wanted.add(one(token, 0, variants(token, tokens, analysis, Reach.STRICT, false)));
         }
       } else if (token.role() != Role.STEM) {
-        Reach reach = strict ? Reach.STRICT : token.role() == Role.WORD ? Reach.TYPOS : Reach.FORMS;
+        Reach reach =
+            strict ? Reach.STRICT : token.role() == Role.WORD ? reachOf(token) : Reach.FORMS;
         boolean unfinished = !strict && token.end() == text.length();
         wanted.add(
             one(token, wordsOf(token), variants(token, tokens, analysis, reach, unfinished)));
@@ -80,11 +90,21 @@ final class QueryWords {
     if (!strict) {
       List<Wanted> asTyped = List.copyOf(wanted);
       addSynonyms(analysis, wanted);
+      addJoined(analysis, wanted);
       if (synonyms.longest() > 0) {
         addGuessedSynonyms(asTyped, analysis, wanted);
       }
+      addHalves(analysis, wanted);
     }
     return wanted;
+  }
+
+  /** A word that enough rows have is taken to be spelt right, so table does not find cable. */
+  private Reach reachOf(Token word) {
+    long rows = loosening.fewestWith(wordsOf(word));
+    return rows == 0
+        ? Reach.TYPOS_OF_FORMS
+        : rows < Matches.ENOUGH_ROWS ? Reach.TYPOS : Reach.FORMS;
   }
 
   private Variants variants(
@@ -106,15 +126,10 @@ final class QueryWords {
   }
 
   private void addSynonyms(Analysis analysis, List<Wanted> wanted) {
-    int longest = Math.max(2, synonyms.longest());
     for (int from = 0; from < words.size(); from++) {
-      for (int to = from + 1; to <= Math.min(words.size(), from + longest); to++) {
+      for (int to = from + 1; to <= Math.min(words.size(), from + synonyms.longest()); to++) {
         for (String phrase : synonyms.of(terms.subList(from, to))) {
           add(phrase(from, to, Role.WORD, phrase, Closeness.FORM, analysis), wanted);
-        }
-        String compound = compoundOf(words.subList(from, to));
-        if (compound != null) {
-          add(phrase(from, to, Role.JOINED, compound, Closeness.FORM, analysis), wanted);
         }
       }
     }
@@ -127,10 +142,16 @@ final class QueryWords {
     }
   }
 
-  /**
-   * Adds the synonyms of what each word may have been meant to be. The shopper did not ask for so
-   * many terms, so those past the limit are left out, and the search is not refused.
-   */
+  /** The shopper did not ask for these, so those past the limit are left out, and not refused. */
+  private static boolean offer(Wanted phrase, List<Wanted> wanted) {
+    boolean fits = termsOf(wanted) + phrase.terms().size() <= Limits.MAX_EXPANSIONS;
+    if (fits && !phrase.terms().isEmpty()) {
+      wanted.add(phrase);
+    }
+    return fits;
+  }
+
+  /** Adds the synonyms of what each word may have been meant to be. */
   private void addGuessedSynonyms(List<Wanted> asTyped, Analysis analysis, List<Wanted> wanted) {
     var guesses = new SynonymGuesses(synonyms, terms);
     for (Wanted each : asTyped) {
@@ -141,10 +162,7 @@ final class QueryWords {
     for (SynonymGuesses.Guess guess : guesses.best()) {
       Wanted phrase =
           phrase(guess.from(), guess.to(), Role.WORD, guess.phrase(), guess.closeness(), analysis);
-      if (!phrase.terms().isEmpty()
-          && termsOf(wanted) + phrase.terms().size() <= Limits.MAX_EXPANSIONS) {
-        wanted.add(phrase);
-      }
+      offer(phrase, wanted);
     }
   }
 
@@ -155,10 +173,11 @@ final class QueryWords {
     var sought =
         new Wanted.Sought(words.get(from).start(), words.get(to - 1).end(), bits, role, true);
     List<Token> tokens = analysis.tokens(phrase);
+    Reach reach = role == Role.JOINED && to > from + 1 ? Reach.STRICT : Reach.FORMS;
     List<Variants> all =
         tokens.stream()
             .filter(token -> token.role() == Role.WORD)
-            .map(word -> variants(word, tokens, analysis, Reach.FORMS, false))
+            .map(word -> variants(word, tokens, analysis, reach, false))
             .toList();
     return new Wanted(sought, all, closeness);
   }
@@ -167,28 +186,44 @@ final class QueryWords {
     return wanted.stream().mapToInt(each -> each.terms().size()).sum();
   }
 
-  /** A compound as the rows write it, if that is otherwise: toothpaste, but ice cream. */
-  private @Nullable String compoundOf(List<Token> typed) {
-    String first = typed.getFirst().term();
-    String whole = typed.size() == 1 ? first : first + typed.getLast().term();
-    if (typed.size() > 2 || !EnglishForms.isLetters(whole)) {
-      return null;
-    }
-    if (typed.size() == 2) {
-      int shorter = Math.min(first.length(), whole.length() - first.length());
-      return shorter >= SHORTEST_HALF && count(whole) > 0 ? whole : null;
-    }
-    int last = count(whole) > 0 ? 0 : whole.length() - SHORTEST_HALF;
-    for (int cut = SHORTEST_HALF; cut <= last; cut++) {
-      if (count(whole.substring(0, cut)) > 0 && count(whole.substring(cut)) > 0) {
-        return whole.substring(0, cut) + " " + whole.substring(cut);
+  /**
+   * Adds toothpaste and toothpastes for tooth paste. Other forms of what may be no word at all lead
+   * astray: the stem of lampred is lamp ({@code QueryAgainstModelTest}).
+   */
+  private void addJoined(Analysis analysis, List<Wanted> wanted) {
+    for (int at = 0; at + 1 < terms.size(); at++) {
+      int first = terms.get(at).length();
+      String whole = terms.get(at) + terms.get(at + 1);
+      if (!EnglishForms.isLetters(whole)
+          || Math.min(first, whole.length() - first) < SHORTEST_HALF
+          || analysis.words(whole).stream()
+              .anyMatch(word -> analysis.stem(word.term()).length() <= first + 1)) {
+        continue;
+      }
+      var forms = new ArrayList<>(List.of(whole));
+      forms.addAll(analysis.stems() ? List.of() : Plurals.otherNumber(whole));
+      for (String form : forms) {
+        offer(phrase(at, at + 2, Role.JOINED, form, Closeness.FORM, analysis), wanted);
       }
     }
-    return null;
   }
 
-  private long count(String term) {
-    return table.count(term.getBytes(StandardCharsets.UTF_8));
+  /** Adds ice cream for icecream, and every other cut, unless enough rows have the word itself. */
+  private void addHalves(Analysis analysis, List<Wanted> wanted) {
+    for (int at = 0; at < terms.size(); at++) {
+      String whole = terms.get(at);
+      if (loosening.fewestWith(1L << at) >= Matches.ENOUGH_ROWS || !EnglishForms.isLetters(whole)) {
+        continue;
+      }
+      for (int cut = SHORTEST_HALF; cut <= whole.length() - SHORTEST_HALF; cut++) {
+        String apart = whole.substring(0, cut) + " " + whole.substring(cut);
+        Wanted halves = phrase(at, at + 1, Role.JOINED, apart, Closeness.HALVES, analysis);
+        // A half that is a stop word leaves the other alone, and forest is no est.
+        if (halves.terms().size() == 2 && !offer(halves, wanted)) {
+          return;
+        }
+      }
+    }
   }
 
   private void checkExpansions(int count) {

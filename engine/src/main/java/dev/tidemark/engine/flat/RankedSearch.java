@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Census;
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.flat.QueryPlan.Clause;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A search by {@code query}, in one pass. Each row goes to the {@link Collector} of its level. As
  * soon as the rows so far {@link Query#settles settle} on a level, later levels are dropped.
+ *
+ * <p>It has the levels of its {@link Loosening round}, and takes a census until it has enough rows.
  */
 final class RankedSearch implements SegmentSearch, Window.Grades {
   private final SearchContext context;
@@ -29,6 +33,11 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
   private final @Nullable Collector[] collectors = new Collector[QueryPlan.LEVELS];
   private final long[] unfiltered = new long[QueryPlan.LEVELS];
   private int lastLevel;
+
+  /** For the census, while one is being taken. */
+  private long @Nullable [] withWord;
+
+  private long liveRows;
 
   /** The present segment. */
   private @Nullable OpenSegment segment;
@@ -43,7 +52,12 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     words = context.words();
     fields = SearchedFields.of(context.query);
     booster = Booster.of(context.query);
-    lastLevel = words.isStrict() ? Matches.ALL_WORDS : QueryPlan.LEVELS - 1;
+    Loosening loosening = words.loosening();
+    lastLevel =
+        loosening.givesUpWords()
+            ? QueryPlan.LEVELS - 1
+            : loosening.guesses() ? Matches.WITH_TYPOS : Matches.ALL_WORDS;
+    withWord = loosening.givesUpWords() || words.isStrict() ? null : new long[words.size()];
   }
 
   @Override
@@ -53,6 +67,9 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     if (found != null && found.length == 0) {
       return;
     }
+    if (withWord != null) {
+      liveRows += visited.liveRows(shards, deadRows);
+    }
     QueryPlan plan =
         plans.computeIfAbsent(visited.indexed, _ -> new QueryPlan(words, fields, visited));
     List<Clause> clauses = plan.open(visited, context);
@@ -60,7 +77,8 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     for (Clause clause : clauses) {
       present |= clause.words();
     }
-    if (present == 0 || (!plan.isAll(present) && plan.relaxedLevel(present) > lastLevel)) {
+    boolean tooLoose = !plan.isAll(present) && plan.relaxedLevel(present) > lastLevel;
+    if (present == 0 || (tooLoose && withWord == null)) {
       return;
     }
     segment = visited;
@@ -92,6 +110,9 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
       if (lastLevel > Matches.ALL_WORDS) {
         settle();
       }
+      if (withAllWords() >= Matches.ENOUGH_ROWS) {
+        withWord = null;
+      }
       context.checkDeadline();
     }
   }
@@ -117,6 +138,26 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  @Override
+  public void count(int row, long had) {
+    if (withWord != null && !dead.get(row)) {
+      for (long left = had; left != 0; left &= left - 1) {
+        withWord[Long.numberOfTrailingZeros(left)]++;
+      }
+    }
+  }
+
+  @Override
+  public Census census() {
+    return withWord == null
+        ? Census.NONE
+        : new Census(liveRows, withAllWords(), Arrays.stream(withWord).boxed().toList());
+  }
+
+  private long withAllWords() {
+    return unfiltered[Matches.ALL_WORDS] + unfiltered[Matches.WITH_TYPOS];
   }
 
   private Collector collector(int level) {

@@ -58,7 +58,7 @@ final class SearchContext {
 
   QueryWords words() {
     if (words == null) {
-      words = new QueryWords(query.request(), vocabulary.table, vocabulary.synonyms());
+      words = new QueryWords(query, vocabulary.table, vocabulary.synonyms());
     }
     return words;
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.model.ShardSet;
 import java.io.IOException;
@@ -14,4 +15,9 @@ sealed interface SegmentSearch permits Search, RankedSearch {
   void visit(OpenSegment segment, ShardSet shards, BitSet dead) throws IOException;
 
   List<Matches> finish();
+
+  /** Of the segments that it was shown. */
+  default Census census() {
+    return Census.NONE;
+  }
 }

@@ -86,6 +86,9 @@ final class Segments implements Searchable {
     var levels = new ArrayList<Matches>();
     searches.forEach(search -> levels.addAll(search.finish()));
     return new Partial(
-        asked, levels, query.request().explain() ? ShardView.of(wanted, null, read) : List.of());
+        asked,
+        searches.getLast().census(),
+        levels,
+        query.request().explain() ? ShardView.of(wanted, null, read) : List.of());
   }
 }

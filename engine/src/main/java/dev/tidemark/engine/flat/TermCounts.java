@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import static dev.tidemark.engine.InvalidObjectException.require;
 
 import dev.tidemark.api.Json;
+import dev.tidemark.engine.Census;
 import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.analysis.Dictionary;
 import java.nio.ByteBuffer;
@@ -15,7 +16,7 @@ import org.apache.lucene.store.ByteBuffersDataOutput;
 /**
  * A collection's summary: about how many rows have each of its commonest terms, and each text
  * field's mean length. A version names one, so every shard ranks by the same figures. They are
- * frozen when it is built, and no answer is wrong for their being old.
+ * frozen when it is built, and decide no match: see {@link dev.tidemark.engine.Loosening}.
  */
 final class TermCounts implements Dictionary {
   private static final int MAGIC = 'T' | 'D' << 8 | 'M' << 16 | 'S' << 24;
@@ -93,13 +94,8 @@ final class TermCounts implements Dictionary {
     return number < 0 ? 0 : count(number);
   }
 
-  /** BM25's weight for a term that this many rows have. It is the same on every machine. */
   float rarity(long count) {
-    if (head.rows == 0) {
-      return 1;
-    }
-    long rows = Math.clamp(count, 1, head.rows);
-    return (float) StrictMath.log(1 + (head.rows - rows + 0.5) / (rows + 0.5));
+    return Census.rarity(count, head.rows);
   }
 
   LengthNorms norms(String field) {

@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The terms that can stand for one word of a query, under one analyzer. Whether a term is among
- * them depends on that term and the {@link TermCounts} alone. There is no cap on how many there
- * are, since any cap would depend on which terms share a segment.
+ * them depends on that term alone. There is no cap on how many there are, since any cap would
+ * depend on which terms share a segment.
+ *
+ * <p>The {@link TermCounts} say what a variant counts for. They also save work: the terms that they
+ * list are tried once, and not in every segment. Both are tried by the very same tests.
  */
 final class Variants {
   private static final int ONE_TYPO_LETTERS = 4;
@@ -32,11 +35,15 @@ final class Variants {
   enum Reach {
     STRICT,
     FORMS,
-    TYPOS
+    TYPOS,
+    /** No row need have the form that was meant: bateries is three typos from battery. */
+    TYPOS_OF_FORMS
   }
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Listed(byte[] term, Closeness closeness) {}
+
+  private record Misspelt(Typos typos, Closeness closeness) {}
 
   private final TermCounts table;
   private final Analysis analysis;
@@ -46,10 +53,7 @@ final class Variants {
   private final List<Listed> listed = new ArrayList<>(2);
   private final @Nullable EnglishForms forms;
 
-  /** One typo from the word, and then from each of its other forms. */
-  private final List<Typos> oneTypo = new ArrayList<>(0);
-
-  private @Nullable Typos twoTypos;
+  private final List<Misspelt> misspelt = new ArrayList<>(0);
 
   /** About how many rows have the word in any form, or else finished, or else with typos too. */
   private long inForms;
@@ -87,9 +91,8 @@ final class Variants {
     finished = inForms;
     scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
     corrected = finished;
-    // A word that enough rows have is taken to be spelt right, so table does not find cable.
-    if (reach == Reach.TYPOS && finished < Matches.ENOUGH_ROWS && mayHaveTypos(term)) {
-      allowTypos(term, stem);
+    if (reach.compareTo(Reach.TYPOS) >= 0 && mayHaveTypos(term)) {
+      allowTypos(term, reach == Reach.TYPOS_OF_FORMS);
     }
   }
 
@@ -101,61 +104,49 @@ final class Variants {
         && !SIZE.matcher(term).lookingAt();
   }
 
-  private void allowTypos(String term, String stem) {
+  private void allowTypos(String term, boolean ofForms) {
     int length = term.codePointCount(0, term.length());
     boolean byStart = unfinished && length >= UNFINISHED_TYPO_LETTERS;
-    allowOneTypo(Typos.one(term, byStart));
-    // No row need have the form that was meant: bateries is three typos from battery.
-    if (finished == 0 && corrected < Matches.ENOUGH_ROWS) {
-      for (String form : otherForms(term, stem)) {
-        if (mayHaveTypos(form) && !(byStart && form.startsWith(term))) {
-          allowOneTypo(Typos.one(form, false));
-        }
+    List<String> others =
+        ofForms ? otherForms(term).stream().filter(Variants::mayHaveTypos).toList() : List.of();
+    misspelt.add(new Misspelt(Typos.one(term, byStart), Closeness.ONE_TYPO));
+    for (String form : others) {
+      if (!(byStart && form.startsWith(term))) {
+        misspelt.add(new Misspelt(Typos.one(form, false), Closeness.ONE_TYPO));
       }
+    }
+    if (length >= TWO_TYPOS_LETTERS) {
+      misspelt.add(new Misspelt(Typos.two(term), Closeness.TWO_TYPOS));
+      others.forEach(form -> misspelt.add(new Misspelt(Typos.two(form), Closeness.TWO_TYPOS)));
+    }
+    if (ofForms) {
       Dictionary irregular = Plurals.IRREGULAR;
-      oneTypo
+      misspelt
           .getFirst()
+          .typos
           .scan(
               irregular,
               true,
               t -> listIrregular(new String(irregular.term(t), UTF_8), Closeness.ONE_TYPO));
     }
-    // As with the word itself, a correction that enough rows have is taken to be the right one.
-    if (length >= TWO_TYPOS_LETTERS && corrected < Matches.ENOUGH_ROWS) {
-      twoTypos = Typos.two(term);
-      scanTypos(table, Closeness.TWO_TYPOS, twoTypos, t -> correct(t, Closeness.TWO_TYPOS));
-    }
+    scanTypos(
+        table,
+        (closeness, t) -> {
+          long count = list(new String(table.term(t), UTF_8), closeness);
+          if (closeness == Closeness.ONE_TYPO || corrected < Matches.ENOUGH_ROWS) {
+            corrected = Math.max(corrected, count);
+          }
+        });
   }
 
-  private List<String> otherForms(String term, String stem) {
+  private List<String> otherForms(String term) {
+    String stem = analysis.stem(term);
     if (analysis.stems() && !stem.equals(term)) {
       return List.of(stem);
     }
     return analysis.takesEnglishPlurals() && EnglishForms.isLetters(term)
         ? Plurals.otherNumber(term)
         : List.of();
-  }
-
-  private void allowOneTypo(Typos typos) {
-    oneTypo.add(typos);
-    scanTypos(table, Closeness.ONE_TYPO, typos, t -> correct(t, Closeness.ONE_TYPO));
-  }
-
-  /** Lists a correction, with its other forms if the word that was typed is none of the rows'. */
-  private void correct(int number, Closeness closeness) {
-    corrected = Math.max(corrected, table.count(number));
-    String term = new String(table.term(number), UTF_8);
-    list(term, closeness);
-    if (finished == 0) {
-      listIrregular(term, closeness);
-      if (analysis.stems()) {
-        list(analysis.stem(term), closeness);
-      } else if (EnglishForms.isLetters(term)) {
-        Plurals.otherNumber(term).stream()
-            .filter(form -> EnglishForms.areForms(form, term))
-            .forEach(form -> list(form, closeness));
-      }
-    }
   }
 
   private long listIrregular(String term, Closeness closeness) {
@@ -198,7 +189,7 @@ final class Variants {
       }
     }
     scanCompletions(index, t -> found.accept(Closeness.COMPLETION, index.rowsOf(t)));
-    Dictionary others = forms == null && oneTypo.isEmpty() ? null : index.unlistedIn(table);
+    Dictionary others = forms == null && misspelt.isEmpty() ? null : index.unlistedIn(table);
     if (others != null) {
       scanForms(others, t -> found.accept(Closeness.FORM, index.rowsOf(t)));
       scanTypos(others, (closeness, t) -> found.accept(closeness, index.rowsOf(t)));
@@ -217,10 +208,7 @@ final class Variants {
   /** Gives the numbers of the terms that the word is the start of, or a misspelling of. */
   void scanGuesses(Dictionary terms, ObjIntConsumer<Closeness> found) {
     scanCompletions(terms, t -> found.accept(Closeness.COMPLETION, t));
-    for (Typos typos : oneTypo) {
-      typos.scan(terms, false, others(terms, t -> found.accept(Closeness.ONE_TYPO, t)));
-    }
-    scanTypos(terms, Closeness.TWO_TYPOS, twoTypos, t -> found.accept(Closeness.TWO_TYPOS, t));
+    scanTypos(terms, found);
   }
 
   private void scanCompletions(Dictionary terms, IntConsumer found) {
@@ -272,22 +260,9 @@ final class Variants {
   }
 
   private void scanTypos(Dictionary terms, ObjIntConsumer<Closeness> found) {
-    for (Typos typos : oneTypo) {
-      scanTypos(terms, Closeness.ONE_TYPO, typos, t -> found.accept(Closeness.ONE_TYPO, t));
-    }
-    scanTypos(terms, Closeness.TWO_TYPOS, twoTypos, t -> found.accept(Closeness.TWO_TYPOS, t));
-  }
-
-  /**
-   * A wrong first letter is corrected only to a word that the table lists, if there is a table.
-   * Trying every first letter in every segment would be most of the cost of a search.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  private void scanTypos(
-      Dictionary terms, Closeness closeness, @Nullable Typos typos, IntConsumer found) {
-    if (typos != null) {
-      boolean sameStart = closeness == Closeness.TWO_TYPOS || (terms != table && table.size() > 0);
-      typos.scan(terms, sameStart, others(terms, found));
+    for (Misspelt each : misspelt) {
+      boolean sameStart = each.closeness == Closeness.TWO_TYPOS;
+      each.typos.scan(terms, sameStart, others(terms, t -> found.accept(each.closeness, t)));
     }
   }
 

@@ -30,6 +30,9 @@ final class Window {
      * @param relevance BM25 over the query's own rarity, so about 1 for a row with all words
      */
     void add(int row, int level, int rank, float relevance);
+
+    /** Takes a row of any level, with a bit for each word that it has. */
+    void count(int row, long words);
   }
 
   private final Block block = new Block();
@@ -55,6 +58,9 @@ final class Window {
         for (int next = from; next < to; block.size = 0) {
           next = postings.rows().fill(block, next, to);
           if (block.size > 0) {
+            if (clause.guess()) {
+              dropRowsWith(clause.words(), from);
+            }
             add(postings, clause.words(), from);
           }
         }
@@ -64,6 +70,7 @@ final class Window {
     for (int w = 0; w < inAny.length; w++) {
       for (long left = inAny[w]; left != 0; left &= left - 1) {
         int r = w * Long.SIZE + Long.numberOfTrailingZeros(left);
+        grades.count(from + r, words[r]);
         int rank =
             plan.isAll(words[r]) ? plan.isAll(spelt[r]) ? plan.isAll(typed[r]) ? 3 : 2 : 1 : 0;
         if (rank > 0 || (words[r] != 0 && lastLevel > Matches.WITH_TYPOS)) {
@@ -84,6 +91,19 @@ final class Window {
       }
       inAny[w] = 0;
     }
+  }
+
+  /**
+   * A row that has a word gains nothing by a guess at it, so its score is the same in any round.
+   */
+  private void dropRowsWith(long had, int from) {
+    int kept = 0;
+    for (int i = 0; i < block.size; i++) {
+      int lacks = (spelt[block.rows[i] - from] & had) == had ? 0 : 1;
+      block.move(i, kept);
+      kept += lacks;
+    }
+    block.size = kept;
   }
 
   private void add(Postings postings, long has, int from) {

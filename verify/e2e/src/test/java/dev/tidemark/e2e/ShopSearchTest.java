@@ -76,6 +76,24 @@ class ShopSearchTest {
   }
 
   @Test
+  void aPinnedQueryLoosensByTheLiveRowsOfItsOwnVersion() {
+    create("loose");
+    save("loose", 0, 30, "oak table");
+    long change = save("loose", 30, 33, "usb cable");
+    SearchRequest.Builder request = SearchRequest.builder().query("cable zzzz").limit(20).pin(true);
+    SearchResponse first = client.search("loose", request.minChange(change).build());
+    save("loose", 33, 60, "usb cable");
+    Eventually.settled(client, "loose");
+    SearchResponse second = client.search("loose", request.cursor(first.cursor()).build());
+
+    assertThat(first.total()).isEqualTo(33);
+    assertThat(second.total()).isEqualTo(33);
+    assertThat(second.hits()).hasSize(13).doesNotContainAnyElementsOf(first.hits());
+    assertThat(client.search("loose", request.cursor(null).pin(false).build()).total())
+        .isEqualTo(30);
+  }
+
+  @Test
   void theSearchesOfOneCallSeeTheSameWrites() {
     create("mixed");
     CompletableFuture<Void> writing =

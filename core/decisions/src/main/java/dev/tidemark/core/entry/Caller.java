@@ -3,6 +3,7 @@ package dev.tidemark.core.entry;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
+import java.util.List;
 
 /**
  * Whoever wants a search, and knows what it looks for, which the entry does not. Its methods are
@@ -25,6 +26,14 @@ public interface Caller<P> {
 
   /** Sends {@code ask} to its node. An ask of this very node is always the last of its round. */
   void send(ShardRequest<P> ask);
+
+  /**
+   * Whether these parts, which cover every shard, call for another round at the same version. The
+   * asks that follow are for that round. It must not say so for ever.
+   */
+  default boolean asksAgain(List<Part<P>> parts) {
+    return false;
+  }
 
   void answer(Answer<P> answer);
 

@@ -28,6 +28,7 @@ final class FanOut<P> {
   private static final Comparator<Choice> CHEAPEST =
       Comparator.comparingInt(Choice::cost).thenComparingInt(Choice::turn);
 
+  final ShardSet needed;
   private final QueryRouter entry;
   private final Search<P> search;
   private final Admission at;
@@ -41,6 +42,7 @@ final class FanOut<P> {
     this.entry = entry;
     this.search = search;
     this.at = at;
+    this.needed = needed;
     this.missing = needed;
   }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It waits until the gate's route is late enough and whole, and pins it.
  *   <li>It fans out. If that fails and the gate has a later route, it starts again there.
+ *   <li>It fans out once more on the same route if its caller {@link Caller#asksAgain asks again}.
  *   <li>Without a client's version it also waits for a confirmation, and starts again if that names
  *       a later version than it read.
  *   <li>If it does not suit its version's definition, it is refused for good only once a
@@ -282,6 +283,11 @@ final class Search<P> {
   private void proceed() {
     Admission at = Objects.requireNonNull(admission);
     FanOut<P> attempt = Objects.requireNonNull(fanOut);
+    if (attempt.complete() && caller.asksAgain(attempt.parts())) {
+      attempt.close();
+      attempt = new FanOut<>(entry, this, at, attempt.needed);
+      fanOut = attempt;
+    }
     if (attempt.complete()) {
       if (!awaitsConfirmation) {
         answer(at, attempt.parts());

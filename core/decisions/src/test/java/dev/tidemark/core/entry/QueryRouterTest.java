@@ -78,6 +78,7 @@ class QueryRouterTest implements QueryRouter.Io {
     String outcome = "waiting";
     boolean gone;
     long cursor;
+    int moreRounds;
 
     @Override
     public boolean hasGone() {
@@ -95,6 +96,11 @@ class QueryRouterTest implements QueryRouter.Io {
     @Override
     public void send(ShardRequest<String> ask) {
       asks.add(ask);
+    }
+
+    @Override
+    public boolean asksAgain(List<Part<String>> parts) {
+      return moreRounds-- > 0;
     }
 
     @Override
@@ -612,6 +618,19 @@ class QueryRouterTest implements QueryRouter.Io {
     confirmations.getLast().accept(new Call.Confirmed(List.of(id), List.of(id), List.of()));
     assertThat(entry.openCursors()).isZero();
     assertThat(leases).isEmpty();
+  }
+
+  @Test
+  void anotherRoundReadsTheSameVersionAndHoldsItsPin() {
+    Client client = search(1L);
+    client.moreRounds = 1;
+    offer(2, COPIES);
+    reply(client.asks.remove());
+    reply(client.asks.remove());
+    assertThat(client.asks).hasSize(2);
+    assertThat(gate.pins()).hasSize(1);
+    assertThat(client.finish()).isEqualTo("v1 [0, 1]");
+    assertThat(gate.pins()).isEmpty();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.PinnedSnapshot;
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.Queries;
 import dev.tidemark.engine.Slice;
@@ -54,6 +55,13 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
     } finally {
       work.slices().getFirst().spent(attempt.cpuNanos() / 1_000 + HANDLING_MICROS);
     }
+  }
+
+  @Override
+  public List<Loosening> nextRound(List<Part<ShardResult>> parts) {
+    return queries.mayLoosen()
+        ? queries.nextRound(parts.stream().map(part -> part.found().censuses()).toList())
+        : List.of();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tidemark.core.entry.Answer;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.node.load.View;
 import java.util.List;
@@ -21,6 +22,13 @@ sealed interface EngineSearch permits BuiltInSearch, ProcessSearch {
 
   /** One part for each view. The engine reads the views until this has ended. */
   CompletableFuture<List<Part<ShardResult>>> search(Work work);
+
+  /**
+   * How far each search must loosen in another round, or nothing if these parts make the answer.
+   */
+  default List<Loosening> nextRound(List<Part<ShardResult>> parts) {
+    return List.of();
+  }
 
   /** The body of the client's reply. */
   CompletableFuture<?> merge(Answer<ShardResult> answer);

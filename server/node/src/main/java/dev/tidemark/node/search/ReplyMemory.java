@@ -3,7 +3,7 @@ package dev.tidemark.node.search;
 import dev.tidemark.core.entry.Shares;
 import java.util.concurrent.CompletableFuture;
 
-/** Bounds the heap that nodes' replies take at an entry. Each stays until its search ends. */
+/** Bounds the heap that nodes' replies take at an entry. Each stays until its round ends. */
 final class ReplyMemory {
   /**
    * Smaller replies are bounded by the number of searches, and are never refused for their size.
@@ -15,15 +15,15 @@ final class ReplyMemory {
 
   private final Shares room = new Shares(MAX_BYTES);
 
-  /** Takes room for a reply until {@code search} ends. False if there is none. */
-  boolean hold(String collection, long bytes, CompletableFuture<?> search) {
+  /** Takes room for a reply until {@code round} ends. False if there is none. */
+  boolean hold(String collection, long bytes, CompletableFuture<?> round) {
     if (bytes <= UNCOUNTED_BYTES) {
       return true;
     }
     if (!room.tryTake(collection, bytes)) {
       return false;
     }
-    var _ = search.whenComplete((_, _) -> room.release(collection, bytes));
+    var _ = round.whenComplete((_, _) -> room.release(collection, bytes));
     return true;
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.core.entry.QueryRouter;
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.entry.ShardRequest;
 import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.NodeInfo;
@@ -152,7 +153,11 @@ public final class SearchService {
     private final BooleanSupplier hungUp;
     private final long deadlineNanos;
     private @Nullable EngineSearch query;
-    private long collectionId;
+    private List<Loosening> loosenings = List.of();
+    private @Nullable CollectionSpec spec;
+
+    /** Ends with the search, or once the replies so far are of no more use. */
+    private volatile CompletableFuture<Void> round = new CompletableFuture<>();
 
     Admitted(
         String collection,
@@ -178,6 +183,7 @@ public final class SearchService {
     }
 
     CompletableFuture<byte[]> start() {
+      var _ = result.whenComplete((_, _) -> round.complete(null));
       entry.search(collection, read, request.timeoutMs(), this, wire.nowMs());
       if (!result.isDone()) {
         watch.run();
@@ -206,9 +212,26 @@ public final class SearchService {
 
     @Override
     public ShardSet prepare(CollectionSpec spec) {
-      collectionId = spec.id();
-      query = shards.compile(spec, request);
-      return query.shards();
+      this.spec = spec;
+      return startRound(List.of()).shards();
+    }
+
+    @Override
+    public boolean asksAgain(List<Part<ShardResult>> parts) {
+      List<Loosening> next = Objects.requireNonNull(query).nextRound(parts);
+      if (!next.isEmpty()) {
+        startRound(next);
+      }
+      return !next.isEmpty();
+    }
+
+    private EngineSearch startRound(List<Loosening> next) {
+      CompletableFuture<Void> last = round;
+      round = new CompletableFuture<>();
+      last.complete(null);
+      loosenings = next;
+      query = shards.compile(Objects.requireNonNull(spec), request, next);
+      return query;
     }
 
     @Override
@@ -226,7 +249,7 @@ public final class SearchService {
     }
 
     private void received(ShardRequest<ShardResult> ask, ShardServer.Reply reply) {
-      if (replies.hold(collection, heapBytes(reply.parts()), result)) {
+      if (replies.hold(collection, heapBytes(reply.parts()), round)) {
         ask.answered(reply.parts(), reply.backlog());
       } else {
         ask.failed(
@@ -258,7 +281,9 @@ public final class SearchService {
             new TidemarkException(ErrorCode.UNAVAILABLE, "no address is known for " + ask.node()));
       }
       long leftMs = Math.max(1, TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime()));
-      var message = new ShardServer.Request(collection, ask.views(), ask.lease(), request, leftMs);
+      var message =
+          new ShardServer.Request(
+              collection, ask.views(), ask.lease(), request, loosenings, leftMs);
       return wire.call(node.address(), ShardServer.SEARCH, message, leftMs);
     }
 
@@ -300,7 +325,8 @@ public final class SearchService {
       if (page.cursor() == null) {
         entry.finishCursor(cursor);
         if (read instanceof Read.NextPage) {
-          var last = new LastPages.Page(collectionId, Json.write(page), wire.nowMs());
+          var last =
+              new LastPages.Page(Objects.requireNonNull(spec).id(), Json.write(page), wire.nowMs());
           lastPages.keep(collection, given, last);
         }
         return page;

@@ -1,5 +1,6 @@
 package dev.tidemark.node.search;
 
+import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Partial;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +52,13 @@ public final class ShardResult {
     return partials != null
         ? partials
         : Objects.requireNonNull(packed).stream().map(Partial::fromBytes).toList();
+  }
+
+  /** One for each search, without unpacking the rest. */
+  List<Census> censuses() {
+    return partials != null
+        ? partials.stream().map(Partial::census).toList()
+        : Objects.requireNonNull(packed).stream().map(Partial::censusOf).toList();
   }
 
   long heapBytes() {

@@ -8,6 +8,7 @@ import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.core.keeper.ViewKeeper;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Queries;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
@@ -26,12 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches the views that an entry names, exactly those, under a reference to each one's slice. */
 public final class ShardServer implements Turns.Cores {
-  /** All that one search wants of this node. Its cursor, if any, is the engine's own. */
+  /**
+   * All that one search wants of this node. Its cursor, if any, is the engine's own.
+   *
+   * @param round nothing for the first, and then how far each search has loosened
+   */
   public record Request(
       String collection,
       List<SliceId> views,
       Lease.@Nullable Id lease,
       SearchCall search,
+      List<Loosening> round,
       long timeoutMs) {}
 
   /** One part for each of the views, and how many searches wait here. */
@@ -96,7 +102,7 @@ public final class ShardServer implements Turns.Cores {
   }
 
   /** Checks a call against its collection, and gives it to that collection's engine. */
-  EngineSearch compile(CollectionSpec spec, SearchCall call) {
+  EngineSearch compile(CollectionSpec spec, SearchCall call, List<Loosening> round) {
     if (spec.opaque() != (call instanceof EngineQuery)) {
       throw Checks.bad(
           spec.opaque()
@@ -106,7 +112,7 @@ public final class ShardServer implements Turns.Cores {
     }
     return call instanceof EngineQuery opaque
         ? new ProcessSearch(engines.beside(spec), spec, opaque.query())
-        : new BuiltInSearch(call, Queries.compile(spec, call), threads);
+        : new BuiltInSearch(call, Queries.compile(spec, call).inRound(round), threads);
   }
 
   /** Takes an entry's lease. Any command that follows the reply finds it in force. */
@@ -122,7 +128,7 @@ public final class ShardServer implements Turns.Cores {
         new Ask(
             self,
             request.collection(),
-            spec -> compile(spec, request.search()),
+            spec -> compile(spec, request.search(), request.round()),
             true,
             deadlineNanos,
             () -> false),

@@ -11,6 +11,8 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.engine.Census;
+import dev.tidemark.engine.Loosening;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.wire.Codec;
 import java.util.List;
@@ -50,7 +52,15 @@ class ShardServerTest {
   }
 
   private static void assertSurvives(SearchCall call) {
-    var sent = new ShardServer.Request("shop", List.of(VIEWS), new Lease.Id("n1", 2), call, 900);
+    var sent =
+        new ShardServer.Request(
+            "shop",
+            List.of(VIEWS),
+            new Lease.Id("n1", 2),
+            call,
+            List.of(
+                Loosening.NONE, new Loosening(List.of(new Census(9, 1, List.of(2L, 1L << 40))))),
+            900);
     Codec<ShardServer.Request> codec = ShardServer.SEARCH.request();
     assertThat(codec.fromBytes(codec.toBytes(sent))).isEqualTo(sent);
   }

@@ -92,7 +92,8 @@ final class LocalCollection implements Closeable {
   SearchResponse search(SearchRequest request) {
     Query query = Query.compile(spec, request);
     long deadline = System.nanoTime() + NO_DEADLINE_NANOS;
-    return query.merge(changes, changes, List.of(slice.search(query, query.shards(), deadline)));
+    return query.answer(
+        changes, changes, round -> List.of(slice.search(round, round.shards(), deadline)));
   }
 
   int segments() {

@@ -125,8 +125,12 @@ public final class RelevanceBenchmark {
     return (words, count) -> {
       Query query = Query.compile(spec, SearchRequest.builder().query(words).limit(count).build());
       long deadlineNanos = System.nanoTime() + Long.MAX_VALUE / 2;
-      var parts = List.of(slice.search(query, query.shards(), deadlineNanos));
-      return query.merge(1, 1, parts).hits().stream().map(Hit::id).toList();
+      return query
+          .answer(1, 1, round -> List.of(slice.search(round, round.shards(), deadlineNanos)))
+          .hits()
+          .stream()
+          .map(Hit::id)
+          .toList();
     };
   }
 

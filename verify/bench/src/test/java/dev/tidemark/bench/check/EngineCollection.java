@@ -63,7 +63,8 @@ final class EngineCollection implements AutoCloseable {
     Slice slice = engine.slice(spec, spec.allShards(), pieces, open::get, null);
     var query = dev.tidemark.engine.Query.compile(spec, request);
     long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    return query.merge(version, through, List.of(slice.search(query, query.shards(), deadline)));
+    return query.answer(
+        version, through, round -> List.of(slice.search(round, round.shards(), deadline)));
   }
 
   @Override
