@@ -95,6 +95,32 @@ public interface Analysis {
     return true;
   }
 
+  /**
+   * The terms that a word may come to have once it is finished.
+   *
+   * @param start what most of them begin with
+   * @param others those that may not
+   */
+  record Finished(String start, List<String> others) {}
+
+  /** {@code typed} is the text that {@code term} came from. */
+  default Finished finish(String term, String typed) {
+    return new Finished(term, List.of());
+  }
+
+  /** Whether it makes one word of a size. */
+  default boolean joinsSizes() {
+    return false;
+  }
+
+  /**
+   * Whether a term such as {@code 4x} also stands for the sizes that start with it. The model in
+   * {@code redmi 4 x 32gb} is indexed as a size, and its row has no other term for it.
+   */
+  default boolean startsSizes(String term) {
+    return joinsSizes() && Sizes.isStart(term);
+  }
+
   /** The tokens that are words, in order. */
   default List<Token> words(String text) {
     return tokens(text).stream()

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
-import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.tartarus.snowball.SnowballStemmer;
 import org.tartarus.snowball.ext.DanishStemmer;
@@ -52,11 +51,11 @@ final class Analyzers {
 
   private static Map<String, Analysis> all() {
     var all = new HashMap<String, Analysis>();
-    all.put("standard", new LuceneAnalysis(new StandardAnalyzer(), false));
-    all.put("english", new LuceneAnalysis(new EnglishAnalyzer(), true));
-    all.put("whitespace", new LuceneAnalysis(new WhitespaceAnalyzer(), false));
+    all.put("standard", new LuceneAnalysis(new StandardAnalyzer()));
+    all.put("english", new EnglishStems());
+    all.put("whitespace", new LuceneAnalysis(new WhitespaceAnalyzer()));
     all.put("folded", Analysis.FOLDED);
-    all.put(second("folded"), WordSplitter::splitWithSizes);
+    all.put(second("folded"), new FoldedWithSizes());
     LANGUAGES.forEach(
         (name, language) -> {
           all.put(name, new Stemmed(language, name.equals(ENGLISH), false));
@@ -67,6 +66,18 @@ final class Analyzers {
 
   private static String second(String name) {
     return new IndexSettings.Text(name, 2).fullName();
+  }
+
+  private record FoldedWithSizes() implements Analysis {
+    @Override
+    public void split(String text, Sink sink) {
+      WordSplitter.splitWithSizes(text, sink);
+    }
+
+    @Override
+    public boolean joinsSizes() {
+      return true;
+    }
   }
 
   /**
@@ -106,6 +117,11 @@ final class Analyzers {
               }
             }
           });
+    }
+
+    @Override
+    public boolean joinsSizes() {
+      return second;
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.tidemark.engine.analysis;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Distinct terms as UTF-8, numbered in order of their bytes. */
 public interface Dictionary {
@@ -32,6 +34,15 @@ public interface Dictionary {
     byte[] key = Arrays.copyOf(bytes, length + 1);
     key[length] = PAST_ALL;
     return ceiling(key, from);
+  }
+
+  /** Gives the numbers of the terms that have these bytes and then a digit. */
+  default void scanDigitsAfter(byte[] start, IntConsumer found) {
+    byte[] key = Arrays.copyOf(start, start.length + 1);
+    key[start.length] = '0';
+    int from = ceiling(key);
+    key[start.length] = '9' + 1;
+    IntStream.range(from, ceiling(key, from)).forEach(found);
   }
 
   /** As {@link #ceiling(byte[])}, for a term that is probably soon after {@code from}. */

@@ -8,7 +8,7 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 
 /** One of Lucene's analyzers, just as it is. */
-record LuceneAnalysis(Analyzer analyzer, boolean stems) implements Analysis {
+record LuceneAnalysis(Analyzer analyzer) implements Analysis {
   @Override
   public boolean splitsCodes() {
     return false;

@@ -48,6 +48,12 @@ final class Sizes {
 
   private Sizes() {}
 
+  static boolean isStart(String term) {
+    return term.length() > 1
+        && term.endsWith("x")
+        && Character.isDigit(term.charAt(term.length() - 2));
+  }
+
   /** The size whose first digit is at {@code start}, if there is one. */
   static @Nullable Size at(String text, int start) {
     int near = Math.min(text.length(), start + LONGEST_SIDE);

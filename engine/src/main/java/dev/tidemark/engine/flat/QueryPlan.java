@@ -7,7 +7,7 @@ import dev.tidemark.engine.flat.Wanted.Sought;
 import dev.tidemark.model.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +23,12 @@ final class QueryPlan {
 
   static final int LEVELS = Matches.WITH_TYPOS + 1 + STEPS;
 
-  /** The scored rows of one term in one field, and what the term counts for there. */
-  record Postings(RowSource rows, Closeness closeness, float factor) {}
+  /**
+   * The scored rows of one term in one field, and what the term counts for there.
+   *
+   * @param keeps whether the field's analyzer keeps the query's stop words
+   */
+  record Postings(RowSource rows, Closeness closeness, float factor, boolean keeps) {}
 
   /**
    * Postings that stand for one thing in the query.
@@ -41,6 +45,12 @@ final class QueryPlan {
   /** A bit for each word that some analyzer keeps. */
   private long needed;
 
+  /** By analyzer, the words that it keeps. */
+  private final Map<String, Long> kept = new HashMap<>();
+
+  /** The needed words that another analyzer drops. */
+  private final long stopWords;
+
   /** By word, as the summary has it. These make scores. */
   private final float[] rarities;
 
@@ -56,11 +66,14 @@ final class QueryPlan {
     rarities = new float[words.size()];
     Arrays.fill(rarities, Float.MAX_VALUE);
     for (Searched searched : fields) {
-      for (Wanted wanted : words.wanted(segment.analyzerOf(searched.field()))) {
+      String analyzer = segment.analyzerOf(searched.field());
+      kept.putIfAbsent(analyzer, 0L);
+      for (Wanted wanted : words.wanted(analyzer)) {
         Sought sought = wanted.sought();
         clauses.computeIfAbsent(sought, _ -> new ArrayList<>()).add(new InField(searched, wanted));
         if (sought.role() == Role.WORD && !sought.synonym()) {
           needed |= sought.words();
+          kept.merge(analyzer, sought.words(), (a, b) -> a | b);
           float rarity = wanted.terms().getFirst().rarity(Closeness.COMPLETION);
           for (long left = sought.words(); left != 0; left &= left - 1) {
             int word = Long.numberOfTrailingZeros(left);
@@ -69,7 +82,8 @@ final class QueryPlan {
         }
       }
     }
-    allRarity = sum(rarities, needed);
+    stopWords = needed & ~kept.values().stream().reduce(-1L, (a, b) -> a & b);
+    allRarity = needed == 0 ? 1 : sum(rarities, needed);
     needs = new float[words.size()];
     for (int word = 0; word < needs.length; word++) {
       needs[word] = words.loosening().rarityOf(word);
@@ -79,6 +93,18 @@ final class QueryPlan {
 
   boolean isAll(long words) {
     return (words & needed) == needed;
+  }
+
+  boolean hasStopWords() {
+    return stopWords != 0;
+  }
+
+  /**
+   * The stop words that a row need not have, as for {@link TextPlans text}: all of them, if it has
+   * another word only in fields that drop them.
+   */
+  long passedOver(long words, long inKeepingFields) {
+    return (words & ~stopWords & ~inKeepingFields) == 0 ? 0 : stopWords;
   }
 
   /** The level of a row that lacks some words. A rare word counts for more than a common one. */
@@ -100,7 +126,7 @@ final class QueryPlan {
     return sum;
   }
 
-  /** Those clauses that have any rows in a segment, with the guesses last. */
+  /** Those clauses that have any rows in a segment. */
   List<Clause> open(OpenSegment segment, SearchContext context) {
     var opened = new ArrayList<Clause>();
     clauses.forEach(
@@ -117,7 +143,6 @@ final class QueryPlan {
           context.checkDeadline();
         });
     opened.removeIf(clause -> clause.postings.isEmpty() || needed == 0);
-    opened.sort(Comparator.comparing(Clause::guess));
     return opened;
   }
 
@@ -132,13 +157,18 @@ final class QueryPlan {
         searched.field().type() == FieldType.KEYWORD ? segment.rows.column(searched.place()) : null;
     LengthNorms norms = table.norms(searched.field().name());
     Sought sought = each.wanted.sought();
+    boolean keeps = isAll(kept.getOrDefault(segment.analyzerOf(searched.field()), 0L));
     float share = searched.weight() * sought.share();
     if (sought.synonym()) {
       TextMatcher rows = allOf(each.wanted.terms(), index);
       if (rows != null) {
         Closeness closeness = each.wanted.closeness();
         float factor = share * closeness.share * synonymRarity(each.wanted);
-        add(new Postings(RowSource.scoredAlike(rows), closeness, factor), rows, values, postings);
+        add(
+            new Postings(RowSource.scoredAlike(rows), closeness, factor, keeps),
+            rows,
+            values,
+            postings);
       }
       return;
     }
@@ -147,7 +177,7 @@ final class QueryPlan {
         index,
         (closeness, rows) -> {
           float factor = share * closeness.share * variants.rarity(closeness);
-          add(new Postings(rows.scoredBy(norms), closeness, factor), rows, values, postings);
+          add(new Postings(rows.scoredBy(norms), closeness, factor, keeps), rows, values, postings);
         });
   }
 
@@ -169,7 +199,11 @@ final class QueryPlan {
     }
     for (int v = listed.seek(0); v != RowSource.END; v = listed.seek(v + 1)) {
       postings.add(
-          new Postings(RowSource.scoredAlike(values.rowsOf(v + 1)), found.closeness, found.factor));
+          new Postings(
+              RowSource.scoredAlike(values.rowsOf(v + 1)),
+              found.closeness,
+              found.factor,
+              found.keeps));
     }
   }
 

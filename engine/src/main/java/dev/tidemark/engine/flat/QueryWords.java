@@ -71,7 +71,7 @@ final class QueryWords {
   }
 
   private List<Wanted> read(Analysis analysis) {
-    List<Token> tokens = analysis.tokens(text);
+    List<Token> tokens = tokensOf(analysis);
     checkExpansions(tokens.size());
     var wanted = new ArrayList<Wanted>();
     for (Token token : tokens) {
@@ -99,6 +99,14 @@ final class QueryWords {
     return wanted;
   }
 
+  /** A stop word that is all there is so far is the start of another: for, on the way to fork. */
+  private List<Token> tokensOf(Analysis analysis) {
+    List<Token> tokens = analysis.tokens(text);
+    return tokens.isEmpty() && !strict && !words.isEmpty() && words.getLast().end() == text.length()
+        ? List.of(words.getLast())
+        : tokens;
+  }
+
   /** A word that enough rows have is taken to be spelt right, so table does not find cable. */
   private Reach reachOf(Token word) {
     long rows = loosening.fewestWith(wordsOf(word));
@@ -109,7 +117,8 @@ final class QueryWords {
 
   private Variants variants(
       Token token, List<Token> tokens, Analysis analysis, Reach reach, boolean unfinished) {
-    return new Variants(token.term(), token.stemIn(tokens), analysis, reach, unfinished, table);
+    String typed = unfinished ? text.substring(token.start()) : null;
+    return new Variants(token.term(), token.stemIn(tokens), analysis, reach, typed, table);
   }
 
   private static Wanted one(Token token, long words, Variants variants) {

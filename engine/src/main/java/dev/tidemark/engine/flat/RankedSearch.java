@@ -34,6 +34,11 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
   private final long[] unfiltered = new long[QueryPlan.LEVELS];
   private int lastLevel;
 
+  /** For {@code text} with weights: which rows match, and those of the present segment. */
+  private final @Nullable TextPlans text;
+
+  private @Nullable TextMatcher matching;
+
   /** For the census, while one is being taken. */
   private long @Nullable [] withWord;
 
@@ -52,6 +57,8 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     words = context.words();
     fields = SearchedFields.of(context.query);
     booster = Booster.of(context.query);
+    String typed = context.query.request().text();
+    text = typed == null ? null : new TextPlans(typed, context.query.words());
     Loosening loosening = words.loosening();
     lastLevel =
         loosening.givesUpWords()
@@ -73,12 +80,8 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     QueryPlan plan =
         plans.computeIfAbsent(visited.indexed, _ -> new QueryPlan(words, fields, visited));
     List<Clause> clauses = plan.open(visited, context);
-    long present = 0;
-    for (Clause clause : clauses) {
-      present |= clause.words();
-    }
-    boolean tooLoose = !plan.isAll(present) && plan.relaxedLevel(present) > lastLevel;
-    if (present == 0 || (tooLoose && withWord == null)) {
+    matching = text == null ? null : text.matcher(visited, fields, context);
+    if (text == null ? isOfNoUse(plan, clauses) : matching == null) {
       return;
     }
     segment = visited;
@@ -104,9 +107,20 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     }
   }
 
+  /** Whether no row of a segment can match, or add to the census. */
+  private boolean isOfNoUse(QueryPlan plan, List<Clause> clauses) {
+    long present = 0;
+    for (Clause clause : clauses) {
+      present |= clause.words();
+    }
+    present |= plan.passedOver(present, 0);
+    return present == 0
+        || (withWord == null && !plan.isAll(present) && plan.relaxedLevel(present) > lastLevel);
+  }
+
   private void scan(QueryPlan plan, List<Clause> clauses, int from, int to) {
     for (int row = from; row < to; row += Window.ROWS) {
-      window.grade(plan, clauses, row, Math.min(to, row + Window.ROWS), lastLevel, this);
+      window.grade(plan, clauses, matching, row, Math.min(to, row + Window.ROWS), lastLevel, this);
       if (lastLevel > Matches.ALL_WORDS) {
         settle();
       }

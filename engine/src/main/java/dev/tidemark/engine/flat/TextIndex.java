@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,22 @@ final class TextIndex implements IndexObject, Dictionary {
       }
     }
     return null;
+  }
+
+  /** The same, and as having it once, the other rows that have it with a digit after it. */
+  @Nullable TextMatcher rowsOfStart(byte[] term) {
+    var longer = new BitSet();
+    scanDigitsAfter(term, t -> rowsOf(t).forEach(longer::set));
+    TextMatcher exact = rowsOf(term);
+    if (longer.isEmpty()) {
+      return exact;
+    }
+    TextMatcher others = TextMatcher.marked(longer, row -> weight(1, length(row)));
+    if (exact == null) {
+      return others;
+    }
+    exact.forEach(longer::clear);
+    return TextMatcher.anyOf(List.of(Objects.requireNonNull(rowsOf(term)), others));
   }
 
   /** Asks for a term's slot, or once that is there for its bucket, which may be empty and last. */

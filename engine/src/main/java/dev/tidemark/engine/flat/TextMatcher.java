@@ -1,7 +1,10 @@
 package dev.tidemark.engine.flat;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Walks forward through the rows of one segment that match some terms. */
@@ -21,6 +24,11 @@ abstract sealed class TextMatcher implements RowSource {
 
   static TextMatcher anyOf(List<TextMatcher> parts) {
     return parts.size() == 1 ? parts.getFirst() : new Any(parts.toArray(new TextMatcher[0]));
+  }
+
+  /** These rows, each with the weight that a function gives it. */
+  static TextMatcher marked(BitSet rows, IntUnaryOperator weights) {
+    return new Marked(rows, weights);
   }
 
   static TextMatcher without(TextMatcher wanted, TextMatcher unwanted) {
@@ -52,6 +60,13 @@ abstract sealed class TextMatcher implements RowSource {
       row = advance(target);
     }
     return row;
+  }
+
+  /** Gives all the matches, which uses it up. */
+  final void forEach(IntConsumer match) {
+    for (int at = seek(0); at != END; at = seek(at + 1)) {
+      match.accept(at);
+    }
   }
 
   abstract int advance(int target);
@@ -197,6 +212,32 @@ abstract sealed class TextMatcher implements RowSource {
     @Override
     long cost() {
       return parts[0].cost();
+    }
+  }
+
+  private static final class Marked extends TextMatcher {
+    private final BitSet rows;
+    private final IntUnaryOperator weights;
+
+    Marked(BitSet rows, IntUnaryOperator weights) {
+      this.rows = rows;
+      this.weights = weights;
+    }
+
+    @Override
+    int advance(int target) {
+      int row = rows.nextSetBit(target);
+      return row < 0 ? END : row;
+    }
+
+    @Override
+    int weight() {
+      return weights.applyAsInt(super.row);
+    }
+
+    @Override
+    long cost() {
+      return rows.cardinality();
     }
   }
 

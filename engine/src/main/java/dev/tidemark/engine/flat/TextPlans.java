@@ -3,8 +3,11 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.analysis.Analysis.Token;
+import dev.tidemark.engine.flat.SearchedFields.Searched;
+import dev.tidemark.model.FieldType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,12 @@ final class TextPlans {
 
   @SuppressWarnings(
       "ArrayRecordComponent") // A plan has one array for each term, so equal terms are equal.
-  private record Term(int field, byte[] term) implements Plan {}
+  private record Term(int field, byte[] term, boolean startsSizes) implements Plan {}
+
+  /** Finds the rows of a term in one of the searched fields of a segment. */
+  private interface Fields {
+    @Nullable TextMatcher rowsOf(Term term);
+  }
 
   private record All(List<Plan> parts) implements Plan {}
 
@@ -56,7 +65,47 @@ final class TextPlans {
 
   /** The rows of a segment that match, or null if it is plain that none does. */
   @Nullable TextMatcher matcher(OpenSegment segment) {
-    return open(planFor(segment), segment);
+    return open(planFor(segment.analyzers), term -> rowsOf(term, segment.texts[term.field]));
+  }
+
+  /**
+   * The same for a search with weights, which names its fields. It goes by the same plans, so that
+   * weights change no match.
+   */
+  @Nullable TextMatcher matcher(OpenSegment segment, List<Searched> fields, SearchContext context) {
+    String analyzers =
+        fields.stream()
+            .map(each -> segment.analyzerOf(each.field()))
+            .collect(Collectors.joining(","));
+    return open(
+        planFor(analyzers),
+        term -> {
+          context.checkDeadline();
+          Searched searched = fields.get(term.field);
+          TextMatcher found =
+              rowsOf(term, context.wordsOf(segment, searched.field(), searched.place()));
+          return found == null || searched.field().type() == FieldType.TEXT
+              ? found
+              : rowsOfValues(found, segment.rows.column(searched.place()));
+        });
+  }
+
+  private static @Nullable TextMatcher rowsOf(Term term, @Nullable TextIndex index) {
+    return index == null
+        ? null
+        : term.startsSizes ? index.rowsOfStart(term.term) : index.rowsOf(term.term);
+  }
+
+  /** A keyword's index lists its values, each of which has rows of its own. */
+  private static TextMatcher rowsOfValues(TextMatcher values, Column column) {
+    var rows = new BitSet();
+    values.forEach(
+        value -> {
+          for (int at = column.start(value + 1); at < column.start(value + 2); at++) {
+            rows.set(column.listed(at));
+          }
+        });
+    return TextMatcher.marked(rows, _ -> 0);
   }
 
   /** Has the segments wait for their terms together. */
@@ -64,7 +113,7 @@ final class TextPlans {
     var batch = new Prefetch();
     for (boolean buckets : new boolean[] {false, true}) {
       for (OpenSegment segment : segments) {
-        prefetch(planFor(segment), segment, buckets, batch);
+        prefetch(planFor(segment.analyzers), segment, buckets, batch);
       }
       batch.flush();
     }
@@ -72,7 +121,7 @@ final class TextPlans {
 
   private static void prefetch(Plan plan, OpenSegment segment, boolean buckets, Prefetch batch) {
     switch (plan) {
-      case Term(int field, byte[] term) -> {
+      case Term(int field, byte[] term, _) -> {
         TextIndex index = segment.texts[field];
         if (index != null) {
           index.prefetch(term, buckets, batch);
@@ -84,9 +133,9 @@ final class TextPlans {
     }
   }
 
-  private Plan planFor(OpenSegment segment) {
-    Plan known = plans.get(segment.analyzers);
-    return known != null ? known : plans.computeIfAbsent(segment.analyzers, this::plan);
+  private Plan planFor(String analyzers) {
+    Plan known = plans.get(analyzers);
+    return known != null ? known : plans.computeIfAbsent(analyzers, this::plan);
   }
 
   private Plan plan(String names) {
@@ -150,7 +199,7 @@ final class TextPlans {
     byte[] bytes = encoded.computeIfAbsent(term, t -> t.getBytes(StandardCharsets.UTF_8));
     for (int field = 0; field < analyzers.size(); field++) {
       if (analyzers.get(field).equals(analyzer)) {
-        ways.add(new Term(field, bytes));
+        ways.add(new Term(field, bytes, Analysis.named(analyzer).startsSizes(term)));
       }
     }
   }
@@ -175,16 +224,13 @@ final class TextPlans {
     return parts.size() == 1 ? parts.iterator().next() : new Any(List.copyOf(parts));
   }
 
-  private static @Nullable TextMatcher open(Plan plan, OpenSegment segment) {
+  private static @Nullable TextMatcher open(Plan plan, Fields fields) {
     return switch (plan) {
-      case Term(int field, byte[] term) -> {
-        TextIndex index = segment.texts[field];
-        yield index == null ? null : index.rowsOf(term);
-      }
+      case Term term -> fields.rowsOf(term);
       case All(List<Plan> parts) -> {
         var matchers = new ArrayList<TextMatcher>(parts.size());
         for (Plan part : parts) {
-          TextMatcher matcher = open(part, segment);
+          TextMatcher matcher = open(part, fields);
           if (matcher == null) {
             yield null;
           }
@@ -195,7 +241,7 @@ final class TextPlans {
       case Any(List<Plan> parts) -> {
         var matchers = new ArrayList<TextMatcher>(parts.size());
         for (Plan part : parts) {
-          TextMatcher matcher = open(part, segment);
+          TextMatcher matcher = open(part, fields);
           if (matcher != null) {
             matchers.add(matcher);
           }
@@ -203,8 +249,8 @@ final class TextPlans {
         yield matchers.isEmpty() ? null : TextMatcher.anyOf(matchers);
       }
       case Without(Plan wanted, Plan unwanted) -> {
-        TextMatcher kept = open(wanted, segment);
-        TextMatcher dropped = kept == null ? null : open(unwanted, segment);
+        TextMatcher kept = open(wanted, fields);
+        TextMatcher dropped = kept == null ? null : open(unwanted, fields);
         yield kept == null || dropped == null ? kept : TextMatcher.without(kept, dropped);
       }
     };

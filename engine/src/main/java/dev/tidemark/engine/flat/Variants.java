@@ -48,7 +48,11 @@ final class Variants {
   private final TermCounts table;
   private final Analysis analysis;
   private final byte[] word;
-  private final boolean unfinished;
+
+  /** What its completions start with, if it is unfinished. */
+  private final byte @Nullable [] start;
+
+  private final boolean startsSizes;
   private final boolean skipsCodes;
   private final List<Listed> listed = new ArrayList<>(2);
   private final @Nullable EnglishForms forms;
@@ -61,18 +65,25 @@ final class Variants {
   private long finished;
   private long corrected;
 
-  /** {@code accentedStem} is the term's {@link Analysis.Role#STEM}, if it has one. */
+  /**
+   * The variants of a term.
+   *
+   * @param accentedStem its {@link Analysis.Role#STEM}, if it has one
+   * @param unfinished the text that it came from, if more may be typed
+   */
   Variants(
       String term,
       @Nullable String accentedStem,
       Analysis analysis,
       Reach reach,
-      boolean unfinished,
+      @Nullable String unfinished,
       TermCounts table) {
     this.table = table;
     this.analysis = analysis;
     this.word = term.getBytes(UTF_8);
-    this.unfinished = unfinished;
+    Analysis.Finished ends = unfinished == null ? null : analysis.finish(term, unfinished);
+    start = ends == null ? null : ends.start().getBytes(UTF_8);
+    startsSizes = analysis.startsSizes(term);
     skipsCodes = analysis.splitsCodes() && lettersOf(word) == word.length;
     listed.add(new Listed(word, Closeness.EXACT));
     String stem = analysis.stem(term);
@@ -89,6 +100,9 @@ final class Variants {
         });
     inForms += reach == Reach.STRICT ? 0 : listIrregular(term, Closeness.FORM);
     finished = inForms;
+    for (String other : ends == null ? List.<String>of() : ends.others()) {
+      finished = Math.max(finished, list(other, Closeness.COMPLETION));
+    }
     scanCompletions(table, t -> finished = Math.max(finished, table.count(t)));
     corrected = finished;
     if (reach.compareTo(Reach.TYPOS) >= 0 && mayHaveTypos(term)) {
@@ -106,7 +120,7 @@ final class Variants {
 
   private void allowTypos(String term, boolean ofForms) {
     int length = term.codePointCount(0, term.length());
-    boolean byStart = unfinished && length >= UNFINISHED_TYPO_LETTERS;
+    boolean byStart = start != null && length >= UNFINISHED_TYPO_LETTERS;
     List<String> others =
         ofForms ? otherForms(term).stream().filter(Variants::mayHaveTypos).toList() : List.of();
     misspelt.add(new Misspelt(Typos.one(term, byStart), Closeness.ONE_TYPO));
@@ -212,11 +226,14 @@ final class Variants {
   }
 
   private void scanCompletions(Dictionary terms, IntConsumer found) {
-    if (!unfinished) {
+    if (start == null) {
+      if (startsSizes) {
+        terms.scanDigitsAfter(word, found);
+      }
       return;
     }
-    int from = terms.ceiling(word);
-    for (int t = from, end = terms.pastPrefix(word, word.length, from); t < end; ) {
+    int from = terms.ceiling(start);
+    for (int t = from, end = terms.pastPrefix(start, start.length, from); t < end; ) {
       byte[] term = terms.term(t);
       int letters = lettersOfCode(term);
       if (letters > 0) {
@@ -224,7 +241,7 @@ final class Variants {
         pastDigits[letters] = '9' + 1;
         t = terms.ceiling(pastDigits, t + 1);
       } else {
-        if (term.length > word.length) {
+        if (!Arrays.equals(term, word)) {
           found.accept(t);
         }
         t++;

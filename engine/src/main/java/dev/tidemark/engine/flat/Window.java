@@ -3,7 +3,9 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.flat.QueryPlan.Clause;
 import dev.tidemark.engine.flat.QueryPlan.Postings;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grades a run of a segment's rows against a query, a term at a time, so that a thousand
@@ -51,9 +53,44 @@ final class Window {
   private final long[] spelt = new long[ROWS];
   private final long[] typed = new long[ROWS];
 
-  /** Grades at most {@link #ROWS} rows, and leaves out those of a level after {@code lastLevel}. */
-  void grade(QueryPlan plan, List<Clause> clauses, int from, int to, int lastLevel, Grades grades) {
+  /** The words that a row has in fields that keep stop words. Empty until a plan has any. */
+  private long[] kept = {};
+
+  /**
+   * Grades at most {@link #ROWS} rows, and leaves out those of a level after {@code lastLevel}.
+   *
+   * @param only if given, just these rows match, and the clauses only score them
+   */
+  void grade(
+      QueryPlan plan,
+      List<Clause> clauses,
+      @Nullable TextMatcher only,
+      int from,
+      int to,
+      int lastLevel,
+      Grades grades) {
+    if (plan.hasStopWords() && kept.length == 0) {
+      kept = new long[ROWS];
+    }
+    add(clauses, false, from, to);
+    passOverStopWords(plan);
+    if (add(clauses, true, from, to)) {
+      passOverStopWords(plan);
+    }
+    if (only != null) {
+      admit(only, from, to);
+    }
+    finish(plan, from, lastLevel, grades);
+  }
+
+  /** Adds the guesses, or the other clauses, and says whether there were any. */
+  private boolean add(List<Clause> clauses, boolean guesses, int from, int to) {
+    boolean any = false;
     for (Clause clause : clauses) {
+      if (clause.guess() != guesses) {
+        continue;
+      }
+      any = true;
       for (Postings postings : clause.postings()) {
         for (int next = from; next < to; block.size = 0) {
           next = postings.rows().fill(block, next, to);
@@ -67,13 +104,38 @@ final class Window {
       }
       endClause();
     }
+    return any;
+  }
+
+  private void passOverStopWords(QueryPlan plan) {
+    for (int r = 0; plan.hasStopWords() && r < ROWS; r++) {
+      long spared = plan.passedOver(words[r], kept[r]);
+      words[r] |= spared;
+      spelt[r] |= spared;
+      typed[r] |= spared;
+    }
+  }
+
+  /** Gives these rows every word, and the others none. */
+  private void admit(TextMatcher only, int from, int to) {
+    Arrays.fill(words, 0, to - from, 0);
+    for (int row = only.seek(from); row < to; row = only.seek(row + 1)) {
+      int r = row - from;
+      inAny[r / Long.SIZE] |= 1L << r;
+      words[r] = -1;
+      spelt[r] = -1;
+    }
+  }
+
+  private void finish(QueryPlan plan, int from, int lastLevel, Grades grades) {
+    Arrays.fill(kept, 0);
     for (int w = 0; w < inAny.length; w++) {
       for (long left = inAny[w]; left != 0; left &= left - 1) {
         int r = w * Long.SIZE + Long.numberOfTrailingZeros(left);
         grades.count(from + r, words[r]);
         int rank =
             plan.isAll(words[r]) ? plan.isAll(spelt[r]) ? plan.isAll(typed[r]) ? 3 : 2 : 1 : 0;
-        if (rank > 0 || (words[r] != 0 && lastLevel > Matches.WITH_TYPOS)) {
+        if (words[r] != 0 && (rank > 0 || lastLevel > Matches.WITH_TYPOS)) {
           int level =
               switch (rank) {
                 case 0 -> plan.relaxedLevel(words[r]);
@@ -121,6 +183,9 @@ final class Window {
       words[r] |= has;
       spelt[r] |= hasSpelt;
       typed[r] |= hasTyped;
+    }
+    for (int i = 0; kept.length > 0 && postings.keeps() && i < block.size; i++) {
+      kept[block.rows[i] - from] |= has;
     }
   }
 

@@ -78,7 +78,9 @@ class FrozenAnalyzersTest {
       // A later revision has the stemmer of the first, so fewer words will do.
       (name.contains("@") ? fewer : words).forEach(text -> analysis.split(text, sink));
       // The languages fold characters with the very code of "folded".
-      if (name.equals("folded") || analysis instanceof LuceneAnalysis) {
+      if (name.equals("folded")
+          || analysis instanceof LuceneAnalysis
+          || analysis instanceof EnglishStems) {
         characters.forEach(text -> analysis.split(text, sink));
       }
       found.put(name, crc.getValue());
