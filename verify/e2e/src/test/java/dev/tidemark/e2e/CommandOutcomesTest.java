@@ -178,6 +178,18 @@ class CommandOutcomesTest {
     }
   }
 
+  @Test
+  void anImportWhosePatchesAllMissSaysWhatElseItSaved() throws IOException {
+    cli.ok("import", "outcome-missed", file("id,price\na,1\n"), "--shards=1");
+
+    Cli.Result run =
+        cli.run("import", "outcome-missed", file("id,price,_delete\na,,true\nb,2,\n"), "--patch");
+
+    cli.ok("drop", "outcome-missed");
+    assertThat(run.out()).contains("saved 1 rows or deletes", "1 were ignored");
+    assertThat(run.exitCode()).isEqualTo(1);
+  }
+
   private static Process start(Path log, String... words) throws IOException {
     ProcessBuilder command = Cli.process(log, (Object[]) words);
     command.command().add("--url=" + Clusters.shared().url());

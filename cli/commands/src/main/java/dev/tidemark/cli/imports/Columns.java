@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -29,10 +30,11 @@ final class Columns {
   static final String DELETE = "_delete";
   static final String PATCH = "_patch";
   static final String REVISION = "_revision";
-  private static final List<String> KEYS = List.of(DELETE, PATCH, REVISION);
+  static final List<String> KEYS = List.of(DELETE, PATCH, REVISION);
 
   private static final Pattern NOT_WORD = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
   private static final Pattern EDGES = Pattern.compile("^_|_$");
+  private static final Pattern CURRENCY = Pattern.compile("\\p{Sc}");
   private static final Pattern BAR = Pattern.compile("\\|");
 
   /** WooCommerce puts a backslash before a comma that is part of a value. */
@@ -241,7 +243,7 @@ final class Columns {
   }
 
   private @Nullable String fieldOf(String column, boolean isId, List<String> namesakes) {
-    if (KEYS.contains(column) || isIgnored(column, namesakes)) {
+    if (options.obeys(column) || isIgnored(column, namesakes)) {
       return null;
     }
     String renamed = settingOf(column, options.renamed, namesakes);
@@ -270,6 +272,18 @@ final class Columns {
       }
     }
     return field;
+  }
+
+  /** By field, each column so far whose currency its field's name does not say. */
+  Map<String, String> unnamedCurrencies() {
+    var unnamed = new TreeMap<>(symbolic);
+    unnamed
+        .entrySet()
+        .removeIf(
+            each ->
+                !CURRENCY.matcher(each.getValue()).find()
+                    || Closeness.of(each.getKey(), each.getValue()) != Closeness.BUT_FOR_SYMBOLS);
+    return unnamed;
   }
 
   static TidemarkException twoColumnsFill(String field) {

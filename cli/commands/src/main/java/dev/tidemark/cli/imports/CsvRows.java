@@ -220,11 +220,33 @@ final class CsvRows implements RowReader {
       Optional<Header> found =
           candidates.stream().filter(h -> idAt(h.names(), options) >= 0).min(widest);
       if (found.isPresent()) {
+        if (!options.idIsGiven) {
+          requireNoRival(found.get(), candidates);
+        }
         return found.get();
       }
     }
     Header likely = Collections.min(candidates, widest);
     throw new ImportException(likely.line(), Columns.noId(options.id, likely.names()));
+  }
+
+  /** In a table without an id, a row with the value ID would pass for the header. */
+  private static void requireNoRival(Header found, List<Header> candidates) {
+    for (Header above : candidates) {
+      if (above.line() < found.line()
+          && above.separator() == found.separator()
+          && above.names().size() == found.names().size()
+          && above.names().size() > 1
+          && above.names().stream().noneMatch(name -> name.isBlank() || name.startsWith("#"))) {
+        throw new ImportException(
+            above.line(),
+            "%s. If the header is line %d, pass --id %s"
+                .formatted(
+                    Columns.noId(ReadOptions.DEFAULT_ID, above.names()),
+                    found.line(),
+                    ReadOptions.DEFAULT_ID));
+      }
+    }
   }
 
   private static int idAt(List<String> names, ReadOptions options) {

@@ -36,6 +36,9 @@ enum DecimalMark {
     if (isPlain(text)) {
       return new BigDecimal(text.replace(mark, '.'));
     }
+    if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.OTHER_NUMBER)) {
+      return null; // Normalized, 10⁶ would be 106.
+    }
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKC).replace('\u2212', '-').strip();
     return form.matcher(plain).matches()
         ? new BigDecimal(grouping.matcher(plain).replaceAll("").replace(mark, '.'))

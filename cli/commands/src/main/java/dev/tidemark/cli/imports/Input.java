@@ -72,7 +72,7 @@ final class Input implements RowReader, Closeable {
     }
     return switch (format) {
       case JSON -> new JsonRows(text, options, doubts);
-      case XML -> new XmlRows(text, options);
+      case XML -> new XmlRows(text, options, doubts);
       case CSV -> ShopifyRows.ifExport(new CsvRows(text, options, doubts), options, doubts);
     };
   }

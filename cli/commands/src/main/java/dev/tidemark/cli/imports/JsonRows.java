@@ -7,7 +7,9 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -100,6 +102,14 @@ final class JsonRows implements RowReader {
 
   private @Nullable JsonToken nextStartIn(String array) {
     for (JsonToken token = in.nextToken(); token != null; token = in.nextToken()) {
+      if (token.isScalarValue() || token == JsonToken.START_ARRAY) {
+        TokenStreamContext own = in.streamReadContext();
+        TokenStreamContext holder = token.isScalarValue() ? own : own.getParent();
+        if (holder.inArray()) {
+          Objects.requireNonNull(place)
+              .passedValueIn(pathOf(holder), in.currentTokenLocation().getLineNr());
+        }
+      }
       TokenStreamContext outer =
           token == JsonToken.START_OBJECT ? in.streamReadContext().getParent() : null;
       if (outer != null && outer.inRoot() && outer.getCurrentIndex() > 0 && options.rows == null) {
@@ -182,11 +192,28 @@ final class JsonRows implements RowReader {
   /** Setting up data binding costs more than a plain value does. */
   private @Nullable Object nextValue() {
     return switch (in.nextToken()) {
-      case VALUE_STRING -> options.nulls.contains(in.getString()) ? null : in.getString();
+      case VALUE_STRING -> withNulls(in.getString());
       case VALUE_NUMBER_INT -> in.getNumberValue();
       case VALUE_NUMBER_FLOAT -> in.getDoubleValue();
       case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
-      case null, default -> in.readValueAs(Object.class);
+      case null, default -> withNulls(in.readValueAs(Object.class));
+    };
+  }
+
+  /** The value, with null for each text in it that means no value. */
+  private @Nullable Object withNulls(@Nullable Object value) {
+    if (options.nulls.isEmpty()) {
+      return value;
+    }
+    return switch (value) {
+      case String text when options.nulls.contains(text) -> null;
+      case List<?> array -> array.stream().map(this::withNulls).toList();
+      case Map<?, ?> object -> {
+        var copy = new LinkedHashMap<Object, @Nullable Object>();
+        object.forEach((key, inner) -> copy.put(key, withNulls(inner)));
+        yield copy;
+      }
+      case null, default -> value;
     };
   }
 

@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An amount with a currency's sign or code on either side: $15.00, 15,- € or 15.00 USD. */
 record Money(String amount, String currency) {
-  private static final String CURRENCY = "[A-Z]{0,2}\\p{Sc}|\\p{L}{1,3}\\.?";
+  /** Other letters before a sign may multiply the amount, as in 5K€ or 2M$. */
+  private static final String SIGN =
+      "(?:US|CA|AU|NZ|HK|SG|MX|NT|RD|AR|CL|CO|[ACJNRSU])\\$|(?:CN|JP)¥|E£|\\p{Sc}";
+
+  private static final String CURRENCY = SIGN + "|\\p{L}{1,3}\\.?";
 
   /** Signs made of letters. Only a column's name tells them from units and part numbers. */
   private static final Set<String> LETTER_SIGNS =
@@ -31,9 +35,15 @@ record Money(String amount, String currency) {
     if (text.length() > DecimalMark.MAX_CHARS || !form.matches()) {
       return null;
     }
+    String before = form.group("before");
+    if (before != null
+        && form.group("after") != null
+        && !before.matches(SIGN)
+        && !CODES.contains(before)) {
+      return null;
+    }
     String currency =
-        Objects.requireNonNullElse(
-            form.group("after"), Objects.requireNonNullElse(form.group("before"), ""));
+        Objects.requireNonNullElse(form.group("after"), Objects.requireNonNullElse(before, ""));
     boolean sign =
         currency.codePoints().anyMatch(c -> Character.getType(c) == Character.CURRENCY_SYMBOL);
     // A code that touches its digits, as in PEN100, is a part number and not Peruvian soles.

@@ -26,11 +26,17 @@ public final class ReadOptions {
   /** How MySQL, and so PrestaShop and OpenCart, write that there is no date. */
   private static final List<String> ZERO_DATES = List.of("0000-00-00", "0000-00-00 00:00:00");
 
+  String id = DEFAULT_ID;
+  boolean idIsGiven;
+
   @Option(
       names = "--id",
       paramLabel = "COLUMN",
       description = "The column that holds each row's id. Default: id.")
-  String id = DEFAULT_ID;
+  void id(String column) {
+    id = column;
+    idIsGiven = true;
+  }
 
   @Option(
       names = "--rename",
@@ -101,6 +107,16 @@ public final class ReadOptions {
 
   public void declare(List<Field> fields) {
     declared = fields.stream().map(Field::name).collect(Collectors.toSet());
+  }
+
+  /** Whether a flag has this very name for a column. */
+  boolean singlesOut(String column) {
+    return ignored.contains(column) || renamed.containsKey(column);
+  }
+
+  /** Whether a column says how its line applies, and has not been left out or made a field. */
+  boolean obeys(String column) {
+    return Columns.KEYS.contains(column) && !singlesOut(column);
   }
 
   /** The cell that holds {@code text}, unless that means no value. */

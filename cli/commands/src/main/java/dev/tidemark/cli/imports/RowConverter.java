@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a file's rows their fields' types, and checks them as the cluster will. */
 final class RowConverter {
@@ -124,6 +125,17 @@ final class RowConverter {
     return !id.isEmpty() && "gstGST".indexOf(id.charAt(0)) >= 0 && TOTAL.matcher(id).matches();
   }
 
+  /** For a collection that has rows, which may be in another currency. */
+  void doubtCurrencies() {
+    columns
+        .unnamedCurrencies()
+        .forEach(
+            (field, column) ->
+                doubts.accept(
+                    "Column %s fills %s, which may hold another currency. If so, use --rename."
+                        .formatted(Checks.quote(column), field)));
+  }
+
   /** Tells what is valid about the rows so far, but may not be meant. */
   void finish() {
     if (!unfilled.isEmpty()) {
@@ -167,8 +179,12 @@ final class RowConverter {
     throw Checks.bad(Columns.noId(options.id, raw.values().keySet()));
   }
 
-  private static boolean isSet(RawRow raw, String column) {
-    return switch (raw.values().get(column)) {
+  private @Nullable Object keyOf(RawRow raw, String column) {
+    return options.obeys(column) ? raw.values().get(column) : null;
+  }
+
+  private boolean isSet(RawRow raw, String column) {
+    return switch (keyOf(raw, column)) {
       case null -> false;
       case Boolean set -> set;
       case Cell cell when cell.truth() != null -> Objects.equals(cell.truth(), true);
@@ -176,8 +192,8 @@ final class RowConverter {
     };
   }
 
-  private static long revisionOf(RawRow raw) {
-    Object revision = raw.values().get(Columns.REVISION);
+  private long revisionOf(RawRow raw) {
+    Object revision = keyOf(raw, Columns.REVISION);
     String text = revision instanceof Cell cell ? cell.text() : String.valueOf(revision);
     if (revision != null && !text.matches("\\d{1,18}")) {
       throw Checks.bad("\"_revision\" must be a whole number from 0, of up to 18 digits");

@@ -1,7 +1,10 @@
 package dev.tidemark.cli.imports;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,9 @@ final class RowPlace {
   private final String name;
   private final boolean isGiven;
   private @Nullable List<String> first;
+
+  /** By the path of something that was passed over, what to check once the rows have come. */
+  private final Map<List<String>, Consumer<List<String>>> waiting = new LinkedHashMap<>();
 
   /** {@code name} is the last of a path's names, or the last few with dots between them. */
   RowPlace(String name, ReadOptions options) {
@@ -28,7 +34,10 @@ final class RowPlace {
     } else if (!("." + dotted(path)).endsWith("." + name)) {
       return false;
     } else if (first == null) {
-      first = List.copyOf(path);
+      List<String> rows = List.copyOf(path);
+      first = rows;
+      waiting.values().forEach(check -> check.accept(rows));
+      waiting.clear();
     } else if (!isGiven && !Set.copyOf(first).equals(Set.copyOf(path))) {
       // As sets, since categories may nest to any depth.
       throw new ImportException(
@@ -37,6 +46,50 @@ final class RowPlace {
               .formatted(dotted(first), dotted(path), name));
     }
     return true;
+  }
+
+  /** An array has a member that is no object. Among the rows, that may hold some. */
+  void passedValueIn(List<String> array, long line) {
+    whenKnown(
+        array,
+        rows -> {
+          if (rows.equals(array)) {
+            throw new ImportException(line, "expected a JSON object");
+          }
+        });
+  }
+
+  /** An element has an id, and neither is nor holds a row. Beside the rows, it may well be one. */
+  void passedElement(List<String> path, long line, Consumer<String> doubts) {
+    if (isGiven) {
+      return;
+    }
+    whenKnown(
+        path,
+        rows -> {
+          String other = path.getLast();
+          if (rows.contains(other)) {
+            return; // A category without products.
+          } else if (parent(rows).equals(parent(path))) {
+            throw new ImportException(
+                line,
+                "both <%s> and <%s> have an id: import one at a time, with --rows"
+                    .formatted(name, other));
+          }
+          doubts.accept("The rows are the <%s>, so <%s> is left out.".formatted(name, other));
+        });
+  }
+
+  private void whenKnown(List<String> path, Consumer<List<String>> check) {
+    if (first == null) {
+      waiting.putIfAbsent(path, check);
+    } else {
+      check.accept(first);
+    }
+  }
+
+  private static List<String> parent(List<String> path) {
+    return path.subList(0, path.size() - 1);
   }
 
   private static String dotted(List<String> path) {

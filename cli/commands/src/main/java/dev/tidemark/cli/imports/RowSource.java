@@ -171,6 +171,9 @@ public final class RowSource implements Closeable {
       throw new ImportException("the input has no rows");
     }
     converter.finish();
+    if (!isNew) {
+      converter.doubtCurrencies();
+    }
     checked = pipe == null ? lines : null;
     return new Checked(spec.fields(), rows, lines.jsonBytes());
   }

@@ -30,6 +30,7 @@ final class ShopifyRows implements RowReader {
   private static final int MAX_LINES = 10_000;
 
   private final RowReader lines;
+  private final ReadOptions options;
   private final Consumer<String> doubts;
   private final @Nullable String title;
   private final List<String> ofVariant;
@@ -41,7 +42,8 @@ final class ShopifyRows implements RowReader {
   private @Nullable RawRow ahead;
   private boolean doubtedHandle;
 
-  private ShopifyRows(CsvRows lines, String handle, String id, Consumer<String> doubts) {
+  private ShopifyRows(CsvRows lines, String handle, ReadOptions options, Consumer<String> doubts) {
+    this.options = options;
     this.doubts = doubts;
     this.lines = lines;
     List<String> columns = lines.columns();
@@ -51,15 +53,15 @@ final class ShopifyRows implements RowReader {
     this.title =
         columns.stream().filter(c -> Columns.key(c).equals("title")).findFirst().orElse(null);
     this.ofProduct = columns.stream().filter(is(OF_PRODUCT)).toList();
-    String named = Closeness.best(id, columns).stream().findFirst().orElse(null);
+    String named = Closeness.best(options.id, columns).stream().findFirst().orElse(null);
     this.hasId = named != null;
-    this.id = Objects.requireNonNullElse(named, id);
+    this.id = Objects.requireNonNullElse(named, options.id);
   }
 
   /** The table as products, if it is such an export, or else as it is. */
   static RowReader ifExport(CsvRows table, ReadOptions options, Consumer<String> doubts) {
     String handle = handleOf(table.columns());
-    return handle == null ? table : new ShopifyRows(table, handle, options.id, doubts);
+    return handle == null ? table : new ShopifyRows(table, handle, options, doubts);
   }
 
   /** The column that names each line's product, if these are the columns of an export. */
@@ -83,6 +85,7 @@ final class ShopifyRows implements RowReader {
         Set<String> own = ownColumns(variants);
         variants.forEach(variant -> ready.add(join(product, List.of(variant), own)));
       } else if (!product.isEmpty()) {
+        requireOneEdit(product);
         ready.add(join(product, product, Set.of()));
       }
     }
@@ -111,18 +114,49 @@ final class ShopifyRows implements RowReader {
     return product;
   }
 
+  /** To delete one variant must not delete the product's whole row. */
+  private void requireOneEdit(List<RawRow> product) {
+    for (RawRow line : product) {
+      for (String key : Columns.KEYS) {
+        Object value = line.values().get(key);
+        if (value != null
+            && options.obeys(key)
+            && !value.equals(product.getFirst().values().get(key))) {
+          throw new ImportException(
+              line.line(),
+              "\"%s\" differs from the product's first line, and a product is one row. For a row for each variant, name a variant's column with --id"
+                  .formatted(key));
+        }
+      }
+    }
+  }
+
   /**
    * The columns in which each variant has its own value. What a product says is on its first line,
-   * so that is any column that a later variant fills, unless it is known to be the product's.
+   * so that is any column that a later variant fills, unless it is known to be the product's. In a
+   * patch an empty cell leaves its field alone, so there it is all but those ({@code
+   * MisreadsTest}).
    */
   private Set<String> ownColumns(List<RawRow> variants) {
     var own = new HashSet<>(ofVariant);
+    own.addAll(Columns.KEYS);
+    if (options.patch || variants.stream().anyMatch(this::isPatch)) {
+      variants.getFirst().values().keySet().stream()
+          .filter(Predicate.not(ofProduct::contains))
+          .forEach(own::add);
+    }
     for (RawRow later : variants.subList(1, variants.size())) {
       later.values().keySet().stream()
           .filter(column -> later.values().get(column) != null && !ofProduct.contains(column))
           .forEach(own::add);
     }
     return own;
+  }
+
+  private boolean isPatch(RawRow line) {
+    return options.obeys(Columns.PATCH)
+        && line.values().get(Columns.PATCH) instanceof Cell cell
+        && Objects.equals(cell.truth(), true);
   }
 
   private RawRow join(List<RawRow> product, List<RawRow> variants, Set<String> own) {

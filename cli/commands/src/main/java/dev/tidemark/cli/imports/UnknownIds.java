@@ -22,6 +22,7 @@ public final class UnknownIds {
   private final List<String> ids = new ArrayList<>();
   private long saved = -1;
   private long patches;
+  private long others;
   private long unknown;
   private @Nullable String example;
 
@@ -40,6 +41,8 @@ public final class UnknownIds {
       if (ids.size() == Limits.MAX_IDS) {
         lookUp();
       }
+    } else {
+      others++;
     }
   }
 
@@ -51,7 +54,7 @@ public final class UnknownIds {
 
   /** What became of the lines that were sent. */
   public String describe(Saved sent) {
-    if (areAll()) {
+    if (areAll() && others == 0) {
       return String.format(
           Locale.ROOT,
           "No row was patched: %s has none of the %,d ids, such as %s.",
@@ -62,8 +65,9 @@ public final class UnknownIds {
     if (unknown > 0) {
       return String.format(
           Locale.ROOT,
-          "Sent %,d patches, up to change %d. %,d were ignored, since no row has their id, such as %s.",
+          "Sent %,d patches%s, up to change %d. %,d were ignored, since no row has their id, such as %s.",
           patches,
+          others == 0 ? "" : String.format(Locale.ROOT, " and saved %,d rows or deletes", others),
           sent.change(),
           unknown,
           example);

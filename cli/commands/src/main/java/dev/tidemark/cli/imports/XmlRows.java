@@ -5,13 +5,19 @@ import static javax.xml.stream.XMLStreamConstants.CHARACTERS;
 import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
+import dev.tidemark.api.Checks;
 import dev.tidemark.api.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import javax.xml.namespace.QName;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -23,7 +29,10 @@ final class XmlRows implements RowReader {
   /** The elements below the root that hold nothing else that could be a row. */
   private static final Set<List<String>> FEEDS = Set.of(List.of("channel"), List.of("products"));
 
-  private record Value(String column, String text) {}
+  /**
+   * @param written its column with the prefix of its namespace, as in {@code g:price}
+   */
+  private record Value(String column, String written, String text) {}
 
   private final ReadOptions options;
   private final @Nullable RowPlace place;
@@ -31,11 +40,19 @@ final class XmlRows implements RowReader {
   /** The elements that are open, from the root down. */
   private final List<String> path = new ArrayList<>();
 
+  /** By depth, which of those have an id, and which hold a row. */
+  private final BitSet withId = new BitSet();
+
+  private final BitSet withRow = new BitSet();
+  private final Wrapper wrapper;
+  private final Consumer<String> doubts;
   private final XMLStreamReader in;
 
-  XmlRows(BufferedReader text, ReadOptions options) throws IOException {
+  XmlRows(BufferedReader text, ReadOptions options, Consumer<String> doubts) throws IOException {
     this.options = options;
+    this.doubts = doubts;
     var wrapper = new Wrapper(options);
+    this.wrapper = wrapper;
     Wrapper.peek(text, start -> lookAtElements(start, wrapper));
     String element = wrapper.rows();
     place = element == null ? null : new RowPlace(element, options);
@@ -81,11 +98,15 @@ final class XmlRows implements RowReader {
     }
     path.add(in.getLocalName());
     wrapper.sawOne(path);
-    for (int i = 0; i < in.getAttributeCount(); i++) {
-      if (wrapper.isId(in.getAttributeLocalName(i))) {
-        wrapper.sawIdIn(path);
-      }
+    if (hasIdAttribute(in, wrapper)) {
+      wrapper.sawIdIn(path);
     }
+  }
+
+  private static boolean hasIdAttribute(XMLStreamReader in, Wrapper wrapper) {
+    return IntStream.range(0, in.getAttributeCount())
+        .mapToObj(in::getAttributeLocalName)
+        .anyMatch(wrapper::isId);
   }
 
   private static XMLStreamReader open(Reader text) throws XMLStreamException {
@@ -102,19 +123,24 @@ final class XmlRows implements RowReader {
     try {
       while (in.hasNext()) {
         int event = in.next();
+        long line = in.getLocation().getLineNumber();
         if (event == END_ELEMENT) {
+          if (place != null && withId.get(path.size()) && !withRow.get(path.size())) {
+            place.passedElement(List.copyOf(path), line, doubts);
+          }
           path.removeLast();
         } else if (event == START_ELEMENT) {
-          long line = in.getLocation().getLineNumber();
           path.add(in.getLocalName());
           if (place != null && place.holdsRows(path, line)) {
             path.removeLast();
-            var values = new ArrayList<Value>();
-            read("", 0, values);
-            var row = new RowBuilder();
-            values.forEach(value -> row.add(value.column(), options.cell(value.text(), false)));
-            return row.build(line);
+            withRow.set(0, path.size() + 1);
+            return readRow(line);
           }
+          if (wrapper.isId(path.getLast())) {
+            withId.set(path.size() - 1);
+          }
+          withId.set(path.size(), hasIdAttribute(in, wrapper));
+          withRow.clear(path.size());
         }
       }
       return null;
@@ -123,14 +149,48 @@ final class XmlRows implements RowReader {
     }
   }
 
+  private RawRow readRow(long line) throws XMLStreamException {
+    var values = new ArrayList<Value>();
+    read("", "", 0, values);
+    var row = new RowBuilder();
+    var firsts = new HashMap<String, Value>();
+    for (Value value : values) {
+      Value first = firsts.computeIfAbsent(value.column(), _ -> value);
+      if (!first.written().equals(value.written()) && !first.text().equals(value.text())) {
+        throw new ImportException(
+            line,
+            "%s and %s would fill one field: use --ignore or --rename for one that has a prefix"
+                .formatted(Checks.quote(first.written()), Checks.quote(value.written())));
+      }
+      row.add(value.column(), options.cell(value.text(), false));
+    }
+    return row.build(line);
+  }
+
+  private static String below(String column, String name) {
+    return column.isEmpty() ? name : column + "." + name;
+  }
+
+  private static String writtenBelow(String written, QName name) {
+    return below(
+        written, (name.getPrefix().isEmpty() ? "" : name.getPrefix() + ":") + name.getLocalPart());
+  }
+
+  /** A prefix is part of a column's name only if a flag has it. */
+  private String columnBelow(String column, QName name, String written) {
+    return options.singlesOut(written) ? written : below(column, name.getLocalPart());
+  }
+
   /**
    * Reads the element that has just started, and returns all the text in it. Its attributes and
    * elements are columns below it, but for formatting tags amid its text, which are part of that.
    */
-  private String read(String column, int depth, List<Value> values) throws XMLStreamException {
-    String prefix = column.isEmpty() ? "" : column + ".";
+  private String read(String column, String written, int depth, List<Value> values)
+      throws XMLStreamException {
     for (int i = 0; i < in.getAttributeCount(); i++) {
-      values.add(new Value(prefix + in.getAttributeLocalName(i), in.getAttributeValue(i)));
+      QName name = in.getAttributeName(i);
+      String whole = writtenBelow(written, name);
+      values.add(new Value(columnBelow(column, name, whole), whole, in.getAttributeValue(i)));
     }
     int firstInner = values.size();
     boolean onlyMarkup = !column.isEmpty();
@@ -141,7 +201,8 @@ final class XmlRows implements RowReader {
         throw new XMLStreamException("the item is too long or too deep", in.getLocation());
       } else if (event == START_ELEMENT) {
         String name = in.getLocalName();
-        String inner = read(prefix + name, depth + 1, values);
+        String whole = writtenBelow(written, in.getName());
+        String inner = read(columnBelow(column, in.getName(), whole), whole, depth + 1, values);
         onlyMarkup &= Markup.isFormatting(name);
         if (!column.isEmpty()) {
           all.append(name.equals("br") || Tag.valueOf(name).isBlock() ? " " + inner + " " : inner);
@@ -156,7 +217,8 @@ final class XmlRows implements RowReader {
         values.subList(firstInner, values.size()).clear();
       }
       String text = (onlyMarkup ? all : own).toString().strip();
-      values.add(new Value(column.isEmpty() ? "text" : column, text));
+      values.add(
+          column.isEmpty() ? new Value("text", "text", text) : new Value(column, written, text));
     }
     return all.toString();
   }

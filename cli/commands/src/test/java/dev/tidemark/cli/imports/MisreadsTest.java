@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.io.ByteArrayInputStream;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,6 +289,120 @@ class MisreadsTest extends FilesTest {
     assertThatThrownBy(() -> read(file)).hasMessageContaining("joins lines 2 to 4");
     assertThat(read(file, "--format=CSV")).hasSize(1);
     assertThat(doubts).filteredOn(doubt -> doubt.startsWith("A quote joins")).hasSize(1);
+  }
+
+  @Test
+  void aVariantsDeleteAndPatchAreItsOwn() throws IOException {
+    String file = "Handle,Title,Variant SKU,Stock,%s\noak,Oak,a,0,true\noak,,b,,%s\n";
+    assertThat(lines(file.formatted("_delete", ""), "--id=Variant SKU"))
+        .map(line -> line.contains("_delete"))
+        .containsExactly(true, false);
+    for (List<String> patches :
+        List.of(
+            lines(file.formatted("_patch", "true"), "--id=Variant SKU"),
+            lines(file.formatted("sale", ""), "--id=Variant SKU", "--patch"))) {
+      assertThat(patches).allMatch(line -> line.contains("Oak"));
+      assertThat(patches).map(line -> line.contains("Stock")).containsExactly(true, false);
+    }
+    assertThatThrownBy(() -> read("Handle,Variant SKU,_delete\noak,a,\noak,b,true\n"))
+        .hasMessageContaining("a product is one row");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_delete, true", "_patch, true", "_revision, 1"})
+  void aKeyThatIsLeftOutOrRenamedIsNotObeyed(String key, String value) throws IOException {
+    String file = "id,t,%s\na,x,%s\n".formatted(key, value);
+    assertThat(lines(file, "--ignore=" + key)).singleElement().asString().doesNotContain(key);
+    assertThat(lines(file, "--rename=" + key + "=kept"))
+        .singleElement()
+        .asString()
+        .doesNotContain(key)
+        .contains("kept");
+    assertThat(lines(file, "--ignore=" + key.substring(1)))
+        .singleElement()
+        .asString()
+        .contains(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "product product bundle",
+        "bundle product product",
+        "item product product",
+        "product Product"
+      })
+  void anElementWithAnIdBesideTheRowsIsRefused(String names) throws IOException {
+    String file =
+        Arrays.stream(names.split(" ", -1))
+            .map("<%1$s><id>1</id><t>x</t></%1$s>"::formatted)
+            .collect(Collectors.joining("", "<catalog>", "</catalog>"));
+    assertThatThrownBy(() -> read(file)).hasMessageContaining("--rows");
+    assertThat(read(file, "--rows=product")).isNotEmpty();
+  }
+
+  @Test
+  void oneElsewhereIsNamed() throws IOException {
+    read("<r><products><product id='1' t='x'/></products><sets><set id='2' t='y'/></sets></r>");
+    assertThat(doubts).contains("The rows are the <product>, so <set> is left out.");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "id,price~b,1~c,2~a,5K€~                          | 5K€",
+        "id,price~b,1~c,2~a,2M$~                          | 2M$",
+        "id,price~b,1~c,2~a,T 2 €~                        | T 2 €",
+        "id,price~b,1~c,2~a,10⁶~                          | 10⁶",
+        "sku,t,country~A1,Oak,US~A2,Elm,ID~A3,Ash,DE~     | If the header is line 3",
+        "{'products':[{'id':1,'n':1},[{'id':2,'n':2}]]}   | expected a JSON object",
+        "{'products':['1',{'id':2,'n':2}]}                | expected a JSON object"
+      })
+  void whatWouldNotBeSavedAsItWasWrittenIsRefused(String file, String says) {
+    assertThatThrownBy(() -> read(file.replace('~', '\n'))).hasMessageContaining(says);
+  }
+
+  @Test
+  void aHeaderBelowAnotherIsTakenIfItsIdIsNamed() throws IOException {
+    assertThat(read("Number,Count\nid,n\n1,2\n", "--id=id")).hasSize(1);
+  }
+
+  @Test
+  void twoNamespacesDoNotShareAField() throws IOException {
+    String file =
+        "<r xmlns:g='g' xmlns:c='c'><item><id>1</id><g:price>10</g:price><c:price>4</c:price></item></r>";
+    assertThatThrownBy(() -> read(file)).hasMessageContainingAll("g:price", "c:price");
+    assertThat(read(file, "--rename=c:price=cost")).containsExactly("1 {'price':10.0,'cost':4.0}");
+    assertThat(read(file, "--ignore=c:price")).containsExactly("1 {'price':10.0}");
+  }
+
+  @Test
+  void aTextThatMeansNoValueDoesSoAtAnyDepth() throws IOException {
+    assertThat(read("{'id':1,'maker':{'name':'n/a'},'tags':['n/a','x']}", "--null=n/a"))
+        .singleElement()
+        .asString()
+        .contains("x")
+        .doesNotContain("n/a");
+  }
+
+  @Test
+  void aCurrencyThatItsFieldDoesNotNameIsRemarkedOn() throws IOException {
+    readInto(doubles("price_euro"), "id,Price (€)\n1,2\n");
+    assertThat(doubts).isEmpty();
+    readInto(doubles("price"), "id,Price (€)\n1,2\n");
+    assertThat(doubts).singleElement().asString().contains("Price (€)", "another currency");
+  }
+
+  /** As they are sent. */
+  private List<String> lines(String file, String... flags) throws IOException {
+    var lines = new ArrayList<String>();
+    try (RowSource source = open(file, flags)) {
+      CollectionSpec spec = specOf(source);
+      source.forEach(spec, line -> lines.add(new String(line.json(), UTF_8)), () -> {}, _ -> spec);
+    }
+    return lines;
   }
 
   private static List<Field> doubles(String... names) {
