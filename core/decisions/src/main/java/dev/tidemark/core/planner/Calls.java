@@ -55,7 +55,7 @@ final class Calls {
     this.lifecycle = lifecycle;
     this.statuses = statuses;
     this.listings = listings;
-    this.submissions = new Submissions(planner, drafts.trails());
+    this.submissions = new Submissions(planner, drafts.trails(), new Uploads());
     this.membership = membership;
     this.registrar = new Registrar(planner, membership);
   }

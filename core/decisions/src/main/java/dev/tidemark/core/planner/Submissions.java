@@ -20,11 +20,30 @@ import java.util.List;
 import java.util.Optional;
 
 /** Saves changes exactly once, if there is room for them and their writers need not wait. */
-record Submissions(PlannerState planner, Trails trails) {
+record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
   private static final int MAX_WAITING = 3 * PushBack.MAX_WAITING_SEALS;
 
   Call.Saved submit(CollectionRuntime runtime, Call.Submit call) {
-    return runtime.gate().notingBacklog(() -> save(runtime, call));
+    call.writes().forEach(write -> uploads.ended(call.collection(), write));
+    try {
+      return runtime.gate().notingBacklog(() -> saveForAnyAttempt(runtime, call));
+    } catch (TidemarkException why) {
+      if (why.code() == ErrorCode.LOG_FULL) {
+        call.writes().forEach(write -> uploads.begun(call.collection(), write));
+      }
+      throw why;
+    }
+  }
+
+  private Call.Saved saveForAnyAttempt(CollectionRuntime runtime, Call.Submit call) {
+    try {
+      return save(runtime, call);
+    } catch (TidemarkException why) {
+      if (why.code() != ErrorCode.FENCED) {
+        throw why;
+      }
+      return save(runtime, uploads.asLatest(call));
+    }
   }
 
   private Call.Saved save(CollectionRuntime runtime, Call.Submit call) {
@@ -80,6 +99,7 @@ record Submissions(PlannerState planner, Trails trails) {
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
       runtime.gate().admitAgain(call.write().key());
+      uploads.begun(call.collection(), call.write());
     }
     return new Call.Admitted(
         earlier.orElse(null),

@@ -90,7 +90,7 @@ class SharedSealTest implements OutputBuffer.Io {
     catalog = planner.catalog();
     var runtimes = new Runtimes(planner, new Ledgers(planner), new Workers(planner));
     shop = runtimes.get("shop");
-    return new Submissions(planner, new Trails(planner, runtimes));
+    return new Submissions(planner, new Trails(planner, runtimes), new Uploads());
   }
 
   private Call.Saved submit(Call.Submit call) {
