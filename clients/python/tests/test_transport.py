@@ -148,6 +148,15 @@ class TransportTest(unittest.TestCase):
         client.search("a", {})
         self.assertEqual([each.body["min_version"] for each in node.requests[3:]], [9, 0, 9])
 
+    def test_a_cursor_that_may_not_be_pinned_carries_the_version(self) -> None:
+        node = self.node(lambda _: (200, {"version": 9}))
+        client = self.client(node)
+        client.search("a", {})
+        cursors: list[Any] = [None, "plain"]
+        for cursor in cursors:
+            client.search("a", {"pin": True, "cursor": cursor, "min_version": 2})
+        self.assertEqual([each.body["min_version"] for each in node.requests[1:]], [9, 9])
+
     def test_a_forked_child_has_connections_of_its_own(self) -> None:
         node = self.node(lambda _: (200, {"version": 1}))
         client = self.client(node)

@@ -55,15 +55,14 @@ class Tidemark:
         self._transport.close()
 
     def search(self, collection: str, search: Search) -> Answer:
-        later_pinned_page = search.get("pin", False) and "cursor" in search
-        return cast(Answer, self._read(collection, "search", search, not later_pinned_page))
+        return cast(Answer, self._read(collection, "search", search))
 
     def searches(
         self, collection: str, searches: Sequence[Search], min_change: int = 0
     ) -> list[Answer]:
         """Several searches in one request, all answered from one version."""
         body = {"searches": searches, "min_change": min_change}
-        return cast(list[Answer], self._read(collection, "searches", body, True)["results"])
+        return cast(list[Answer], self._read(collection, "searches", body)["results"])
 
     def pages(self, collection: str, search: Search) -> Iterator[Answer]:
         """Every page of a search. With `pin`, they are all of one version."""
@@ -79,7 +78,7 @@ class Tidemark:
     def query(self, collection: str, query: Any, min_change: int = 0) -> EngineAnswer:
         """Asks the engine of an opaque collection."""
         body = {"query": query, "min_change": min_change}
-        return cast(EngineAnswer, self._read(collection, "query", body, True))
+        return cast(EngineAnswer, self._read(collection, "query", body))
 
     def write(
         self, collection: str, rows: Iterable[Mapping[str, Any]], key: str | None = None
@@ -176,7 +175,7 @@ class Tidemark:
     def _seen_of(self, collection: str) -> SeenVersion:
         return self._seen.setdefault(collection, SeenVersion(self._transport.lock))
 
-    def _read(self, collection: str, kind: str, body: Mapping[str, Any], carry: bool) -> Json:
+    def _read(self, collection: str, kind: str, body: Mapping[str, Any]) -> Json:
         timeout_s = body.get("timeout_ms", _SEARCH_TIMEOUT_MS) / 1000 + _SEARCH_GRACE_S
 
         def send(floor: int) -> Json:
@@ -184,7 +183,8 @@ class Tidemark:
             call = Call("POST", _path(collection, kind), data, self._headers, timeout_s, 1)
             return self._transport.send(call)
 
-        return self._seen_of(collection).search(body.get("min_version", 0), not carry, send)
+        later_page = body.get("cursor") is not None
+        return self._seen_of(collection).search(body.get("min_version") or 0, later_page, send)
 
     def _save(
         self,

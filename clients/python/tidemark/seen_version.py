@@ -22,13 +22,14 @@ class SeenVersion:
         with self._lock():
             self._doubt = object()
 
-    def search(self, asked: int, later_pinned_page: bool, send: Callable[[int], Json]) -> Json:
+    def search(self, asked: int, later_page: bool, send: Callable[[int], Json]) -> Json:
+        """Only a node knows if a later page is pinned, and so says nothing of what is current."""
         with self._lock():
             before, doubt = self.newest, self._doubt
-        floor = asked if later_pinned_page or (doubt and not asked) else max(asked, before)
+        floor = asked if doubt and not asked else max(asked, before)
         answer = send(floor)
         with self._lock():
-            if floor == 0 and not later_pinned_page:
+            if floor == 0 and not later_page:
                 if self._doubt is doubt:
                     self._doubt = None
                 if answer["version"] < before:

@@ -39,8 +39,7 @@ export class Tidemark {
     collection: string,
     request: SearchRequest = {},
   ): Promise<SearchResponse<Row>> {
-    const laterPinnedPage = request.pin === true && request.cursor !== undefined;
-    return this.#read(collection, "search", request, laterPinnedPage);
+    return this.#read(collection, "search", request, typeof request.cursor === "string");
   }
 
   /** Several searches in one request, all answered from one version. */
@@ -63,9 +62,9 @@ export class Tidemark {
     collection: string,
     call: string,
     request: Pick<SearchRequest, "min_version" | "timeout_ms">,
-    laterPinnedPage: boolean,
+    laterPage: boolean,
   ): Promise<Answer> {
-    return this.#seenOf(collection).search(request.min_version ?? 0, laterPinnedPage, (floor) =>
+    return this.#seenOf(collection).search(request.min_version ?? 0, laterPage, (floor) =>
       this.#transport.send<Answer>({
         method: "POST",
         path: pathOf(collection, call),

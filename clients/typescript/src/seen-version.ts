@@ -11,16 +11,17 @@ export class SeenVersion {
     this.#doubt = {};
   }
 
+  /** Only a node knows if a later page is pinned, and so says nothing of what is current. */
   async search<Answer extends { version: number }>(
     asked: number,
-    laterPinnedPage: boolean,
+    laterPage: boolean,
     send: (floor: number) => Promise<Answer>,
   ): Promise<Answer> {
     const before = this.newest;
     const doubt = this.#doubt;
-    const floor = laterPinnedPage || (doubt && asked === 0) ? asked : Math.max(asked, before);
+    const floor = doubt && asked === 0 ? asked : Math.max(asked, before);
     const answer = await send(floor);
-    if (floor === 0 && !laterPinnedPage) {
+    if (floor === 0 && !laterPage) {
       if (this.#doubt === doubt) this.#doubt = undefined;
       // Only a cluster that was made anew confirms an older one.
       if (answer.version < before) this.newest = 0;

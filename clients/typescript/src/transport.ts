@@ -97,6 +97,8 @@ const IN_DOUBT =
 const AVOID_MS = 2000;
 const LONGEST_PAUSE_MS = 1000;
 const LONGEST_GAP_MS = 2000;
+/** Some 25 days. `setTimeout` takes any longer wait for 1 ms. */
+const LONGEST_TIMER_MS = 2 ** 31 - 1;
 const MOST_RUNNING = 4;
 const PROMPT_RETRIES = 2;
 
@@ -162,7 +164,8 @@ export class Transport {
   }
 
   #attempts<T>(call: Call, until: number, retries?: RetryBudget): Promise<T> {
-    const timeoutMs = Math.max(0, Math.round(until - performance.now()));
+    const left = Math.max(0, Math.round(until - performance.now()));
+    const timeoutMs = Math.min(left, LONGEST_TIMER_MS);
     let patienceMs = call.patienceMs ?? 2000;
     /** Oldest first. */
     const running = new Map<AbortController, string>();
@@ -176,7 +179,7 @@ export class Transport {
     return new Promise<T>((resolve, reject) => {
       const next = (step: () => void, ms: number) => {
         clearTimeout(nextAttempt);
-        nextAttempt = setTimeout(step, ms);
+        nextAttempt = setTimeout(step, Math.min(ms, LONGEST_TIMER_MS));
       };
       const allAsked = () => new Set(running.values()).size >= new Set(this.#urls).size;
       // After a cut TCP may leave a connection silent for as long again, so hedges never stop. The

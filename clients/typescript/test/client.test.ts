@@ -45,7 +45,11 @@ test("a pinned read keeps its version and does not lower the client's", async (t
   for await (const each of client.pages("a", { pin: true })) {
     if (each.cursor) await client.search("a");
   }
-  assert.deepEqual(JSON.parse(node.requests[2]?.body ?? ""), { pin: true, cursor: "more" });
+  assert.deepEqual(JSON.parse(node.requests[2]?.body ?? ""), {
+    pin: true,
+    cursor: "more",
+    min_version: 9,
+  });
   assert.equal(client.seenVersion("a"), 9);
 });
 
@@ -230,4 +234,16 @@ test("an invalid date is not sent as null", async (t) => {
   await assert.rejects(new Tidemark({ urls: [node.url] }).write<{ added: Date }>("a", rows), {
     code: "bad_request",
   });
+});
+
+test("a timeout that no timer can hold is a long one", async (t) => {
+  const slowly =
+    (step: Step): Step =>
+    (response) =>
+      void setTimeout(step, 50, response);
+  const node = await scripted(t, slowly(reply(200, { change: 1 })), slowly(page(1)));
+  const client = new Tidemark({ urls: [node.url], timeoutMs: Infinity, hedgeAfterMs: Infinity });
+  assert.equal(await client.write("a", [{ id: "x" }]), 1);
+  assert.equal((await client.search("a", { timeout_ms: 2 ** 31 })).version, 1);
+  assert.equal(node.requests.length, 2);
 });

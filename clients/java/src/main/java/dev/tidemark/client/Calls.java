@@ -113,7 +113,7 @@ final class Calls implements AutoCloseable {
       return sendChange(request, preferred, changes.retries(), left);
     } catch (TidemarkException e) {
       if (token.isInDoubt() && (e.code().retryable() || e.code().leavesDoubt())) {
-        giveUp(changes.givenUp(), request, e);
+        giveUp(changes.givenUp(), request);
       }
       throw e;
     } finally {
@@ -156,12 +156,26 @@ final class Calls implements AutoCloseable {
     return new Attempts(nodes, hedgesOfChanges, retries, preferred, request, setbacks, limit).run();
   }
 
-  private void giveUp(GivenUp calls, Request request, TidemarkException failure) {
+  /** The fence has a thread of its own, since that of a cancelled call is interrupted. */
+  private void giveUp(GivenUp calls, Request request) {
     calls.add(keyOf(request));
+    long deadline = soon();
     try {
-      calls.fence(System.nanoTime() + Math.min(timeout.toNanos(), FENCE_AT_ONCE.toNanos()));
-    } catch (TidemarkException notYet) {
-      failure.addSuppressed(notYet);
+      Thread.startVirtualThread(() -> tryToFence(calls, deadline)).join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private long soon() {
+    return System.nanoTime() + Math.min(timeout.toNanos(), FENCE_AT_ONCE.toNanos());
+  }
+
+  private static void tryToFence(GivenUp calls, long deadline) {
+    try {
+      calls.fence(deadline);
+    } catch (TidemarkException _) {
+      // Its keys stay, and the collection's next call waits for them.
     }
   }
 
@@ -203,6 +217,8 @@ final class Calls implements AutoCloseable {
 
   @Override
   public void close() {
+    long deadline = soon();
+    byCollection.values().forEach(changes -> tryToFence(changes.givenUp(), deadline));
     nodes.close();
   }
 }

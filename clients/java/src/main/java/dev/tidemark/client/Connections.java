@@ -86,6 +86,9 @@ final class Connections implements AutoCloseable {
         }
         // The node may just have restarted, which leaves all of these dead.
         closeIdle();
+        if (request.token() != null) {
+          throw e; // It may have taken effect, so the call must count the next as another attempt.
+        }
       }
     }
     DefaultBHttpClientConnection fresh = connect();

@@ -9,15 +9,6 @@ import java.util.function.ToLongFunction;
  * predecessor.
  */
 final class SeenVersion {
-  /** What a search is sent with. */
-  enum Carries {
-    NEWEST,
-    /** Only what its caller asked for. */
-    ASKED,
-    /** Likewise, and its answer says nothing of what is current. */
-    LATER_PINNED_PAGE
-  }
-
   private volatile long newest;
   private volatile long redefinitions;
 
@@ -32,15 +23,24 @@ final class SeenVersion {
     redefinitions++;
   }
 
-  <T> T search(long asked, Carries carries, LongFunction<T> send, ToLongFunction<T> versionOf) {
+  /**
+   * @param laterPage whether its answer may be of a pinned version, which says nothing of what is
+   *     current. It carries the newest all the same, since only a node knows if a cursor is pinned.
+   */
+  <T> T search(
+      long asked,
+      boolean carries,
+      boolean laterPage,
+      LongFunction<T> send,
+      ToLongFunction<T> versionOf) {
     long after = redefinitions;
-    boolean carry = carries == Carries.NEWEST && (asked > 0 || confirmed >= after);
+    boolean carry = carries && (asked > 0 || confirmed >= after);
     long before = newest;
     long floor = carry ? Math.max(asked, before) : asked;
     T answer = send.apply(floor);
     long version = versionOf.applyAsLong(answer);
     synchronized (this) {
-      if (floor == 0 && carries != Carries.LATER_PINNED_PAGE) {
+      if (floor == 0 && !laterPage) {
         // Only a cluster that was made anew confirms an older one.
         newest = version < before ? version : Math.max(newest, version);
         confirmed = Math.max(confirmed, after);

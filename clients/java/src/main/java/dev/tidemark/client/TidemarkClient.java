@@ -15,7 +15,6 @@ import dev.tidemark.api.SearchCall;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.WriteResponse;
-import dev.tidemark.client.SeenVersion.Carries;
 import dev.tidemark.model.CallToken;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
@@ -94,13 +93,10 @@ public final class TidemarkClient implements AutoCloseable {
   private <T> T read(
       String collection, SearchCall search, Class<T> type, ToLongFunction<T> versionOf) {
     KnownCollection known = known(collection);
-    Carries carries = carryVersions ? Carries.NEWEST : Carries.ASKED;
-    if (search instanceof SearchRequest one && one.pin() && one.cursor() != null) {
-      carries = Carries.LATER_PINNED_PAGE;
-    }
     return known.seen.search(
         search.minVersion(),
-        carries,
+        carryVersions,
+        search instanceof SearchRequest one && one.cursor() != null,
         floor ->
             search(known, floor == search.minVersion() ? search : search.withMinVersion(floor))
                 .read(type),

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -200,6 +201,36 @@ class ChecksWhatItHearsTest {
     write(client);
 
     assertThat(node.received).extracting(Received::body).contains("{\"keys\":[\"k\"]}");
+  }
+
+  @Test
+  void aCancelledWriteIsFencedThoughNoneFollows() throws Exception {
+    var held = new Semaphore(0);
+    var fenced = new Semaphore(0);
+    Step fence =
+        exchange -> {
+          if (exchange.getRequestURI().getPath().endsWith("/fence")) {
+            fenced.release();
+            SAVED.take(exchange);
+          }
+        };
+    CompletableFuture<Long> write =
+        client(node(FRESH_TOKEN, _ -> held.release(), fence)).writeAsync("a", new byte[0], "k");
+    held.acquire();
+
+    assertThat(write.cancel(true)).isTrue();
+
+    assertThat(fenced.tryAcquire(30, TimeUnit.SECONDS)).as("a fence came").isTrue();
+  }
+
+  @Test
+  void aWriteWhoseConnectionBreaksCountsAsAnAttempt() throws IOException {
+    Step unknownToken = ScriptedNode.refuse(ErrorCode.UNAUTHENTICATED);
+    ScriptedNode node = node(FRESH_TOKEN, ScriptedNode.CUT, unknownToken, SAVED);
+
+    assertThatThrownBy(() -> client(node).write("a", new byte[0], "k"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThat(node.received.getLast().body()).isEqualTo("{\"keys\":[\"k\"]}");
   }
 
   @Test

@@ -92,7 +92,7 @@ class TidemarkClientTest {
     assertThat(pages.next().version()).isEqualTo(7);
     assertThat(pages.hasNext()).isFalse();
     assertThat(node.received.getLast().search())
-        .isEqualTo(ALL.toBuilder().pin(true).cursor("more").build());
+        .isEqualTo(ALL.toBuilder().pin(true).cursor("more").minVersion(9).build());
     assertThat(client.seenVersion("a")).isEqualTo(9);
   }
 

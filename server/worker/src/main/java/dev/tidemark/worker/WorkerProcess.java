@@ -131,7 +131,7 @@ public final class WorkerProcess implements AutoCloseable {
       control.execute(() -> jobs.accept(work));
     } else if (message instanceof ToPeer.Rules(BuildRules rules)) {
       writes.rulesAre(rules);
-    } else if (message instanceof ToPeer.Leading(long term, _, _) && jobs.enter(term)) {
+    } else if (message instanceof ToPeer.Leading(long term, _, _, _) && jobs.enter(term)) {
       control.execute(() -> jobs.beat(address));
     }
   }

@@ -16,8 +16,21 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
   /** Of a catalog that has recorded nothing, which none before format 4 has. */
   public static final Provenance NONE = new Provenance(0, null, List.of());
 
-  /** Tells one backup from every other, those of the same cluster too. */
-  public record BackupId(long cluster, long position, long takenAtMs) {}
+  /**
+   * Tells one backup from every other, those of the same cluster too.
+   *
+   * @param ancestor the first of the clusters through whose backups its rows have come
+   */
+  public record BackupId(long cluster, long position, long takenAtMs, long ancestor) {
+    public BackupId(long cluster, long position, long takenAtMs) {
+      this(cluster, position, takenAtMs, cluster);
+    }
+  }
+
+  /** As in {@link BackupId}, or 0 if the catalog was not restored. */
+  public long ancestor() {
+    return restoredFrom == null ? 0 : restoredFrom.ancestor();
+  }
 
   /**
    * The catalog went on from {@code position}, with its numbers at {@code base}.

@@ -221,7 +221,10 @@ public final class Planner {
         .send(
             peer,
             new ToPeer.Leading(
-                state.catalog().term(), state.catalog().token(), state.settings().epochMs()));
+                state.catalog().term(),
+                state.catalog().token(),
+                state.settings().epochMs(),
+                state.catalog().provenance().ancestor()));
   }
 
   /**

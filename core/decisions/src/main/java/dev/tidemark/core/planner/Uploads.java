@@ -50,7 +50,8 @@ final class Uploads {
         call.writes().stream().map(write -> asLatest(call.collection(), write)).toList(),
         call.change(),
         call.external(),
-        call.edition());
+        call.edition(),
+        call.job());
   }
 
   private Call.Write asLatest(String collection, Call.Write write) {

@@ -15,8 +15,13 @@ public sealed interface ToPeer {
    * that it has heard of. It goes to every peer on connection and on election, and is repeated.
    *
    * @param now what calls that come without a token will bear
+   * @param ancestor the cluster that this one was first restored from, or 0
    */
-  record Leading(long term, WriteToken now, long epochMs) implements ToPeer {}
+  record Leading(long term, WriteToken now, long epochMs, long ancestor) implements ToPeer {
+    public Leading(long term, WriteToken now, long epochMs) {
+      this(term, now, epochMs, 0);
+    }
+  }
 
   /**
    * Opens a session. A node takes it only if it names this incarnation and is later than the

@@ -1,9 +1,12 @@
 package dev.tidemark.model.status;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Something that an operator should know is wrong. Status, explain, the console, the metrics and
@@ -16,6 +19,7 @@ import java.util.stream.Stream;
 public record Problem(Kind kind, String subject, String message, String remedy) {
 
   private static final double SLOW_MS = 1_000;
+  private static final List<Kind> SUBKINDS = List.of(Kind.WRITES_FAILING, Kind.WRITES_UNANSWERED);
 
   /** The most serious first. */
   public enum Kind {
@@ -47,6 +51,34 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     public String code() {
       return name().toLowerCase(Locale.ROOT);
     }
+  }
+
+  /**
+   * A problem in JSON. The Java client of 0.4.0 fails on a kind that it does not know, so a newer
+   * one is a warning with a {@code subkind}. That is text, which a reader may pass over.
+   */
+  record Written(
+      Kind kind,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String subkind,
+      String subject,
+      String message,
+      String remedy) {}
+
+  @JsonValue
+  Written written() {
+    return SUBKINDS.contains(kind)
+        ? new Written(Kind.WARNING, kind.code(), subject, message, remedy)
+        : new Written(kind, null, subject, message, remedy);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static Problem read(Written it) {
+    Kind kind =
+        SUBKINDS.stream()
+            .filter(each -> each.code().equals(it.subkind()))
+            .findAny()
+            .orElse(it.kind());
+    return new Problem(kind, it.subject(), it.message(), it.remedy());
   }
 
   /** One problem if a collection's last minute was slow, and otherwise none. */

@@ -38,8 +38,10 @@ public record Manifest(CatalogImage catalog, long takenAtMs, @Nullable Long clus
   }
 
   Provenance.BackupId id() {
+    long own = Objects.requireNonNullElse(cluster, 0L);
+    long ancestor = catalog.provenance().ancestor();
     return new Provenance.BackupId(
-        Objects.requireNonNullElse(cluster, 0L), catalog.position(), takenAtMs);
+        own, catalog.position(), takenAtMs, ancestor == 0 ? own : ancestor);
   }
 
   private boolean sharesACollectionWith(CatalogImage live) {

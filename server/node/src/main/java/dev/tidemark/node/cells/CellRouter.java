@@ -47,9 +47,9 @@ public final class CellRouter implements HttpService {
   private final HomeFinder homes;
   private final Wire wire;
 
-  private record Named(long cluster, @Nullable Cells cells, ClusterName name) {}
+  private record Named(long cluster, long ancestor, @Nullable Cells cells, ClusterName name) {}
 
-  private volatile Named named = new Named(Wire.NO_CLUSTER, null, ClusterName.UNKNOWN);
+  private volatile Named named = new Named(Wire.NO_CLUSTER, 0, null, ClusterName.UNKNOWN);
 
   public CellRouter(HttpService local, Wire wire, CoordinatorLink link, Directory directory) {
     this.local = local;
@@ -338,8 +338,13 @@ public final class CellRouter implements HttpService {
     Named last = named;
     long cluster = wire.cluster();
     Cells cells = link.cells();
-    if (last.cluster() != cluster || !Objects.equals(last.cells(), cells)) {
-      last = new Named(cluster, cells, ClusterName.of(cluster, cells));
+    long ancestor = link.announced().ancestor();
+    if (last.cluster() != cluster
+        || last.ancestor() != ancestor
+        || !Objects.equals(last.cells(), cells)) {
+      last =
+          new Named(
+              cluster, ancestor, cells, ClusterName.of(cluster, cells).restoredFrom(ancestor));
       named = last;
     }
     return last.name();

@@ -18,10 +18,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Each cell of a service has a number of its own, and all know the later cells' origins. So a
  * name is a list of those, and two names mean the same service if they have one in common.
  *
+ * <p>A client whose addresses have all passed to one cluster follows it. That is right only after a
+ * restore, so a name ends with the cluster's ancestor, and only kin are told it in a refusal.
+ *
  * @param header empty until the node has learnt its cluster
  */
 public record ClusterName(String header) {
   public static final ClusterName UNKNOWN = new ClusterName("");
+
+  private static final String ANCESTOR = " ~";
 
   public static ClusterName of(long cluster, @Nullable Cells cells) {
     if (cluster == Wire.NO_CLUSTER) {
@@ -38,6 +43,20 @@ public record ClusterName(String header) {
             .collect(Collectors.joining(" ")));
   }
 
+  /** With 0, it was not restored. */
+  public ClusterName restoredFrom(long ancestor) {
+    return ancestor == 0 || equals(UNKNOWN)
+        ? this
+        : new ClusterName(header + ANCESTOR + Long.toHexString(ancestor));
+  }
+
+  /** What the refusal of a request that has {@code named} another cluster says of this one. */
+  ClusterName toStranger(String named) {
+    String[] parts = header.split(ANCESTOR, -1);
+    boolean kin = parts.length > 1 && List.of(named.split(" ~?", -1)).contains(parts[1]);
+    return kin ? new ClusterName(parts[0]) : UNKNOWN;
+  }
+
   /** Refuses a request that names another cluster. */
   void require(@Nullable String named) {
     if (named == null || named.equals(header)) {
@@ -46,7 +65,7 @@ public record ClusterName(String header) {
     if (equals(UNKNOWN)) {
       throw new TidemarkException(ErrorCode.UNAVAILABLE, "this node has yet to join its cluster");
     }
-    List<String> own = List.of(header.split(" ", -1));
+    List<String> own = List.of(header.split(ANCESTOR, -1)[0].split(" ", -1));
     if (Arrays.stream(named.split(" ", -1)).noneMatch(own::contains)) {
       throw new TidemarkException(
           ErrorCode.WRONG_CLUSTER, "this node is not of the cluster that the request names");

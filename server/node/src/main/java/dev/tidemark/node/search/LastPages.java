@@ -27,7 +27,10 @@ final class LastPages {
   /** It has only a digest, since a parsed request can take megabytes ({@code LastPagesTest}). */
   private record Key(String collection, String request) {
     Key(String collection, SearchCall request) {
-      this(collection, HexFormat.of().formatHex(Sha256.of(Json.write(request.withTimeoutMs(1)))));
+      this(
+          collection,
+          HexFormat.of()
+              .formatHex(Sha256.of(Json.write(request.withTimeoutMs(1).withMinVersion(0)))));
     }
   }
 

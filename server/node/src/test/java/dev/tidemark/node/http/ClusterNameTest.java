@@ -22,13 +22,30 @@ class ClusterNameTest {
           });
 
   @Test
-  void everyReplyNamesTheClusterAndACallForAnotherIsRefused() {
+  void aReplyNamesTheClusterAndACallForAnotherIsRefused() {
     assertThat(server.send("GET /healthz", "").head()).containsIgnoringCase("Tidemark-Cluster: 1");
     assertThat(writeFor(own).status()).isEqualTo(200);
 
     TestServer.Response refused = writeFor(ClusterName.of(2, null));
     assertThat(refused.status()).isEqualTo(421);
-    assertThat(refused.head()).containsIgnoringCase("Tidemark-Cluster: 1");
+    assertThat(refused.head())
+        .as("a name to follow")
+        .doesNotContainIgnoringCase("Tidemark-Cluster");
+  }
+
+  @Test
+  void aRestoredClusterRefusesTheClientsOfItsKinAndTellsThemItsName() {
+    own = ClusterName.of(3, null).restoredFrom(1);
+
+    for (ClusterName kin :
+        List.of(ClusterName.of(1, null), ClusterName.of(2, null).restoredFrom(1))) {
+      TestServer.Response refused = writeFor(kin);
+      assertThat(refused.status()).isEqualTo(421);
+      assertThat(refused.head()).containsIgnoringCase("Tidemark-Cluster: 3").doesNotContain("~");
+    }
+    assertThat(writeFor(ClusterName.of(3, null)).status()).isEqualTo(200);
+    assertThat(writeFor(ClusterName.of(4, null).restoredFrom(5)).head())
+        .doesNotContainIgnoringCase("Tidemark-Cluster");
   }
 
   @Test
