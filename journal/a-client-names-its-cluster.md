@@ -25,4 +25,4 @@ A restored cluster has a new number, and clients have always gone on working aft
 | Never follow another cluster | Every program must be restarted just after a disaster. |
 | Let a restored cluster answer to the old name | A copy that was restored for a test would take production's writes. |
 | Follow what most given addresses say | A client that was given one node, and has learnt the rest, would leave a living cluster. |
-| **That, once no other address answers** | A client with one address cannot tell a restore from a reused address, and follows both, as a new client would. |
+| **That, once no other address answers** | A client with one address could not tell a restore from a reused address, and followed both. Now [only a restored cluster says its name](bugs/CLIENT-20.md). |

@@ -8,6 +8,6 @@
 
 **Fix.** The node strips the keys of a fence, which also covers older clients.
 
-**Test.** `HttpServerTest.aFenceNamesAKeyAsItsHeaderDid`.
+**Test.** `HttpServerTest.aFenceNamesAKeyAsItsHeaderDid`. With the fix taken out, the fence had `" order 7 "` where the write had `"order 7"`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It uses the client for other calls, which gives up after `--timeout`, by default 10 s. The next import discards a draft that is left.
 
-**Test.** `StoppedReplaceTest`, which allows two minutes.
+**Test.** `StoppedReplaceTest`, which allows two minutes. With the fix taken out: `[before a batch's patience ends] Expecting value to be true but was false`.
 
 **Cost.** None.
