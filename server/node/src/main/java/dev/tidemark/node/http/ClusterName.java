@@ -1,10 +1,12 @@
 package dev.tidemark.node.http;
 
+import dev.tidemark.api.Headers;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Wire;
+import io.netty.handler.codec.http.HttpRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -50,8 +52,16 @@ public record ClusterName(String header) {
         : new ClusterName(header + ANCESTOR + Long.toHexString(ancestor));
   }
 
-  /** What the refusal of a request that has {@code named} another cluster says of this one. */
-  ClusterName toStranger(String named) {
+  /** What a reply says of this cluster. A client adopts the name in any reply but a 421. */
+  ClusterName inReplyTo(HttpRequest head, int status) {
+    String named = head.headers().get(Headers.CLUSTER);
+    if (named != null && status == ErrorCode.WRONG_CLUSTER.httpStatus()) {
+      return toStranger(named);
+    }
+    return head.decoderResult().isSuccess() && accepts(named) ? this : UNKNOWN;
+  }
+
+  private ClusterName toStranger(String named) {
     String[] parts = header.split(ANCESTOR, -1);
     boolean kin = parts.length > 1 && List.of(named.split(" ~?", -1)).contains(parts[1]);
     return kin ? new ClusterName(parts[0]) : UNKNOWN;
@@ -59,16 +69,19 @@ public record ClusterName(String header) {
 
   /** Refuses a request that names another cluster. */
   void require(@Nullable String named) {
-    if (named == null || named.equals(header)) {
-      return;
+    if (!accepts(named)) {
+      throw equals(UNKNOWN)
+          ? new TidemarkException(ErrorCode.UNAVAILABLE, "this node has yet to join its cluster")
+          : new TidemarkException(
+              ErrorCode.WRONG_CLUSTER, "this node is not of the cluster that the request names");
     }
-    if (equals(UNKNOWN)) {
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "this node has yet to join its cluster");
+  }
+
+  private boolean accepts(@Nullable String named) {
+    if (named == null || named.equals(header)) {
+      return true;
     }
     List<String> own = List.of(header.split(ANCESTOR, -1)[0].split(" ", -1));
-    if (Arrays.stream(named.split(" ", -1)).noneMatch(own::contains)) {
-      throw new TidemarkException(
-          ErrorCode.WRONG_CLUSTER, "this node is not of the cluster that the request names");
-    }
+    return !equals(UNKNOWN) && Arrays.stream(named.split(" ", -1)).anyMatch(own::contains);
   }
 }

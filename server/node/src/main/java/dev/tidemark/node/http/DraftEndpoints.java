@@ -40,8 +40,6 @@ record DraftEndpoints(HttpService service) {
           "pieces",
           "status");
 
-  private record CheckpointRequest() {}
-
   List<Endpoint> all(List<Endpoint> ofCollections) {
     var all =
         new ArrayList<>(
@@ -133,9 +131,8 @@ record DraftEndpoints(HttpService service) {
   }
 
   private CompletableFuture<Reply> checkpoint(Request request, boolean kept) {
-    request.json(CheckpointRequest.class);
     return change(
-        request,
+        request.withoutKeys(),
         new Call.SetCheckpoint(request.collection(), Checks.checkpointName(request.item()), kept));
   }
 

@@ -29,12 +29,13 @@ record Endpoint(
       Access access,
       Function<Request, CompletableFuture<Reply>> handler) {
     int space = line.indexOf(' ');
+    HttpMethod method = HttpMethod.valueOf(line.substring(0, space));
     return new Endpoint(
         name,
-        HttpMethod.valueOf(line.substring(0, space)),
+        method,
         List.of(segments(line.substring(space + 1))),
         access,
-        handler);
+        method.equals(HttpMethod.DELETE) ? handler.compose(Request::withoutKeys) : handler);
   }
 
   static String[] segments(String path) {

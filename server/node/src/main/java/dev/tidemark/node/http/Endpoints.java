@@ -51,8 +51,6 @@ import java.util.stream.Stream;
 final class Endpoints {
   static final String COLLECTION = "/v1/collections/{collection}";
 
-  private record CompactRequest() {}
-
   private record Probe(String status) {}
 
   private final String engine = Engine.configured().name();
@@ -135,7 +133,7 @@ final class Endpoints {
             "drain",
             "PUT /v1/nodes/{node}/drain",
             MANAGE_CLUSTER,
-            r -> overview.onNode(r, new Call.Drain(r.item(), true))),
+            r -> overview.onNode(r.withoutKeys(), new Call.Drain(r.item(), true))),
         Endpoint.of(
             "undrain",
             "DELETE /v1/nodes/{node}/drain",
@@ -343,8 +341,7 @@ final class Endpoints {
   }
 
   private CompletableFuture<Reply> compact(Request request) {
-    request.json(CompactRequest.class);
-    return start(request, new Call.CompactAll(request.collection()));
+    return start(request.withoutKeys(), new Call.CompactAll(request.collection()));
   }
 
   private CompletableFuture<Reply> ready() {

@@ -59,9 +59,10 @@ final class HttpAdmission {
     if (head.decoderResult().isFailure()) {
       throw Checks.bad("the request is not valid HTTP/1.1, or its line or headers are too long");
     }
+    // First, or a client would take a stranger's refusal for its own cluster's.
+    service.cluster().require(head.headers().get(Headers.CLUSTER));
     RequestTarget.normalize(head);
     browserGuard.check(head.headers());
-    service.cluster().require(head.headers().get(Headers.CLUSTER));
     String[] segments = segments(head);
     Endpoint endpoint = find(head.method(), segments);
     Grant grant =

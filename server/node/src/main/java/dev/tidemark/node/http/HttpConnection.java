@@ -1,7 +1,6 @@
 package dev.tidemark.node.http;
 
 import dev.tidemark.api.Checks;
-import dev.tidemark.api.Headers;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.search.Waiter;
@@ -395,10 +394,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     current.handling = false;
     current.answered = true;
     releaseBody(current);
-    ClusterName name =
-        reply.status() == ErrorCode.WRONG_CLUSTER.httpStatus()
-            ? service.cluster().toStranger(current.head.headers().get(Headers.CLUSTER, ""))
-            : service.cluster();
+    ClusterName name = service.cluster().inReplyTo(current.head, reply.status());
     context
         .writeAndFlush(reply.toHttp(current.head.protocolVersion(), current.keepAlive, name))
         .addListener(

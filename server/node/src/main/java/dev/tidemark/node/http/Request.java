@@ -56,6 +56,14 @@ record Request(
     return Json.read(body, type);
   }
 
+  private record NoKeys() {}
+
+  /** Refuses any key, as of a filter that its caller takes to narrow a drop. */
+  Request withoutKeys() {
+    json(NoKeys.class);
+    return this;
+  }
+
   @Nullable SourcePosition source() {
     List<String> given = headers.getAll(Headers.SOURCE);
     return given.isEmpty() ? null : SourcePosition.parse(String.join(",", given));

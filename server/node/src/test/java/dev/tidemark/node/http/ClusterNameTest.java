@@ -49,6 +49,17 @@ class ClusterNameTest {
   }
 
   @Test
+  void noOtherRefusalOfAStrangerHasANameToAdopt() {
+    String call =
+        "GET /%s HTTP/1.1\r\nHost: shop.example\r\nTidemark-Cluster: 2\r\nConnection: close\r\n\r\n";
+
+    assertThat(server.sendRaw(call.formatted("v1/cluster")).status()).isEqualTo(421);
+    assertThat(server.sendRaw(call.formatted("x".repeat(5_000))).head())
+        .contains(" 400 ")
+        .doesNotContainIgnoringCase("Tidemark-Cluster");
+  }
+
+  @Test
   void aNodeThatHasYetToJoinTakesNoCallThatNamesACluster() {
     own = ClusterName.UNKNOWN;
     assertThat(writeFor(ClusterName.of(1, null)).status()).isEqualTo(503);

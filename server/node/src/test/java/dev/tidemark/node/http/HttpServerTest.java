@@ -287,6 +287,21 @@ class HttpServerTest {
   }
 
   @Test
+  void aCallThatTakesNoKeysRefusesAny() {
+    try (var own = new TestServer(new SampleService())) {
+      for (String call :
+          List.of(
+              "DELETE /v1/collections/shop",
+              "DELETE /v1/collections/shop/drafts/next",
+              "DELETE /v1/nodes/n1",
+              "PUT /v1/nodes/n1/drain")) {
+        assertThat(own.send(call, "{\"filter\": []}").status()).as(call).isEqualTo(400);
+        assertThat(own.send(call, "{}").status()).as(call).isEqualTo(200);
+      }
+    }
+  }
+
+  @Test
   void aFenceNamesAKeyAsItsHeaderDid() {
     var keys = new CopyOnWriteArrayList<String>();
     var noting =
