@@ -9,7 +9,7 @@ const SHOWN = 2;
 /**
  * The most serious first, as the cluster orders them.
  *
- * @type {Record<Problem["kind"], { label: string, tone: string, ofCollection?: true }>}
+ * @type {Record<Problem["kind"] | "writes_failing" | "writes_unanswered", { label: string, tone: string, ofCollection?: true }>}
  */
 export const KINDS = {
   cell_down: { label: "cell down", tone: "trouble" },
