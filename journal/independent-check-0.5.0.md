@@ -41,6 +41,8 @@ Every tester was a model that had written none of the code that it tested. Each 
 | `12 x 16` finds fewer rows after an upgrade. | Not reproduced. Of 1,182 searches 13 differed, all by the new plurals and typos. |
 | A nearly full cluster does not settle after a restore. | Not reproduced in two runs, at 93% and 95%. |
 | A conversion whose input is compacted away during its job counts as failed for good. | Fixed with [MEM-6](bugs/MEM-6.md). It was reproduced in the planner alone. |
+| A graph of duplicate vectors returns the opposite ones. | Fixed: FIND-6 |
+| Graph answers differ between kinds of CPU. | Fixed: FIND-7 |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:

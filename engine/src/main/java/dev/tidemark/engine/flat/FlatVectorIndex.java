@@ -155,6 +155,11 @@ final class FlatVectorIndex implements VectorIndex {
           / 2;
     }
 
+    private double steadily(int row) {
+      float inverse = inverseLength(row);
+      return inverse == 0 ? cosine(row) : inverse * VectorIndex.dot(target, read(row));
+    }
+
     @Override
     public int maxOrd() {
       return label.rowCount();
@@ -186,11 +191,13 @@ final class FlatVectorIndex implements VectorIndex {
     }
 
     @Override
-    public float searchGraph(KnnCollector collector, FixedBitSet among, int count)
-        throws IOException {
+    public float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException {
       Sketches.Scorer sketched = sketches == null ? null : sketches.scorer(target);
       HnswGraphSearcher.search(
-          sketched == null ? this : sketched, collector, graph.new Walk(), among);
+          sketched == null ? new Guide(maxOrd(), this::steadily) : sketched,
+          collector,
+          graph.new Walk(),
+          among);
       return sketched == null ? 0 : sketched.usualError();
     }
 

@@ -2,29 +2,57 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.lucene.codecs.hnsw.DefaultFlatVectorScorer;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.VectorSimilarityFunction;
 import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.hnsw.HnswGraph;
 import org.apache.lucene.util.hnsw.HnswGraphBuilder;
 import org.apache.lucene.util.hnsw.NeighborArray;
 import org.apache.lucene.util.hnsw.OnHeapHnswGraph;
 
-/** Writes a {@link Graph}. Lucene numbers the vectors from 0, and those are its <em>nodes</em>. */
+/**
+ * Writes a {@link Graph}. Lucene numbers the vectors from 0, and those are its <em>nodes</em>.
+ *
+ * <p>A row that repeats a vector is no node, and hangs in a chain from the first that has it.
+ * Lucene would link it to its twin alone, which cuts the graph into islands ({@code
+ * RepeatedVectorsTest}).
+ */
 final class GraphWriter {
   private static final long SEED = 42;
 
   private final List<float[]> vectors = new ArrayList<>();
   private final List<Integer> rowOfNode = new ArrayList<>();
 
+  private final Map<Long, Integer> lastWithVector = new HashMap<>();
+  private final Map<Integer, Integer> nextInChain = new HashMap<>();
+
   /** Rows must come in order, and vectors at unit length. */
   void add(int row, float[] vector) {
-    rowOfNode.add(row);
-    vectors.add(vector);
+    Integer twin = lastWithVector.put(fingerprint(vector), row);
+    if (twin != null) {
+      nextInChain.put(twin, row);
+    } else {
+      rowOfNode.add(row);
+      vectors.add(vector);
+    }
+  }
+
+  /** At half precision, since multiples of one vector differ in their last bits at unit length. */
+  private static long fingerprint(float[] vector) {
+    var halves = ByteBuffer.allocate(Short.BYTES * vector.length);
+    for (float each : vector) {
+      halves.putShort(Float.floatToFloat16(each + 0f));
+    }
+    return StringHelper.murmurhash3_x64_128(new BytesRef(halves.array()))[0];
   }
 
   /** With no vectors, it writes that there is no graph. */
@@ -45,30 +73,35 @@ final class GraphWriter {
     out.writeInt(rowOfNode.get(graph.entryNode()));
     out.writeInt(settings.m());
     for (int level = 0; level < graph.numLevels(); level++) {
-      writeLevel(out, graph, level, rows);
+      writeLevel(out, graph, level, rows, 2 * settings.m());
     }
   }
 
-  private void writeLevel(ByteBuffersDataOutput out, OnHeapHnswGraph graph, int level, int rows)
+  private void writeLevel(
+      ByteBuffersDataOutput out, OnHeapHnswGraph graph, int level, int rows, int mostLinks)
       throws IOException {
     HnswGraph.NodesIterator nodes = graph.getSortedNodes(level);
     int size = level == 0 ? rows : nodes.size();
     var listed = new long[level == 0 ? 0 : size];
     var starts = new long[size + 1];
     LongStream.Builder links = LongStream.builder();
-    for (int i = 0; nodes.hasNext(); i++) {
-      int node = nodes.nextInt();
-      NeighborArray neighbours = graph.getNeighbors(level, node);
-      for (int n = 0; n < neighbours.size(); n++) {
-        links.add(rowOfNode.get(neighbours.nodes()[n]));
-      }
-      starts[1 + (level == 0 ? rowOfNode.get(node) : i)] = neighbours.size();
+    int node = nodes.nextInt();
+    for (int i = 0; i < size; i++) {
+      int count = 0;
       if (level > 0) {
         listed[i] = rowOfNode.get(node);
+      } else if (nextInChain.containsKey(i)) {
+        links.add(nextInChain.get(i));
+        count++;
       }
-    }
-    for (int i = 0; i < size; i++) {
-      starts[i + 1] += starts[i];
+      if (level > 0 || rowOfNode.get(node) == i) {
+        NeighborArray neighbours = graph.getNeighbors(level, node);
+        for (int n = 0; n < neighbours.size() && count < mostLinks; n++, count++) {
+          links.add(rowOfNode.get(neighbours.nodes()[n]));
+        }
+        node = nodes.hasNext() ? nodes.nextInt() : node;
+      }
+      starts[i + 1] = starts[i] + count;
     }
     out.writeInt(size);
     Numbers.writeWithWidth(out, listed);

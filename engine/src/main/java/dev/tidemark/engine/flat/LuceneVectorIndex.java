@@ -27,14 +27,13 @@ import org.apache.lucene.index.KnnVectorValues;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.NoMergeScheduler;
 import org.apache.lucene.index.VectorSimilarityFunction;
-import org.apache.lucene.search.AcceptDocs;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.KnnCollector;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.BitSetIterator;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.hnsw.HnswGraph;
+import org.apache.lucene.util.hnsw.HnswGraphSearcher;
+import org.apache.lucene.util.hnsw.OrdinalTranslatedKnnCollector;
 import org.apache.lucene.util.hnsw.RandomVectorScorer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +61,15 @@ final class LuceneVectorIndex implements VectorIndex {
         index.leaves().size() == 1 && index.maxDoc() == label.rowCount() && !index.hasDeletions(),
         "a vector index does not have one document for each row");
     reader = (CodecReader) index.leaves().getFirst().reader();
-    hasGraph =
-        reader.getVectorReader() instanceof PerFieldKnnVectorsFormat.FieldsReader fields
+    hasGraph = graph().size() > 0;
+  }
+
+  /** A new reader of the graph. */
+  private HnswGraph graph() throws IOException {
+    return reader.getVectorReader() instanceof PerFieldKnnVectorsFormat.FieldsReader fields
             && fields.getFieldReader(FIELD) instanceof HnswGraphProvider graphs
-            && graphs.getGraph(FIELD).size() > 0;
+        ? graphs.getGraph(FIELD)
+        : HnswGraph.EMPTY;
   }
 
   static void write(
@@ -138,37 +142,15 @@ final class LuceneVectorIndex implements VectorIndex {
       }
 
       @Override
-      public float searchGraph(KnnCollector collector, FixedBitSet among, int count)
-          throws IOException {
-        reader.searchNearestVectors(FIELD, target, collector, new Among(among, count));
+      public float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException {
+        HnswGraphSearcher.search(
+            new Guide(vectors.size(), node -> VectorIndex.dot(target, vectors.vectorValue(node))),
+            new OrdinalTranslatedKnnCollector(collector, vectors::ordToDoc),
+            graph(),
+            vectors.getAcceptOrds(among));
         return 0;
       }
     };
-  }
-
-  private static final class Among extends AcceptDocs {
-    private final FixedBitSet rows;
-    private final int count;
-
-    Among(FixedBitSet rows, int count) {
-      this.rows = rows;
-      this.count = count;
-    }
-
-    @Override
-    public Bits bits() {
-      return rows;
-    }
-
-    @Override
-    public DocIdSetIterator iterator() {
-      return new BitSetIterator(rows, count);
-    }
-
-    @Override
-    public int cost() {
-      return count;
-    }
   }
 
   @Override

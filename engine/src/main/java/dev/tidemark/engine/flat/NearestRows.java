@@ -56,7 +56,10 @@ final class NearestRows {
     int shards = context.query.spec().shards();
     int least = target.length >= VectorIndex.LONG_VECTOR ? LEAST_OF_LONG_VECTORS : LEAST_CANDIDATES;
     int usual = Math.max(least, SHARED_CANDIDATES / shards);
-    candidates = Math.max(limit, query.candidates() == 0 ? usual : query.candidates());
+    candidates =
+        Math.max(
+            Math.max(limit, LEAST_OF_LONG_VECTORS),
+            query.candidates() == 0 ? usual : query.candidates());
   }
 
   /** Takes matches of the present segment. It may overwrite the block. */
@@ -102,19 +105,28 @@ final class NearestRows {
    *
    * <p>In a tight cluster the candidates differ by little more than their sketches are off, and the
    * nearest row is often not among them. It then walks again for more ({@code LongVectorsTest}).
+   *
+   * <p>Rows with one vector take many candidates' places and lead nowhere. A walk that is still
+   * mostly of such rows may have ended anywhere, so all matches are kept ({@code
+   * RepeatedVectorsTest}).
    */
   private void narrow(VectorIndex.Scorer scorer) throws IOException {
     ScoreDoc[] found = {};
+    boolean varied = false;
     for (int wanted : new int[] {candidates, MORE_IN_DOUBT * candidates}) {
       var collector = new TopKnnCollector(wanted, count, KnnSearchStrategy.Hnsw.DEFAULT);
-      float error = scorer.searchGraph(collector, matches, count);
+      float error = scorer.searchGraph(collector, matches);
       if (collector.earlyTerminated() || collector.numCollected() < limit) {
         return;
       }
       found = collector.topDocs().scoreDocs;
-      if (found[0].score - found[found.length - 1].score >= ERRORS_APART * error) {
+      varied = 2 * Arrays.stream(found).map(each -> each.score).distinct().count() > candidates;
+      if (varied && found[0].score - found[found.length - 1].score >= ERRORS_APART * error) {
         break;
       }
+    }
+    if (!varied) {
+      return;
     }
     matches.clear();
     for (ScoreDoc each : found) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.KnnCollector;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.hnsw.RandomVectorScorer;
 import org.jspecify.annotations.Nullable;
 
 /** What ranks one segment's rows by the cosine of one field's vectors. */
@@ -27,7 +28,23 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
     float exactly(Block block, int index) throws IOException;
 
     /** Returns about how far off the scores are that it gave the collector. */
-    float searchGraph(KnnCollector collector, FixedBitSet among, int count) throws IOException;
+    float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException;
+  }
+
+  /**
+   * Leads a walk through a graph, in the same way on every machine. Lucene's sums differ in their
+   * last bits with the CPU, so two copies gave different hits ({@code VectorIndexTest}).
+   */
+  record Guide(int maxOrd, Cosines cosines) implements RandomVectorScorer {
+    /** Adds up by {@link #dot}. */
+    interface Cosines {
+      double of(int node) throws IOException;
+    }
+
+    @Override
+    public float score(int node) throws IOException {
+      return (float) ((1 + cosines.of(node)) / 2);
+    }
   }
 
   boolean hasGraph();
