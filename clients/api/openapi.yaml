@@ -954,6 +954,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
         - $ref: '#/components/parameters/write_token'
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ForgetCellRequest'}
       responses:
         '200':
           description: The cells that are left
@@ -1988,6 +1992,15 @@ components:
         nodes_down: {type: integer}
         workers: {type: integer}
         collections: {type: integer}
+
+    ForgetCellRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        assume_stopped:
+          type: boolean
+          default: false
+          description: Forget it even if its coordinators are not known to be stopped or fenced.
 
     CellList:
       type: object

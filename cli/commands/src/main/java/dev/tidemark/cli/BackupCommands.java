@@ -39,10 +39,13 @@ abstract class BackupCommands implements Callable<Integer> {
 
   @Command(name = "restore", description = "Fill a new cluster from a backup.")
   static final class Restore extends BackupCommands {
+    @Mixin AssumeStopped assumeStopped;
+
     @Override
     Manifest transfer(LiveCatalog catalog, ObjectStore objects, LongConsumer progress)
         throws IOException {
-      return Recovery.restore(catalog, objects, directory, System::currentTimeMillis, progress);
+      return Recovery.restore(
+          catalog, objects, directory, assumeStopped.given, System::currentTimeMillis, progress);
     }
 
     @Override

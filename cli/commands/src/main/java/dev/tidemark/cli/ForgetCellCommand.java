@@ -1,8 +1,10 @@
 package dev.tidemark.cli;
 
 import dev.tidemark.api.CellList;
+import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.client.TidemarkClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -12,9 +14,12 @@ final class ForgetCellCommand extends ClientCommand {
   @Parameters(paramLabel = "CELL")
   String cell;
 
+  @Mixin AssumeStopped assumeStopped;
+
   @Override
   void run(TidemarkClient client) {
     output.result(
-        new CellList(client.admin().forgetCell(cell)), () -> "Cell " + cell + " is forgotten.");
+        new CellList(client.admin().forgetCell(cell, new ForgetCellRequest(assumeStopped.given))),
+        () -> "Cell " + cell + " is forgotten.");
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftList;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.FieldRequest;
+import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.NodeList;
@@ -258,7 +259,12 @@ public final class Admin {
    * Forgets a cell that is stopped for good, frees its names, and returns the cells that are left.
    */
   public List<String> forgetCell(String cell) {
-    return calls.change("DELETE", "/v1/cells/" + segment(cell), null, CellList.class).cells();
+    return forgetCell(cell, new ForgetCellRequest(null));
+  }
+
+  /** As {@link #forgetCell(String)}, which refuses a cell that is not known to be stopped. */
+  public List<String> forgetCell(String cell, ForgetCellRequest request) {
+    return calls.change("DELETE", "/v1/cells/" + segment(cell), request, CellList.class).cells();
   }
 
   private List<NodeStatus> onNodes(String method, String rest) {

@@ -7,6 +7,8 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The leader's end of {@link RemoteCatalog}. A catalog travels in parts, by way of the disk, so
@@ -33,6 +36,7 @@ final class BackupService {
   private final CatalogReplica replica;
   private final Function<byte[], CompletableFuture<Boolean>> log;
   private final Consumer<Call.Reserve> firstCell;
+  private final Supplier<Coordinators> own;
   private final Spool spool;
   private final Semaphore turns = new Semaphore(2);
 
@@ -41,8 +45,10 @@ final class BackupService {
       CatalogReplica replica,
       Function<byte[], CompletableFuture<Boolean>> log,
       Consumer<Call.Reserve> firstCell,
+      Supplier<Coordinators> own,
       Spool spool) {
     this.firstCell = firstCell;
+    this.own = own;
     this.inbox = inbox;
     this.replica = replica;
     this.log = log;
@@ -121,14 +127,20 @@ final class BackupService {
       if (!CellDirectory.idOf(live).isFirst()) {
         firstCell.accept(
             new Call.Reserve(
-                CellDirectory.idOf(live),
+                cell(live, own.get()),
+                cell(request.backup(), request.source().coordinators()),
                 CellDirectory.idOf(restored),
-                CellDirectory.namesOf(restored)));
+                CellDirectory.namesOf(restored),
+                request.source().assumeStopped()));
       }
       var entry = new LogEntry.Restored(request.backup(), base);
       if (!log.apply(Format.encodeSharing(entry)).exceptionally(_ -> false).join()) {
         throw new TidemarkException(ErrorCode.UNAVAILABLE, "the restore may not have committed");
       }
     }
+  }
+
+  private static Cells.Member cell(CatalogImage image, Coordinators coordinators) {
+    return new Cells.Member(CellDirectory.idOf(image), List.of(), false, coordinators);
   }
 }

@@ -110,6 +110,10 @@ final class CatalogReplica implements Replica {
     return catalog.provenance().hasForked(order);
   }
 
+  synchronized boolean hasStore() {
+    return catalog.provenance().store() != 0;
+  }
+
   long restores() {
     return restores.get();
   }

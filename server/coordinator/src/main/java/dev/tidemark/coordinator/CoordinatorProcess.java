@@ -3,6 +3,8 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellFlags;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
+import dev.tidemark.coordinator.cells.Eviction;
+import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
@@ -24,6 +26,7 @@ import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
+import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
@@ -47,10 +50,12 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Inbox inbox = new Inbox();
 
   private final PeerServer peers = new PeerServer(new Peers());
+  private final Eviction eviction = new Eviction(peers::exchangeNotes, this::hasRestartedAlone);
   private final CellFence fence =
       new CellFence(
           this::leadingTerm,
-          List.of(() -> System.nanoTime() / 1_000_000, System::currentTimeMillis));
+          List.of(() -> System.nanoTime() / 1_000_000, System::currentTimeMillis),
+          eviction);
   private final CatalogReplica replica = new CatalogReplica(this::announce);
   private final CoordinatorMetrics metrics = new CoordinatorMetrics();
   private final CellFlags flags;
@@ -62,6 +67,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Tracer tracer;
   private final Wire wire;
   private final Roster roster;
+  private final boolean restarted;
   private final HealthReports health;
   private final ReplicatedLog log;
 
@@ -81,6 +87,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         DataDirectory directory =
             parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
+        restarted = roster.group() != Roster.NO_GROUP;
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
@@ -94,7 +101,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     Network.over(wire),
                     Network.apart(wire),
                     wire.linkLoop(),
-                    peers::exchangeNotes,
+                    eviction,
                     wire.faults(),
                     config.snapshotEvery(),
                     replica,
@@ -107,8 +114,10 @@ public final class CoordinatorProcess implements AutoCloseable {
         parts.own(new Understudy(replica, config.planner(), () -> leadingTerm() > 0));
         metrics.watch(log, inbox, planner, replica);
         CellHeartbeat heartbeat =
-            parts.own(new CellHeartbeat(config.joining(), fence, wire, roster, peers, inbox::call));
-        wire.health().warn(heartbeat::warning);
+            parts.own(
+                new CellHeartbeat(
+                    config.joining(), fence, eviction, wire, roster, peers, inbox::call));
+        wire.health().warn(heartbeat::warning).warn(eviction::obstacle);
         listen(config, heartbeat);
       } catch (IOException | RuntimeException e) {
         close();
@@ -119,6 +128,8 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private void listen(CoordinatorConfig config, CellHeartbeat heartbeat) throws IOException {
     roster.watch(this::announce);
+    Handlers ofCells = CellHeartbeat.addTo(flags.addTo(peers.handlers()), fence);
+    Predecessors.addTo(ofCells, roster::group, fence);
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),
@@ -127,8 +138,9 @@ public final class CoordinatorProcess implements AutoCloseable {
                     replica,
                     log::append,
                     heartbeat::reserve,
+                    roster::coordinators,
                     parts.own(new Spool(config.directory())))
-                .addTo(CellHeartbeat.addTo(flags.addTo(peers.handlers()), fence))
+                .addTo(ofCells)
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
     if (config.admin() != null) {
@@ -139,6 +151,10 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private long leadingTerm() {
     return log.leadingTerm();
+  }
+
+  private boolean hasRestartedAlone() {
+    return restarted && roster.isAlone() && replica.hasStore();
   }
 
   private void announce(Cells cells) {
@@ -256,7 +272,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
         default ->
             fence
-                .guard(call, () -> inbox.call(call))
+                .guard(call, () -> plan(call))
                 .thenCompose(
                     reply ->
                         reply instanceof CollectionStatus status
@@ -265,6 +281,13 @@ public final class CoordinatorProcess implements AutoCloseable {
                                 .thenApplyAsync(found -> type.cast(health.writes().addTo(found)))
                             : CompletableFuture.completedFuture(reply));
       };
+    }
+
+    private <R> CompletableFuture<R> plan(Call<R> call) {
+      return Call.unguarded(call) instanceof Call.Replacing replacing
+          ? Predecessors.clearWayFor(replacing, inbox::call, wire)
+              .thenCompose(_ -> inbox.call(call))
+          : inbox.call(call);
     }
 
     /**

@@ -19,6 +19,9 @@ import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -26,6 +29,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
+import dev.tidemark.store.Tenancy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -92,7 +96,8 @@ class BackupTest {
   private Shop restore(Shop into, long nowMs) throws IOException {
     copied.set(0);
     Manifest manifest =
-        Recovery.restore(into, into.store, backup, () -> nowMs, _ -> copied.incrementAndGet());
+        Recovery.restore(
+            into, into.store, backup, false, () -> nowMs, _ -> copied.incrementAndGet());
     for (StoredObject object : manifest.objects()) {
       assertThat(into.store.read(object)).hasSize((int) object.length());
     }
@@ -143,12 +148,17 @@ class BackupTest {
       }
 
       @Override
-      public long group() {
-        return shop.group();
+      public Coordinators coordinators() {
+        return shop.coordinators();
       }
 
       @Override
-      public void restore(CatalogImage image, long base) {
+      public boolean isStopped(Coordinators other) {
+        throw new AssertionError();
+      }
+
+      @Override
+      public void restore(CatalogImage image, long base, Source source) {
         throw new AssertionError();
       }
     };
@@ -255,7 +265,7 @@ class BackupTest {
 
   @Test
   void aBackupThatNamesNoClusterIsReplacedOnlyByAClusterRestoredFromIt() throws IOException {
-    var ofFormatOne = new Manifest(take(shop).catalog(), NOON, null);
+    var ofFormatOne = new Manifest(take(shop).catalog(), NOON, null, List.of());
     Files.write(backup.resolve("manifest"), Format.pack(ofFormatOne));
     Shop lookAlike = cluster("alike");
     lookAlike.create("busy");
@@ -278,7 +288,7 @@ class BackupTest {
 
     for (String from : List.of("stranger", "older")) {
       Shop other = cluster("from-" + from);
-      Recovery.restore(other, other.store, dir.resolve(from), () -> NOON + 1, _ -> {});
+      Recovery.restore(other, other.store, dir.resolve(from), false, () -> NOON + 1, _ -> {});
       assertThatThrownBy(() -> take(other)).as(from).hasMessageContaining("would erase");
     }
   }
@@ -323,7 +333,8 @@ class BackupTest {
     take(shop);
     Shop fresh = cluster("new");
     try (ObjectStore mistyped = ObjectStore.open(dir.resolve("mistyped").toString())) {
-      assertThatThrownBy(() -> Recovery.restore(fresh, mistyped, backup, () -> NOON, _ -> {}))
+      assertThatThrownBy(
+              () -> Recovery.restore(fresh, mistyped, backup, false, () -> NOON, _ -> {}))
           .hasMessageContaining("not the new cluster's store");
       assertThat(mistyped.list(null, 10).files()).isEmpty();
       assertThatThrownBy(() -> restore(new Shop(mistyped), NOON))
@@ -366,10 +377,97 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(id = "STORE-7", fails = "the second restore's version")
-  void numbersRiseEvenIfEveryClockIsBehindAnEarlierRestores() throws IOException {
+  void aStoreIsNotTakenFromAClusterThatMayRunThoughItsClaimIsGone() throws IOException {
+    take(shop);
+    Shop fresh = cluster("store");
+    fresh.running.add(shop.coordinators());
+
+    assertThatThrownBy(() -> restore(fresh, NOON)).hasMessageContaining("--assume-stopped");
+    assertKeepsItsStore(shop);
+
+    Recovery.restore(fresh, fresh.store, backup, true, () -> NOON, _ -> {});
+    assertThat(shop.store.tenancy().exchangeNotes(shop.group(), List.of()))
+        .containsExactly(Tenancy.EVICTED);
+  }
+
+  private static void assertKeepsItsStore(Shop old) throws IOException {
+    assertThat(old.store.hasMark(new StoreId(old.group(), 1))).isTrue();
+    assertThat(old.store.tenancy().exchangeNotes(old.group(), List.of())).isEmpty();
+  }
+
+  /** A lone coordinator of 0.4.0 reads no note, and its workers no mark. */
+  @Test
+  void norFromOneOfAnEarlierReleaseWhichLeftOnlyItsFiles() throws IOException {
+    take(shop);
+    Files.move(dir.resolve("store/stores"), dir.resolve("marks"));
+    Files.move(dir.resolve("store/addresses"), dir.resolve("addresses"));
+
+    assertThatThrownBy(() -> restore(cluster("store"), NOON)).hasMessageContaining("not on record");
+  }
+
+  @Test
+  void aDamagedBackupTakesNothingFromTheOldCluster() throws IOException {
+    take(shop);
+    shop.compact("busy");
+    for (Path file : objectFiles()) {
+      Files.delete(file);
+    }
+
+    assertThatIOException()
+        .isThrownBy(() -> restore(cluster("store"), NOON))
+        .withMessageContaining("damaged");
+    assertKeepsItsStore(shop);
+  }
+
+  @Test
+  void aCopyOfARunningClusterTakesNothingFromItButAFirstCellsPlaceIsKept() throws IOException {
+    take(shop);
+    Shop copy = cluster("copy");
+    copy.running.add(shop.coordinators());
+    assertThat(restore(copy, NOON).store.tenancy().exchangeNotes(shop.group(), List.of()))
+        .isEmpty();
+
+    List<Cells.Member> both =
+        Stream.of(CellId.FIRST, new CellId("east", 7, 0))
+            .map(id -> new Cells.Member(id, List.of(), false))
+            .toList();
+    shop.apply(new CatalogRecord.CellsSet(new Cells(CellId.FIRST, 1, both)));
+    take(shop);
+    Shop heir = cluster("heir");
+    heir.running.add(shop.coordinators());
+    assertThatThrownBy(() -> restore(heir, NOON + 1)).hasMessageContaining("the old first cell");
+    heir.running.clear();
+    restore(heir, NOON + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "store"})
+  void aClockThatIsBehindAnEarlierRestoreIsFoundOutByWhatTheyShare(String shared)
+      throws IOException {
     take(shop);
     long seen = restore(cluster("new"), NOON + 60_000).state("busy").current().number();
+    if (shared.equals("store")) {
+      useAnotherCopyOfTheBackup();
+    }
+    Shop second = cluster(shared.equals("store") ? "new" : "newer");
+
+    assertThatThrownBy(() -> restore(second, NOON + 1))
+        .hasMessageContaining("behind an earlier restore that the " + shared + " notes");
+    assertThat(restore(second, NOON + 60_001).state("busy").current().number()).isGreaterThan(seen);
+  }
+
+  private void useAnotherCopyOfTheBackup() throws IOException {
+    backup = dir.resolve("copy");
+    take(shop);
+  }
+
+  @Test
+  @KnownBug(id = "STORE-7", fails = "the second restore's version")
+  void numbersRiseEvenIfEveryClockIsBehindAnEarlierRestoreThatLeftNoTrace() throws IOException {
+    take(shop);
+    long seen = restore(cluster("new"), NOON + 60_000).state("busy").current().number();
+    useAnotherCopyOfTheBackup();
+
     assertThat(restore(cluster("newer"), NOON + 1).state("busy").current().number())
         .as("the second restore's version")
         .isGreaterThan(seen);

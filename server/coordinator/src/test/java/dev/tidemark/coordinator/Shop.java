@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -39,6 +40,10 @@ final class Shop implements LiveCatalog {
 
   final List<Batch> batches = new ArrayList<>();
   final ObjectStore store;
+
+  /** The other clusters that have not been stopped. */
+  final List<Coordinators> running = new ArrayList<>();
+
   private final long group = new Random().nextLong();
   Catalog catalog = new Catalog();
   private int files;
@@ -55,6 +60,7 @@ final class Shop implements LiveCatalog {
   /** As its first worker would. */
   Shop markStore() throws IOException {
     store.mark(new StoreId(group, 1));
+    store.tenancy().addAddresses(group, coordinators().addresses());
     apply(new CatalogRecord.StoreMarked(1));
     return this;
   }
@@ -125,13 +131,22 @@ final class Shop implements LiveCatalog {
     return catalog.image();
   }
 
-  @Override
-  public long group() {
+  long group() {
     return group;
   }
 
   @Override
-  public void restore(CatalogImage backup, long base) {
+  public Coordinators coordinators() {
+    return new Coordinators(group, List.of("c1:7100"));
+  }
+
+  @Override
+  public boolean isStopped(Coordinators other) {
+    return !other.addresses().isEmpty() && !running.contains(other);
+  }
+
+  @Override
+  public void restore(CatalogImage backup, long base, Source source) {
     catalog = new Catalog(Restore.into(catalog.image(), backup, base));
   }
 }

@@ -140,14 +140,18 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
             .toList());
   }
 
-  private CatalogImage imageIn(Path from) throws IOException {
-    Path copy = dir.resolve("coordinator");
+  private Path copy(Path from, String name) throws IOException {
+    Path copy = dir.resolve(name);
     try (Stream<Path> paths = Files.walk(from)) {
       for (Path path : paths.toList()) {
         Files.copy(path, copy.resolve(from.relativize(path)));
       }
     }
-    try (var directory = new DataDirectory(copy, "c1", List.of("c1"));
+    return copy;
+  }
+
+  private CatalogImage imageIn(Path from) throws IOException {
+    try (var directory = new DataDirectory(copy(from, "coordinator"), "c1", List.of("c1"));
         ReplicatedLog log = open(directory, 1_000)) {
       assertThat(log.snapshotIndex()).isPositive();
       return replica.image();
@@ -158,7 +162,8 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   void restoresABackup() throws IOException {
     var fresh = new Shop(ObjectStore.open(dir.resolve("new").toString())).markStore();
     CatalogImage empty = fresh.image();
-    Recovery.restore(fresh, fresh.store, SAMPLES.resolve("backup"), () -> TAKEN_AT_MS, _ -> {});
+    Path backup = copy(SAMPLES.resolve("backup"), "backup");
+    Recovery.restore(fresh, fresh.store, backup, false, () -> TAKEN_AT_MS, _ -> {});
     assertThat(fresh.image().with(empty.provenance()))
         .isEqualTo(Restore.into(empty, shop.image(), Restore.base(TAKEN_AT_MS)));
   }

@@ -84,7 +84,7 @@ public final class NodeProcess implements AutoCloseable {
     long incarnation = new SecureRandom().nextLong();
     entry = new QueryRouter(config.id(), incarnation, new EntryIo(), wire.nowMs());
     shell = parts.own(new KeeperShell(config, wire, loader, events, engines, entry, incarnation));
-    shell.link.keepNotes(store::exchangeNotes);
+    shell.link.keepNotes(store.tenancy()::exchangeNotes);
     storeCheck.start(wire, shell.link);
     Directory directory = shell.keeper.directory();
     shards = new ShardServer(config.id(), shell.keeper, engines, loader.parkedSlices(), threads);

@@ -17,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class StoreClaim implements AutoCloseable {
   private final ObjectStore store;
   private final Wire wire;
   private final CatalogClient catalog;
+  private final Supplier<List<String>> coordinators;
   private final long proposed = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final CompletableFuture<StoreId> id = new CompletableFuture<>();
   private final ScheduledExecutorService thread =
@@ -49,8 +51,13 @@ final class StoreClaim implements AutoCloseable {
   private volatile @Nullable String trouble = "has yet to claim the store";
   private volatile List<String> others = List.of();
 
+  /** The coordinators' addresses, at which a restore into this store looks for the cluster. */
+  private List<String> recorded = List.of();
+
   /** Confines the store at once, and claims it in the background. */
-  StoreClaim(ObjectStore store, Wire wire, CatalogClient catalog) {
+  StoreClaim(
+      ObjectStore store, Wire wire, CatalogClient catalog, Supplier<List<String>> coordinators) {
+    this.coordinators = coordinators;
     this.store = store;
     this.wire = wire;
     this.catalog = catalog;
@@ -99,6 +106,11 @@ final class StoreClaim implements AutoCloseable {
       store.claim(wire.cluster()); // It shows that this worker can write.
     }
     others = store.renewClaim(wire.cluster());
+    List<String> addresses = coordinators.get();
+    if (!addresses.equals(recorded)) {
+      store.tenancy().addAddresses(wire.cluster(), addresses);
+      recorded = addresses;
+    }
   }
 
   /**

@@ -74,7 +74,7 @@ public final class WorkerProcess implements AutoCloseable {
                     started.join().received(message);
                   }
                 }));
-    link.keepNotes(store::exchangeNotes);
+    link.keepNotes(store.tenancy()::exchangeNotes);
     parts.<AutoCloseable>own(control::shutdownNow);
 
     WarmUp.run();
@@ -86,7 +86,7 @@ public final class WorkerProcess implements AutoCloseable {
         parts.own(
             new ChangeBuilder(
                 store, names, emptyScratch(config.dir()), recent, catalog::forUpload));
-    StoreClaim claim = parts.own(new StoreClaim(store, wire, catalog));
+    StoreClaim claim = parts.own(new StoreClaim(store, wire, catalog, link::members));
     var scrub = new Scrub(catalog, store, wire);
     var sweep = new Sweep(catalog, store, claim, names, scrub);
     wire.health()

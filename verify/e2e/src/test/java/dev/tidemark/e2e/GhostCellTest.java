@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.wire.FaultPlan;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A cell that is replaced while it sleeps, and wakes. */
@@ -30,7 +34,10 @@ class GhostCellTest {
       // These wait in the ghost's sockets, so they are the first things that it reads.
       var write = async(() -> ghost.post(SHOP + "/rows", "{\"id\": \"lost\"}"));
       var search = async(() -> ghost.post(SHOP + "/search", ""));
-      Eventually.holds(() -> new Cli(List.of("--url=" + service.node())).ok("forget-cell", SECOND));
+      var cli = new Cli(List.of("--url=" + service.node()));
+      Eventually.holds(
+          () -> assertThat(cli.fails("forget-cell", SECOND)).contains("not known to be stopped"));
+      cli.ok("forget-cell", SECOND, "--assume-stopped");
       // With the first cell silent too, nobody tells the ghost.
       List<LocalProcess> first = cluster.processes("first", Role.COORDINATOR);
       first.forEach(LocalProcess::pause);
@@ -44,6 +51,33 @@ class GhostCellTest {
       assertThat(write.join().status()).isEqualTo(503);
       Eventually.holds(() -> assertThat(service.get(SHOP).status()).isEqualTo(404));
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void aCellThatRunsOnIsKeptWhileOutOfReachAndFencedBeforeItIsForgotten() {
+    try (LocalCluster cluster =
+        Clusters.named("cut-off").cells(2).nodes(1).faultHooks(true).start()) {
+      var ghost = new Http(cluster.process("cell2-n1").url());
+      Eventually.holds(() -> ghost.put(SHOP, IN_SECOND).ok());
+      Eventually.holds(() -> ghost.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
+      var cli = new Cli(List.of("--url=" + cluster.url()));
+      cutOff(cluster.process("cell2-n1"), Set.of("n1"));
+      List<LocalProcess> members = cluster.processes(SECOND, Role.COORDINATOR);
+      members.forEach(member -> cutOff(member, Set.of("c1", "c2", "c3")));
+
+      members.getLast().pause();
+      Eventually.holds(
+          () -> assertThat(cli.fails("forget-cell", SECOND)).contains("not known to be stopped"));
+      members.getLast().kill();
+      cli.ok("forget-cell", SECOND);
+
+      assertThat(ghost.post(SHOP + "/rows", "{\"id\": \"lost\"}").status()).isEqualTo(503);
+    }
+  }
+
+  private static void cutOff(LocalProcess process, Set<String> from) {
+    process.setFaults(new FaultPlan(from, from, Map.of(), 0, "", Map.of()));
   }
 
   @Test

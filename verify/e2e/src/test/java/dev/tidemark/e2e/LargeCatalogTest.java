@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.CoordinatorConfig;
 import dev.tidemark.coordinator.CoordinatorProcess;
+import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.core.catalog.Catalog;
@@ -12,6 +13,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -47,7 +49,10 @@ class LargeCatalogTest {
         var wire = new Wire("operator", 1, WireOptions.DEFAULT)) {
       var remote = new RemoteCatalog(wire, List.of(member.address()));
       var origin = Provenance.ofRestore(new Provenance.BackupId(1, 1, 1));
-      remote.restore(catalog.image().with(origin), Restore.base(System.currentTimeMillis()));
+      remote.restore(
+          catalog.image().with(origin),
+          Restore.base(System.currentTimeMillis()),
+          new LiveCatalog.Source(Coordinators.UNKNOWN, false));
       CatalogImage image = remote.image();
 
       List<Checkpoint> kept = image.collections().getFirst().checkpoints();

@@ -3,10 +3,12 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
@@ -43,12 +45,13 @@ class RestoreChecksTest {
       CatalogImage friday =
           CatalogImage.EMPTY.with(Provenance.ofRestore(new Provenance.BackupId(1, 5, 5)));
       long now = Restore.base(System.currentTimeMillis());
+      var source = new LiveCatalog.Source(Coordinators.UNKNOWN, false);
       long behind = now / 2;
 
-      catalog.restore(monday, behind);
-      catalog.restore(monday, behind);
+      catalog.restore(monday, behind, source);
+      catalog.restore(monday, behind, source);
       assertThat(catalog.image().floor()).isGreaterThanOrEqualTo(now);
-      assertThatThrownBy(() -> catalog.restore(friday, behind))
+      assertThatThrownBy(() -> catalog.restore(friday, behind, source))
           .hasMessageContaining("needs a new one");
     }
   }

@@ -9,6 +9,7 @@ import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Trees;
 import dev.tidemark.model.status.CheckpointList;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Serves a backup that 0.3.0 wrote. Each of its two collections was rolled back, published into and
@@ -30,14 +32,15 @@ class UpgradeTest {
   private record Row(long w) {}
 
   @Test
-  void aBackupOfFormat2IsServedWhole() {
+  void aBackupOfFormat2IsServedWhole(@TempDir Path temp) {
+    Trees.copy(BACKUP, temp.resolve("backup"));
     try (LocalCluster cluster = Clusters.named("upgraded").nodes(1).start();
         TidemarkClient client = Clusters.client(cluster)) {
       new Cli(
               List.of(
                   "--coordinators=" + cluster.process("c1").address(),
                   "--store=" + cluster.dir().resolve("store")))
-          .ok("restore", BACKUP);
+          .ok("restore", temp.resolve("backup"));
       List.of("first", "second").forEach(name -> check(client, name));
     }
   }

@@ -88,8 +88,7 @@ public final class CellDirectory {
     if (saved != null) {
       // With no gateways, a copy that is restored for a trial cannot reach the real cells.
       for (Cells.Member member : saved.cells().all()) {
-        members.put(
-            member.name(), new Cells.Member(member.id(), List.of(), !member.id().isFirst()));
+        members.put(member.name(), awaited(member, List.of()));
       }
       homes.putAll(saved.homes());
     }
@@ -135,11 +134,13 @@ public final class CellDirectory {
   void awaitOthers() {
     if (cells != null && cells.self().isFirst()) {
       List<Cells.Member> all =
-          cells.all().stream()
-              .map(each -> new Cells.Member(each.id(), each.gateways(), !each.id().isFirst()))
-              .toList();
+          cells.all().stream().map(each -> awaited(each, each.gateways())).toList();
       cells = new Cells(cells.self(), cells.revision(), all, cells.forgotten(), cells.clashes());
     }
+  }
+
+  private static Cells.Member awaited(Cells.Member cell, List<String> gateways) {
+    return new Cells.Member(cell.id(), gateways, !cell.id().isFirst(), cell.coordinators());
   }
 
   /** The cell that a catalog is of. */

@@ -527,20 +527,51 @@ public sealed interface Call<R> {
    */
   record Join(CellReport report, long base) implements OnCells {}
 
-  /**
-   * To the first cell, before a restore into a later one: makes {@code restored} the cell, and the
-   * home of {@code names}, or refuses.
-   *
-   * @param live who its coordinators are until then
-   */
-  record Reserve(CellId live, CellId restored, List<String> names) implements OnCells {}
+  /** To the first cell: takes a cell's place from it, if that is known to be stopped or fenced. */
+  sealed interface Replacing extends OnCells {
+    /** Whether the operator vouches for that. */
+    boolean assumeStopped();
+  }
 
   /**
-   * To the first cell: forgets a cell that is down, and frees its names.
+   * Before a restore into a later cell: makes {@code restored} the cell, and the home of {@code
+   * names}, or refuses.
+   *
+   * @param live who its coordinators are until then
+   * @param source the cell that the backup was taken of
+   */
+  record Reserve(
+      Cells.Member live,
+      Cells.Member source,
+      CellId restored,
+      List<String> names,
+      boolean assumeStopped)
+      implements Replacing {}
+
+  /**
+   * Forgets a cell that is down, and frees its names.
    *
    * @param floor above every number that the cell can have given out
    */
-  record ForgetCell(String cell, long floor) implements OnCells {}
+  record ForgetCell(String cell, long floor, boolean assumeStopped) implements Replacing {}
+
+  /** Asks whom a call would replace. It is refused if that call would be for another reason. */
+  record WhoIsReplaced(Replacing call) implements Call<Absence> {
+    @Override
+    public Class<Absence> replyType() {
+      return Absence.class;
+    }
+  }
+
+  /**
+   * The groups that may still act as a cell, in one stretch of that cell's silence.
+   *
+   * @param lastHeardMs by the clock of the planner of {@code term}
+   */
+  record Absence(String cell, List<Coordinators> groups, long term, long lastHeardMs) {}
+
+  /** Each of its groups has since been found stopped, or has been fenced. */
+  record ConfirmAbsence(Absence absence) implements OnCells {}
 
   /** A call to the first cell that answers with a name's home. */
   sealed interface OnName extends Call<Home> {

@@ -25,4 +25,11 @@ public record CellReport(
     @Nullable List<String> names) {
 
   public static final long PERIOD_MS = 1_000;
+
+  /** With where its coordinators are, which a planner does not know. */
+  public CellReport from(Coordinators coordinators) {
+    var located = new Cells.Member(cell.id(), cell.gateways(), cell.awaited(), coordinators);
+    return new CellReport(
+        located, revision, known, forgotten, budgetBytes, usedBytes, floor, names);
+  }
 }

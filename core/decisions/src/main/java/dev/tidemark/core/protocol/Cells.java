@@ -69,7 +69,16 @@ public record Cells(
    * @param gateways the addresses of a few of its query nodes
    * @param awaited whether the directory was restored, and has yet to hear this cell's names
    */
-  public record Member(CellId id, List<String> gateways, boolean awaited) {
+  public record Member(
+      CellId id, List<String> gateways, boolean awaited, Coordinators coordinators) {
+    public Member {
+      coordinators = Objects.requireNonNullElse(coordinators, Coordinators.UNKNOWN); // Before 4.
+    }
+
+    public Member(CellId id, List<String> gateways, boolean awaited) {
+      this(id, gateways, awaited, Coordinators.UNKNOWN);
+    }
+
     public String name() {
       return id.name();
     }

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Receipts;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -74,7 +75,8 @@ public final class Backup {
       throws IOException {
     var directory = new BackupDirectory(to);
     try (var _ = directory.lock()) {
-      long cluster = catalog.group();
+      Coordinators coordinators = catalog.coordinators();
+      long cluster = coordinators.group();
       CatalogImage first = catalog.image();
       if (directory.isFinished() && !directory.manifest().isContinuedBy(first, cluster)) {
         throw new TidemarkException(
@@ -83,7 +85,7 @@ public final class Backup {
                 + " holds the backup of another cluster, or one with changes that this cluster has lost, which this would erase. Back up to another directory");
       }
       CatalogImage copied = new Backup(store, directory, progress).copy(catalog, first);
-      var manifest = new Manifest(copied, unixTimeMs, cluster);
+      var manifest = new Manifest(copied, unixTimeMs, cluster, coordinators.addresses());
       directory.commit(manifest);
       return manifest;
     }

@@ -10,6 +10,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  */
 record BackupDirectory(Path root) {
   private static final String MARKER = "tidemark-backup";
+  private static final String RESTORES = "restores";
 
   /** Takes the directory for writing. It must be new, empty or a backup, since this deletes. */
   Closeable lock() throws IOException {
@@ -72,6 +74,24 @@ record BackupDirectory(Path root) {
           Files.delete(file);
         }
       }
+    }
+  }
+
+  /** The files that note a restore of this backup, or of one that it has replaced. */
+  List<String> restores() throws IOException {
+    if (!Files.isDirectory(root.resolve(RESTORES))) {
+      return List.of();
+    }
+    try (Stream<Path> notes = Files.list(root.resolve(RESTORES))) {
+      return notes.map(note -> root.relativize(note).toString()).toList();
+    }
+  }
+
+  /** A backup that is read-only takes no note, and is restored all the same. */
+  void addRestore(String note) throws IOException {
+    Path folder = root.resolve(RESTORES);
+    if (Files.isWritable(Files.exists(folder) ? folder : root)) {
+      DurableFiles.replace(Files.createDirectories(folder).resolve(note), _ -> {});
     }
   }
 

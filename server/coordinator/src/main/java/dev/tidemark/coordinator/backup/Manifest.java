@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.Objects;
@@ -18,8 +19,18 @@ import org.jspecify.annotations.Nullable;
  * @param catalog with each collection cut down to its {@link Restore#essence}
  * @param takenAtMs the Unix time at which it began. It has every change saved before then.
  * @param cluster of which it was taken. Format 1 does not say.
+ * @param addresses of that cluster's coordinators. Formats 1 to 3 have none.
  */
-public record Manifest(CatalogImage catalog, long takenAtMs, @Nullable Long cluster) {
+public record Manifest(
+    CatalogImage catalog, long takenAtMs, @Nullable Long cluster, List<String> addresses) {
+  public Manifest {
+    addresses = Objects.requireNonNullElse(addresses, List.of());
+  }
+
+  Coordinators coordinators() {
+    return new Coordinators(Objects.requireNonNullElse(cluster, 0L), addresses);
+  }
+
   /**
    * Whether a backup of {@code live} would be a later state of what this one holds, and so may take
    * its place. A scheduled backup that runs against a new, empty cluster would otherwise erase the
@@ -38,7 +49,7 @@ public record Manifest(CatalogImage catalog, long takenAtMs, @Nullable Long clus
   }
 
   Provenance.BackupId id() {
-    long own = Objects.requireNonNullElse(cluster, 0L);
+    long own = coordinators().group();
     long ancestor = catalog.provenance().ancestor();
     return new Provenance.BackupId(
         own, catalog.position(), takenAtMs, ancestor == 0 ? own : ancestor);

@@ -11,7 +11,6 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -23,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -43,12 +43,14 @@ public final class Recovery {
    * Restores the backup in {@code from}. After a failure it can be run again, and goes on from
    * where it was.
    *
+   * @param assumeStopped whether the operator vouches that whatever it replaces takes no calls
    * @param progress is told, from many threads, the size of each object that is copied
    */
   public static Manifest restore(
       LiveCatalog catalog,
       ObjectStore store,
       Path from,
+      boolean assumeStopped,
       LongSupplier unixTimeMs,
       LongConsumer progress)
       throws IOException {
@@ -64,22 +66,31 @@ public final class Recovery {
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }
-    long cluster = catalog.group();
+    long cluster = catalog.coordinators().group();
     requireOwn(store, new StoreId(cluster, live.provenance().store()));
-    takeOver(store, cluster);
+    var earlier =
+        new EarlierRestores(directory, store.tenancy(), cluster, manifest.coordinators().group());
+    long base = Restore.base(unixTimeMs.getAsLong());
+    earlier.requireBelow(base, live);
+    var succession = new Succession(catalog, cluster, store, assumeStopped);
+    succession.requireFirstCellsPlace(live, manifest);
+    Set<Long> tenants = succession.tenants(manifest);
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
-
-    List<List<StoredObject>> damaged =
-        Transfers.run(files, new Recovery(store, directory, progress)::put);
-    if (!damaged.isEmpty()) {
-      throw new IOException(
-          "the backup is damaged: %d of its files, such as %s, are missing or fail their checksums"
-              .formatted(damaged.size(), damaged.getFirst().getFirst().file()));
+    var recovery = new Recovery(store, directory, progress);
+    if (!tenants.isEmpty()) {
+      // The old cluster may be all that is left if the backup is damaged.
+      requireUndamaged(Transfers.run(files, recovery::has));
     }
+    succession.evict(tenants);
+    earlier.note(base);
+    requireUndamaged(Transfers.run(files, recovery::put));
+    succession.requireFirstCellsPlace(live, manifest);
     catalog.restore(
         manifest.catalog().with(Provenance.ofRestore(manifest.id())),
-        Restore.base(unixTimeMs.getAsLong()));
+        Math.max(base, Restore.base(unixTimeMs.getAsLong())),
+        new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
+    earlier.note(catalog.image().floor()); // Copying took time, and the leader has a clock too.
     return manifest;
   }
 
@@ -99,32 +110,30 @@ public final class Recovery {
     store.confineTo(() -> id);
   }
 
-  /**
-   * Two clusters with the same files would each delete what the other still needs. One that runs
-   * has a claim, or soon renews it. One that does not loses its mark, and so cannot come back.
-   */
-  private static void takeOver(ObjectStore store, long cluster) throws IOException {
-    requireNoOtherClaim(store, cluster);
-    if (!store.otherMarks(cluster).isEmpty()) {
-      try {
-        Thread.sleep(ObjectStore.CLAIM_PERIOD.multipliedBy(2));
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
+  /** Whether the backup or the store has each of one file's objects. It changes nothing. */
+  private boolean has(List<StoredObject> objects) throws IOException {
+    for (StoredObject object : objects) {
+      if (!directory.holds(object) && lossOf(object).isPresent()) {
+        return false;
       }
-      requireNoOtherClaim(store, cluster);
-      store.removeOtherMarks(cluster);
+    }
+    return true;
+  }
+
+  private Optional<LostObjectException.Reason> lossOf(StoredObject object) throws IOException {
+    try {
+      store.read(object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
+      return Optional.empty();
+    } catch (LostObjectException e) {
+      return Optional.of(e.reason());
     }
   }
 
-  private static void requireNoOtherClaim(ObjectStore store, long cluster) throws IOException {
-    List<String> claims = store.otherClaims(cluster);
-    if (!claims.isEmpty()) {
-      throw new TidemarkException(
-          ErrorCode.CONFLICT,
-          "another cluster has used this store. Give the new cluster a store of its own or, if the other is stopped for good, delete "
-              + claims
-              + " from the store");
+  private static void requireUndamaged(List<List<StoredObject>> damaged) throws IOException {
+    if (!damaged.isEmpty()) {
+      throw new IOException(
+          "the backup is damaged: %d of its files, such as %s, are missing or fail their checksums"
+              .formatted(damaged.size(), damaged.getFirst().getFirst().file()));
     }
   }
 
@@ -132,13 +141,9 @@ public final class Recovery {
   private boolean put(List<StoredObject> objects) throws IOException {
     var lost = new HashMap<StoredObject, LostObjectException.Reason>();
     for (StoredObject object : objects) {
-      try {
-        store.read(object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
-      } catch (LostObjectException e) {
-        if (!directory.holds(object)) {
-          return false;
-        }
-        lost.put(object, e.reason());
+      lossOf(object).ifPresent(reason -> lost.put(object, reason));
+      if (lost.containsKey(object) && !directory.holds(object)) {
+        return false;
       }
     }
     if (Collections.frequency(lost.values(), LostObjectException.Reason.MISSING)

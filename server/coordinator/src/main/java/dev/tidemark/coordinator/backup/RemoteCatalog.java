@@ -1,11 +1,13 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
@@ -43,7 +45,7 @@ public final class RemoteCatalog implements LiveCatalog {
   public record Part(Place at, byte[] bytes, boolean last) {}
 
   /** The arguments of {@link LiveCatalog#restore}. */
-  public record Import(CatalogImage backup, long base) {}
+  public record Import(CatalogImage backup, long base, Source source) {}
 
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -76,13 +78,19 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   @Override
-  public long group() {
-    return patiently(() -> leader().group());
+  public Coordinators coordinators() {
+    MemberStatus leader = patiently(this::leader);
+    return new Coordinators(leader.group(), Member.addresses(leader.roster()));
   }
 
   @Override
-  public void restore(CatalogImage backup, long base) {
-    byte[] packed = Format.pack(new Import(backup, base));
+  public boolean isStopped(Coordinators other) {
+    return Predecessors.areStopped(wire, other);
+  }
+
+  @Override
+  public void restore(CatalogImage backup, long base, Source source) {
+    byte[] packed = Format.pack(new Import(backup, base, source));
     patiently(() -> upload(leader(), packed));
   }
 

@@ -43,9 +43,14 @@ public final class CellFence {
   private final LongSupplier term;
   private final List<LongSupplier> clocks;
   private final long[] lastMs;
+  private final Eviction eviction;
   private volatile @Nullable Cells cells;
   private long wakings;
   private boolean witness;
+
+  /** Whether it was told that it is about to be replaced, so that no witness will do. */
+  private boolean dismissed;
+
   private @Nullable Spell cleared;
   private @Nullable TidemarkException refusal;
 
@@ -55,7 +60,8 @@ public final class CellFence {
    * @param term in which this member leads, or 0
    * @param clocks a gap in any of them is sleep. The steady one stops with a suspended machine.
    */
-  public CellFence(LongSupplier term, List<LongSupplier> clocks) {
+  public CellFence(LongSupplier term, List<LongSupplier> clocks, Eviction eviction) {
+    this.eviction = eviction;
     this.term = term;
     this.clocks = clocks;
     this.lastMs = clocks.stream().mapToLong(LongSupplier::getAsLong).toArray();
@@ -87,7 +93,14 @@ public final class CellFence {
   }
 
   private @Nullable TidemarkException obstacle(Call<?> call) {
-    if (isAlone() || isNeededToMend(Call.unguarded(call))) {
+    if (isNeededToMend(Call.unguarded(call))) {
+      return null;
+    }
+    Optional<String> storeless = eviction.obstacle();
+    if (storeless.isPresent()) {
+      return new TidemarkException(ErrorCode.UNAVAILABLE, storeless.get());
+    }
+    if (isAlone()) {
       return null;
     }
     synchronized (this) {
@@ -144,9 +157,19 @@ public final class CellFence {
   synchronized void recognised(Spell asked) {
     if (asked.equals(spell())) {
       refusal = null;
+      dismissed = false;
       witness = true;
       cleared = asked;
     }
+  }
+
+  /** Closes until the first cell recognises this one again, and says whether it had done so. */
+  synchronized boolean dismiss() {
+    boolean already = dismissed;
+    dismissed = true;
+    witness = false;
+    wakings++;
+    return already;
   }
 
   synchronized void refused(TidemarkException why) {
@@ -165,6 +188,7 @@ public final class CellFence {
     }
     witness =
         refusal == null
+            && !dismissed
             && !others.contains(Testimony.REFUSED)
             && (witness || others.contains(Testimony.WITNESS));
     cleared = witness && asked.term() > 0 ? asked : null;
@@ -180,6 +204,8 @@ public final class CellFence {
 
   /** Why the cell's processes must stop serving, if the first cell has put another in its place. */
   synchronized @Nullable String whyReplaced() {
-    return refusal != null && refusal.code() == ErrorCode.FORBIDDEN ? refusal.getMessage() : null;
+    return !isAlone() && refusal != null && refusal.code() == ErrorCode.FORBIDDEN
+        ? refusal.getMessage()
+        : null;
   }
 }

@@ -49,6 +49,7 @@ public final class CellHeartbeat implements AutoCloseable {
 
   private final CoordinatorConfig.@Nullable Joining joining;
   private final CellFence fence;
+  private final Eviction eviction;
   private final Wire wire;
   private final Roster roster;
   private final PeerServer peers;
@@ -69,12 +70,14 @@ public final class CellHeartbeat implements AutoCloseable {
   public CellHeartbeat(
       CoordinatorConfig.@Nullable Joining joining,
       CellFence fence,
+      Eviction eviction,
       Wire wire,
       Roster roster,
       PeerServer peers,
       Planner planner) {
     this.joining = joining;
     this.fence = fence;
+    this.eviction = eviction;
     this.wire = wire;
     this.roster = roster;
     this.peers = peers;
@@ -94,6 +97,15 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   private void tick() {
+    if (roster.group() != Roster.NO_GROUP) {
+      eviction.tick(roster.group(), wire.nowMs());
+    }
+    beatIfDue();
+    String evicted = eviction.whyEvicted();
+    peers.shutOut(evicted != null ? evicted : fence.whyReplaced());
+  }
+
+  private void beatIfDue() {
     if (fence.isAlone() && joining == null) {
       return;
     }
@@ -105,7 +117,6 @@ public final class CellHeartbeat implements AutoCloseable {
       lastSpell = spell;
       beat(spell);
       dueMs = wire.nowMs() + CellReport.PERIOD_MS - Timing.TICK_MS;
-      peers.shutOut(fence.isAlone() ? null : fence.whyReplaced());
     }
   }
 
@@ -154,8 +165,9 @@ public final class CellHeartbeat implements AutoCloseable {
     }
   }
 
-  private static Call.Join join(CellReport report) {
-    return new Call.Join(report, Restore.base(System.currentTimeMillis()));
+  private Call.Join join(CellReport report) {
+    return new Call.Join(
+        report.from(roster.coordinators()), Restore.base(System.currentTimeMillis()));
   }
 
   /** Has the first cell agree to a restore into this one, or throws. It blocks. */

@@ -25,11 +25,16 @@ final class FirstCell implements AutoCloseable {
    * @param member with its cell and its cluster, since a restored cell has the ids of the old one
    */
   FirstCell(String cell, long cluster, String member, List<String> addresses, WireOptions options) {
-    this.id = String.join(SEPARATOR, cell, Long.toHexString(cluster), member);
+    this.id = lineId(cell, cluster, member);
     this.addresses = addresses;
     this.options = options;
     wire = new Wire(id, 1, options);
     link = new CoordinatorLink(wire, addresses, _ -> {});
+  }
+
+  /** What a coordinator is called in another cell. */
+  static String lineId(String cell, long cluster, String member) {
+    return String.join(SEPARATOR, cell, Long.toHexString(cluster), member);
   }
 
   Cells call(Call.OnCells call, long timeoutMs) {

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.group;
 
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -166,6 +167,10 @@ public final class Roster {
 
   public List<Member> members() {
     return seats.values().stream().sorted(Comparator.comparing(Member::id)).toList();
+  }
+
+  public Coordinators coordinators() {
+    return new Coordinators(group, Member.addresses(members()));
   }
 
   public boolean isAlone() {

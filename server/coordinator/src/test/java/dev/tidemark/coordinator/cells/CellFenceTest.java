@@ -22,7 +22,11 @@ class CellFenceTest {
   private long term = 1;
   private long steadyMs;
   private long wallMs;
-  private final CellFence fence = new CellFence(() -> term, List.of(() -> steadyMs, () -> wallMs));
+  private final CellFence fence =
+      new CellFence(
+          () -> term,
+          List.of(() -> steadyMs, () -> wallMs),
+          new Eviction((_, _) -> new CompletableFuture<>(), () -> false));
 
   @BeforeEach
   void join() {
@@ -105,10 +109,24 @@ class CellFenceTest {
   @Test
   void aClosedFenceLetsAnOperatorForgetACellAsTheCallReallyArrives() {
     steadyMs += CellFence.SLEEP_MS;
-    var forget = new Call.Guarded<>(new Call.ForgetCell("west", 1), "key", WriteToken.FIRST);
+    var forget = new Call.Guarded<>(new Call.ForgetCell("west", 1, false), "key", WriteToken.FIRST);
     var left = new Cells(CellId.FIRST, 2, List.of());
     assertThat(answers()).isFalse();
     assertThat(fence.guard(forget, () -> CompletableFuture.completedFuture(left)))
         .isCompletedWithValue(left);
+  }
+
+  @Test
+  void aCellThatIsAboutToBeReplacedOpensOnlyOnTheFirstCellsLaterWord() {
+    CellFence.Spell before = fence.spell();
+    assertThat(fence.dismiss()).isFalse();
+    fence.recognised(before);
+    fence.heard(fence.spell(), List.of(Testimony.WITNESS));
+    assertThat(answers()).isFalse();
+    assertThat(fence.testimony()).isEqualTo(Testimony.UNSURE);
+    assertThat(fence.dismiss()).isTrue();
+
+    fence.recognised(fence.spell());
+    assertThat(answers()).isTrue();
   }
 }

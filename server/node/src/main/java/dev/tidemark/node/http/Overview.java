@@ -3,6 +3,7 @@ package dev.tidemark.node.http;
 import dev.tidemark.api.CellList;
 import dev.tidemark.api.Checks;
 import dev.tidemark.api.CollectionList;
+import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.api.Headers;
 import dev.tidemark.api.NodeList;
 import dev.tidemark.core.catalog.Restore;
@@ -145,9 +146,14 @@ final class Overview {
   }
 
   CompletableFuture<Reply> forgetCell(Request request) {
+    boolean assumeStopped =
+        request.body().length > 0
+            && Boolean.TRUE.equals(request.json(ForgetCellRequest.class).assumeStopped());
     var call =
         new Call.ForgetCell(
-            Checks.cellName(request.item()), Restore.base(System.currentTimeMillis()));
+            Checks.cellName(request.item()),
+            Restore.base(System.currentTimeMillis()),
+            assumeStopped);
     return requireSilence(call.cell())
         .thenCompose(_ -> service.changeCell(CellId.FIRST.name(), call, request.arrival()))
         .thenApply(

@@ -11,8 +11,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +39,6 @@ public final class ObjectStore implements Closeable {
 
   /** Holds one file for each cluster that has used the store. */
   private static final String CLUSTERS = "clusters/";
-
-  /** Holds one file for each coordinator that has been replaced. */
-  private static final String GROUPS = "groups/";
 
   /** A running cluster renews its claim this often, should it have been deleted. */
   public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
@@ -381,27 +375,8 @@ public final class ObjectStore implements Closeable {
         .toList();
   }
 
-  /**
-   * Adds to a coordinator group's short notes, and returns them all. Each is a file's name, so none
-   * can overwrite another.
-   */
-  public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
-    // A group that has restarted needs its notes before it can say which store is its own. A place
-    String prefix = GROUPS + Long.toHexString(group) + ".";
-    Backend keeper = backend.wasProven() ? backend : unconfined;
-    var all = new TreeSet<String>();
-    keeper.list(GROUPS, prefix, PAGE).stream()
-        .filter(key -> key.startsWith(prefix))
-        .map(key -> URLDecoder.decode(key.substring(prefix.length()), StandardCharsets.UTF_8))
-        .forEach(all::add);
-    for (String note : notes) {
-      if (all.add(note)) {
-        keeper.put(
-            prefix + URLEncoder.encode(note, StandardCharsets.UTF_8),
-            Payload.of((note + "\n").getBytes(StandardCharsets.UTF_8)));
-      }
-    }
-    return List.copyOf(all);
+  public Tenancy tenancy() {
+    return new Tenancy(unconfined, backend);
   }
 
   /** The file that is a cluster's claim. */

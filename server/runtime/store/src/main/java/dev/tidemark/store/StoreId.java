@@ -1,6 +1,9 @@
 package dev.tidemark.store;
 
 import java.io.IOException;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Tells a cluster's store from every other place, such as a mount point without its volume.
@@ -9,6 +12,7 @@ import java.io.IOException;
  */
 public record StoreId(long cluster, long mark) {
   static final String FOLDER = "stores/";
+  private static final Pattern KEY = Pattern.compile(FOLDER + "([0-9a-f]{1,16})\\.[0-9a-f]+");
 
   /** Says which store is the cluster's. It may block. */
   public interface Source {
@@ -19,6 +23,14 @@ public record StoreId(long cluster, long mark) {
   /** The file that marks the store. */
   public String key() {
     return prefix(cluster) + Long.toHexString(mark);
+  }
+
+  /** Whose mark a file in the folder is, if it is one. */
+  static Optional<Long> clusterOf(String key) {
+    Matcher mark = KEY.matcher(key);
+    return mark.matches()
+        ? Optional.of(Long.parseUnsignedLong(mark.group(1), 16))
+        : Optional.empty();
   }
 
   static String prefix(long cluster) {

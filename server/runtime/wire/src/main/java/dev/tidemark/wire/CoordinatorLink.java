@@ -46,6 +46,7 @@ public final class CoordinatorLink implements AutoCloseable {
   private volatile ToPeer.Leading announced = new ToPeer.Leading(0, WriteToken.NONE, 0);
   private volatile @Nullable Lead lead;
   private volatile @Nullable Cells cells;
+  private volatile List<String> members = List.of();
   private volatile long leadHeardMs;
   private volatile GroupNotes.@Nullable Keeper notes;
 
@@ -92,6 +93,11 @@ public final class CoordinatorLink implements AutoCloseable {
   /** The last announcement of the highest term. Before the first, its token is NONE. */
   public ToPeer.Leading announced() {
     return announced;
+  }
+
+  /** The coordinators' addresses, as one of them last gave them. */
+  public List<String> members() {
+    return members;
   }
 
   /** The service's cells, or null for a cluster on its own. An answer never overtakes this news. */
@@ -244,7 +250,10 @@ public final class CoordinatorLink implements AutoCloseable {
             .receive(CoordinatorProtocol.CELLS, (_, heard) -> learn(heard))
             .receive(
                 CoordinatorProtocol.MEMBERS,
-                (_, members) -> members.addresses().forEach(this::dial));
+                (_, heard) -> {
+                  members = heard.addresses();
+                  members.forEach(this::dial);
+                });
     dialers.computeIfAbsent(address, _ -> wire.dialer(address, loop, handlers));
   }
 

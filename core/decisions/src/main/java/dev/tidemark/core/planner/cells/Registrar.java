@@ -8,12 +8,14 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +29,7 @@ public final class Registrar {
   static final int MAX_CELLS = 64;
   static final int MAX_NAMES = 100_000;
 
-  /** A cell that has not reported for this long gets no new name, and may be forgotten. */
+  /** A cell that has not reported for this long gets no new name, and may be looked for. */
   static final long SILENCE_MS = 3 * CellReport.PERIOD_MS;
 
   private static final String FIRST = CellId.FIRST.name();
@@ -43,6 +45,7 @@ public final class Registrar {
   private final Membership membership;
   private final CellDirectory directory;
   private final Map<String, Room> rooms = new LinkedHashMap<>();
+  private final Map<String, Call.Absence> confirmed = new LinkedHashMap<>();
 
   public Registrar(PlannerState planner, Membership membership) {
     this.planner = planner;
@@ -188,12 +191,49 @@ public final class Registrar {
    * asking anyone, so a collection that was restored under a taken name would be served at once.
    */
   public Cells reserve(Call.Reserve call) {
-    membership.requireToBe(FIRST);
+    requireConfirmed(call);
     CellId restored = call.restored();
     String cell = restored.name();
     Cells cells = membership.cells();
+    Cells.Member known = cells.find(cell).orElseThrow();
+    planner.record(new CatalogRecord.Bound(cell, call.names()));
+    membership.raiseFloor(restored.generation());
+    var heir = new Cells.Member(restored, List.of(), known.awaited(), call.live().coordinators());
+    set(
+        cells.all().stream().map(each -> each.equals(known) ? heir : each).toList(),
+        cells.forgotten(),
+        cells.clashes(),
+        cells.revision());
+    rooms.remove(cell);
+    return membership.cells();
+  }
+
+  /** Whom a call would replace. It throws if the call is not possible, whatever those do. */
+  public Call.Absence absence(Call.Replacing call) {
+    membership.requireToBe(FIRST);
+    return switch (call) {
+      case Call.ForgetCell forget -> absenceOf(forget.cell());
+      case Call.Reserve reserve -> absenceBefore(reserve);
+    };
+  }
+
+  private Call.Absence absenceOf(String cell) {
+    requireMember(cell);
+    if (cell.equals(FIRST)) {
+      throw conflict("the first cell holds the directory, and cannot be forgotten");
+    }
+    if (mayBeUp(cell)) {
+      throw conflict("cell " + cell + " may still be up; stop it first");
+    }
+    Coordinators known = membership.cells().find(cell).orElseThrow().coordinators();
+    return new Call.Absence(cell, List.of(known), planner.catalog().term(), lastHeard(cell));
+  }
+
+  private Call.Absence absenceBefore(Call.Reserve call) {
+    String cell = call.restored().name();
+    Cells cells = membership.cells();
     if (cells.find(cell).isEmpty()) {
-      throw cells.hasForgotten(call.live())
+      throw cells.hasForgotten(call.live().id())
           ? conflict("these coordinators were forgotten; restore into new ones")
           : new TidemarkException(ErrorCode.UNAVAILABLE, "cell " + cell + " has yet to join");
     }
@@ -207,21 +247,46 @@ public final class Registrar {
                 .formatted(home, name));
       }
     }
-    planner.record(new CatalogRecord.Bound(cell, call.names()));
-    membership.raiseFloor(restored.generation());
-    var heir = new Cells.Member(restored, List.of(), known.awaited());
-    set(
-        cells.all().stream().map(each -> each.equals(known) ? heir : each).toList(),
-        cells.forgotten(),
-        cells.clashes(),
-        cells.revision());
-    rooms.remove(cell);
+    boolean vacant = known.coordinators().group() == call.live().coordinators().group();
+    var groups = new LinkedHashSet<Coordinators>();
+    if (!vacant) {
+      groups.add(known.coordinators());
+    }
+    // A directory that is new or restored has not seen the backup's own cell go.
+    if ((vacant || known.awaited()) && !cells.hasForgotten(call.source().id())) {
+      groups.add(call.source().coordinators());
+    }
+    return new Call.Absence(
+        cell, List.copyOf(groups), planner.catalog().term(), vacant ? 0 : lastHeard(cell));
+  }
+
+  public Cells confirm(Call.Absence absence) {
+    confirmed.put(absence.cell(), absence);
     return membership.cells();
+  }
+
+  /**
+   * A cell that is cut off is as silent as a dead one, and goes on acknowledging writes. One that
+   * was fenced and has reported since is open again, so that confirmation is void (RegistrarTest).
+   */
+  private void requireConfirmed(Call.Replacing call) {
+    Call.Absence absence = absence(call);
+    boolean known = absence.equals(confirmed.remove(absence.cell()));
+    if (!known && !call.assumeStopped() && !absence.groups().isEmpty()) {
+      List<String> addresses =
+          absence.groups().stream().flatMap(group -> group.addresses().stream()).toList();
+      throw conflict(new Coordinators(0, addresses).whyNotReplaced("cell " + absence.cell()));
+    }
+  }
+
+  private long lastHeard(String cell) {
+    Room room = rooms.get(cell);
+    return room == null ? -1 : room.reportedAt();
   }
 
   private void requireToSucceed(CellId known, Call.Reserve call) {
     CellId restored = call.restored();
-    if (known.origin() != restored.origin() && !known.equals(call.live())) {
+    if (known.origin() != restored.origin() && !known.equals(call.live().id())) {
       throw conflict(
           "other coordinators are cell %s, and this is not their backup. To put it in their place, stop them, run forget-cell %s, and restore again"
               .formatted(known.name(), known.name()));
@@ -229,7 +294,7 @@ public final class Registrar {
     if (known.generation() > restored.generation() || membership.cells().hasForgotten(restored)) {
       throw conflict("this machine's clock is behind that of an earlier restore");
     }
-    if (!known.equals(call.live()) && !known.equals(restored) && mayBeUp(known.name())) {
+    if (!known.equals(call.live().id()) && !known.equals(restored) && mayBeUp(known.name())) {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE,
           "the old cell " + known.name() + " may still be up; stop it first");
@@ -315,16 +380,8 @@ public final class Registrar {
   }
 
   public Cells forget(Call.ForgetCell call) {
-    String name = call.cell();
-    membership.requireToBe(FIRST);
-    requireMember(name);
-    if (name.equals(FIRST)) {
-      throw conflict("the first cell holds the directory, and cannot be forgotten");
-    }
-    if (mayBeUp(name)) {
-      throw conflict("cell " + name + " may still be up; stop it first");
-    }
-    writeOff(membership.cells().find(name).orElseThrow().id());
+    requireConfirmed(call);
+    writeOff(membership.cells().find(call.cell()).orElseThrow().id());
     membership.raiseFloor(call.floor());
     return membership.cells();
   }

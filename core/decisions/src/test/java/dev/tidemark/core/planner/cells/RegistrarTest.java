@@ -21,6 +21,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.ToPeer;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,14 +46,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The directory, with the calls between cells made by hand. */
 class RegistrarTest {
   private static final long BASE = 1L << 40;
+  private static final AtomicLong GROUPS = new AtomicLong();
 
   /** One cell's planner, with one node. */
   private static final class Group implements OutputBuffer.Io {
     final PlannerState cell;
     final Membership membership;
     final Registrar registrar;
+    final Coordinators coordinators;
 
     Group(CatalogImage image, long budgetBytes) {
+      this(image, budgetBytes, new Coordinators(GROUPS.incrementAndGet(), List.of("c1:7100")));
+    }
+
+    Group(CatalogImage image, long budgetBytes, Coordinators coordinators) {
+      this.coordinators = coordinators;
       cell =
           new PlannerState(
               new Catalog(image),
@@ -81,7 +90,7 @@ class RegistrarTest {
     }
 
     Group join(Group first) {
-      Cells heard = first.registrar.join(membership.report(true), 2 * BASE);
+      Cells heard = first.registrar.join(membership.report(true).from(coordinators), 2 * BASE);
       membership.report(new Call.ReportCell(membership.cells().self().name(), heard, false));
       return this;
     }
@@ -102,20 +111,31 @@ class RegistrarTest {
       return cell.catalog().image();
     }
 
-    /** As the leader of a later cell does it. */
+    /** As the leader of a later cell does it, when whatever it replaces is found stopped. */
     Group restore(CatalogImage backup, Group first, long base) {
-      CatalogImage sent = backup.with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1)));
-      CatalogImage restored = Restore.into(image(), sent, base);
-      first.registrar.reserve(
-          new Call.Reserve(
-              membership.cells().self(),
-              CellDirectory.idOf(restored),
-              CellDirectory.namesOf(restored)));
-      return new Group(restored, 1 << 30);
+      Call.Reserve call = reservation(backup, Coordinators.UNKNOWN, base);
+      first.registrar.confirm(first.registrar.absence(call));
+      first.registrar.reserve(call);
+      return new Group(restored(backup, base), 1 << 30, coordinators);
+    }
+
+    CatalogImage restored(CatalogImage backup, long base) {
+      var origin = Provenance.ofRestore(new Provenance.BackupId(1, 1, 1));
+      return Restore.into(image(), backup.with(origin), base);
+    }
+
+    Call.Reserve reservation(CatalogImage backup, Coordinators source, long base) {
+      CatalogImage restored = restored(backup, base);
+      return new Call.Reserve(
+          new Cells.Member(membership.cells().self(), List.of(), false, coordinators),
+          new Cells.Member(CellDirectory.idOf(backup), List.of(), false, source),
+          CellDirectory.idOf(restored),
+          CellDirectory.namesOf(restored),
+          false);
     }
 
     Group forced(long base) {
-      return new Group(Breaks.forced(image(), base).image(), 1 << 30);
+      return new Group(Breaks.forced(image(), base).image(), 1 << 30, coordinators);
     }
 
     void drop(String name) {
@@ -129,7 +149,9 @@ class RegistrarTest {
 
     void forget(String name, long base) {
       cell.pass(Registrar.SILENCE_MS);
-      registrar.forget(new Call.ForgetCell(name, base));
+      var call = new Call.ForgetCell(name, base, false);
+      registrar.confirm(registrar.absence(call));
+      registrar.forget(call);
     }
 
     Group restore(CatalogImage backup) {
@@ -272,7 +294,7 @@ class RegistrarTest {
   @Test
   void aForgottenCellsNamesStartAgainAboveAllThatItGaveOut() {
     east.join(first).create("shop", first.bind("shop", "east"));
-    var forget = new Call.ForgetCell("east", BASE);
+    var forget = new Call.ForgetCell("east", BASE, true);
     assertThat(refusal(() -> first.registrar.forget(forget))).isEqualTo(ErrorCode.CONFLICT);
 
     first.cell.pass(Registrar.SILENCE_MS);
@@ -455,13 +477,40 @@ class RegistrarTest {
   }
 
   @Test
-  @KnownBug(id = "CELL-8", fails = "a silent cell that nobody has seen stop")
-  void aCellThatRunsOnCutOffIsNotForgotten() {
+  void aCellThatRunsOnCutOffIsNeitherForgottenNorRestoredOver() {
     east.join(first).create("shop", first.bind("shop", "east"));
-    Throwable refusal = catchThrowable(() -> first.forget("east", BASE));
-    assertThat(refusal != null || !east.serves("shop"))
-        .as("a silent cell that nobody has seen stop is kept, or serves no more")
-        .isTrue();
+    first.cell.pass(Registrar.SILENCE_MS);
+    Call.Reserve restore = Group.cell("east", 8).reservation(east.image(), east.coordinators, BASE);
+
+    assertThatThrownBy(() -> first.registrar.forget(new Call.ForgetCell("east", BASE, false)))
+        .hasMessageContaining("not known to be stopped");
+    assertThatThrownBy(() -> first.registrar.reserve(restore))
+        .hasMessageContaining("not known to be stopped");
+  }
+
+  @Test
+  void aCellThatHasReportedSinceItWasFencedMustBeFencedAgain() {
+    east.join(first);
+    first.cell.pass(Registrar.SILENCE_MS);
+    var forget = new Call.ForgetCell("east", BASE, false);
+    Call.Absence absence = first.registrar.absence(forget);
+    assertThat(absence.groups()).containsExactly(east.coordinators);
+
+    east.join(first);
+    first.cell.pass(Registrar.SILENCE_MS);
+    first.registrar.confirm(absence);
+    assertThatThrownBy(() -> first.registrar.forget(forget)).hasMessageContaining("not known");
+  }
+
+  @Test
+  void aNewDirectoryLooksForTheCellThatTheBackupWasTakenOf() {
+    east.join(first);
+    Group fresh = Group.alone();
+    Call.Reserve restore =
+        Group.cell("east", 8).join(fresh).reservation(east.image(), east.coordinators, BASE);
+
+    assertThat(fresh.registrar.absence(restore).groups()).containsExactly(east.coordinators);
+    assertThatThrownBy(() -> fresh.registrar.reserve(restore)).hasMessageContaining("not known");
   }
 
   @Test

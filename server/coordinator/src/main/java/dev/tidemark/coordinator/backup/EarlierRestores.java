@@ -1,0 +1,61 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.Tenancy;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps a clock that is behind from giving out the numbers of an earlier restore again. Each
+ * restore notes its {@link Restore#base} wherever a later one may look: in the backup, and in the
+ * store.
+ *
+ * <p>A restore is refused, and not moved past the note. Its numbers would be ahead of the time of
+ * day, and so of every later break and of a restore that sees no note.
+ *
+ * @param cluster that is being restored into
+ * @param source that the backup was taken of
+ */
+record EarlierRestores(BackupDirectory directory, Tenancy store, long cluster, long source) {
+  private static final Pattern NOTE = Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})$");
+
+  void requireBelow(long base, CatalogImage live) throws IOException {
+    requireBelow(base, directory.restores(), "backup");
+    requireBelow(base, store.restores(), "store");
+    // The list of cells is numbered from the first cell's last restore, and the others keep it.
+    CellDirectory.Image cells = live.directory();
+    if (cells != null && cells.cells().revision() >= base) {
+      throw behind("that the other cells have seen");
+    }
+  }
+
+  private void requireBelow(long base, List<String> files, String place) {
+    for (String file : files) {
+      Matcher note = NOTE.matcher(file);
+      if (note.find()
+          && Long.parseUnsignedLong(note.group(1), 16) != cluster
+          && Long.parseLong(note.group(2)) >= base) {
+        throw behind(
+            "that the %s notes in %s. Set the clock or, if no client has used that restore, delete the note"
+                .formatted(place, file));
+      }
+    }
+  }
+
+  private static TidemarkException behind(String which) {
+    return new TidemarkException(
+        ErrorCode.CONFLICT, "this machine's clock is behind an earlier restore " + which);
+  }
+
+  void note(long base) throws IOException {
+    String note = Long.toHexString(cluster) + "-" + base;
+    store.addRestore(source, note);
+    directory.addRestore(note);
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tidemark.coordinator.cells;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.model.TidemarkException;
+import dev.tidemark.wire.Addresses;
+import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Handlers;
+import dev.tidemark.wire.Method;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
+
+/**
+ * Finds out whether a cluster that is to be replaced can still acknowledge anything. Silence says
+ * nothing, since one that is cut off goes on. A coordinator is out of the way only if its machine
+ * refuses the connection, if another cluster's has its address, or if it has closed its {@link
+ * CellFence} on request. One that starts later is no witness, and waits to be recognised.
+ */
+public final class Predecessors {
+  private static final Method<Ask, Standing> ASK = Method.cbor(14, Ask.class, Standing.class);
+  private static final int TIMEOUT_MS = 1_500;
+
+  private record Ask(long group, boolean fence) {}
+
+  /** How a coordinator was found, from best to worst. */
+  private enum Standing {
+    GONE,
+    FENCED,
+    RUNNING,
+    SILENT
+  }
+
+  private Predecessors() {}
+
+  public static Handlers addTo(Handlers handlers, LongSupplier group, CellFence fence) {
+    return handlers.serveAnyCluster(
+        ASK, (_, ask) -> CompletableFuture.completedFuture(answer(ask, group.getAsLong(), fence)));
+  }
+
+  private static Standing answer(Ask ask, long group, CellFence fence) {
+    if (ask.group() != group) {
+      return Standing.GONE;
+    }
+    return ask.fence() && fence.dismiss() ? Standing.FENCED : Standing.RUNNING;
+  }
+
+  /** Whether none of them runs. It blocks. */
+  public static boolean areStopped(Wire wire, Coordinators old) {
+    return worst(wire, old, false) == Standing.GONE;
+  }
+
+  /**
+   * For the first cell's leader, before it makes the call: fences whom that would replace, and
+   * tells the planner if that worked. It never fails, since the call itself gets the planner's
+   * refusal.
+   */
+  public static CompletableFuture<Void> clearWayFor(
+      Call.Replacing call, CellHeartbeat.Planner planner, Wire own) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            Call.Absence absence = Failures.await(planner.call(new Call.WhoIsReplaced(call)));
+            try (var line =
+                new Wire(FirstCell.lineId("first", own.cluster(), own.id()), 1, own.options())) {
+              if (absence.groups().stream().allMatch(old -> fence(line, old))) {
+                Failures.await(planner.call(new Call.ConfirmAbsence(absence)));
+              }
+            }
+          } catch (TidemarkException _) {
+            // Nothing is confirmed.
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  /** One that started meanwhile may have had a witness's word, so a second round must find none. */
+  private static boolean fence(Wire wire, Coordinators old) {
+    Standing found = worst(wire, old, true);
+    if (found == Standing.RUNNING) {
+      found = worst(wire, old, true);
+    }
+    return found.compareTo(Standing.FENCED) <= 0;
+  }
+
+  private static Standing worst(Wire wire, Coordinators old, boolean fence) {
+    List<String> addresses = old.addresses();
+    var ask = new Ask(old.group(), fence);
+    return addresses.stream()
+        .gather(Gatherers.mapConcurrent(Math.max(1, addresses.size()), at -> find(wire, at, ask)))
+        .max(Standing::compareTo)
+        .orElse(Standing.SILENT);
+  }
+
+  private static Standing find(Wire wire, String address, Ask ask) {
+    try (var socket = new Socket()) {
+      socket.connect(Addresses.resolve(address), TIMEOUT_MS);
+    } catch (ConnectException _) {
+      return Standing.GONE;
+    } catch (IOException | RuntimeException _) {
+      return Standing.SILENT;
+    }
+    return wire.call(address, ASK, ask, TIMEOUT_MS).exceptionally(_ -> Standing.SILENT).join();
+  }
+}

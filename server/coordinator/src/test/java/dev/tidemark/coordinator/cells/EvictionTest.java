@@ -1,0 +1,40 @@
+package dev.tidemark.coordinator.cells;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.store.Tenancy;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class EvictionTest {
+  private static final CompletableFuture<List<String>> DOWN = failedFuture(new IOException());
+
+  private CompletableFuture<List<String>> notes = DOWN;
+
+  @Test
+  void aRunningClusterGoesOnWithoutItsStoreButNotOnceThatIsAnothers() {
+    var eviction = new Eviction((_, _) -> notes, () -> false);
+    eviction.tick(7, 0);
+    assertThat(eviction.obstacle()).isEmpty();
+
+    notes = completedFuture(List.of(Tenancy.EVICTED));
+    eviction.tick(7, 10_000);
+    assertThat(eviction.obstacle()).isPresent();
+    assertThat(eviction.exchange(7, List.of())).isCompletedExceptionally();
+  }
+
+  @Test
+  void aLoneCoordinatorThatHasRestartedLooksBeforeItAnswers() {
+    var eviction = new Eviction((_, _) -> notes, () -> true);
+    eviction.tick(7, 0);
+    assertThat(eviction.obstacle()).isPresent();
+
+    notes = completedFuture(List.of());
+    eviction.tick(7, 1);
+    assertThat(eviction.obstacle()).isEmpty();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.store;
+
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * What a store records of the clusters that have used it. Each note is a file's name, so none can
+ * overwrite another.
+ */
+public final class Tenancy {
+  /** The note of a group whose store a restore has given to another. */
+  public static final String EVICTED = "evicted";
+
+  /** For each group, the members that were replaced, and whether it is {@link #EVICTED}. */
+  private static final String GROUPS = "groups/";
+
+  /** For each group, where its members have listened. */
+  private static final String ADDRESSES = "addresses/";
+
+  /** For each cluster whose backup was restored here, the restores. */
+  private static final String RESTORES = "restores/";
+
+  private final Backend anywhere;
+  private final ConfinedBackend own;
+
+  Tenancy(Backend anywhere, ConfinedBackend own) {
+    this.anywhere = anywhere;
+    this.own = own;
+  }
+
+  /** The clusters that have a mark here. */
+  public List<Long> marked() throws IOException {
+    return anywhere.list(StoreId.FOLDER, "", ObjectStore.PAGE).stream()
+        .flatMap(key -> StoreId.clusterOf(key).stream())
+        .distinct()
+        .toList();
+  }
+
+  public void addAddresses(long group, List<String> addresses) throws IOException {
+    add(own, ADDRESSES, group, addresses);
+  }
+
+  public List<String> addresses(long group) throws IOException {
+    return read(own, ADDRESSES, group);
+  }
+
+  public void evict(long group) throws IOException {
+    add(own, GROUPS, group, List.of(EVICTED));
+  }
+
+  public void addRestore(long source, String note) throws IOException {
+    add(own, RESTORES, source, List.of(note));
+  }
+
+  public boolean hasRestoreOf(long source) throws IOException {
+    return !read(own, RESTORES, source).isEmpty();
+  }
+
+  /** The files that note a restore, of whichever cluster's backup. */
+  public List<String> restores() throws IOException {
+    return own.list(RESTORES, "", ObjectStore.PAGE);
+  }
+
+  private boolean isEvicted(long group) throws IOException {
+    return read(anywhere, GROUPS, group).contains(EVICTED);
+  }
+
+  /** Adds to a coordinator group's notes, and returns them all. */
+  public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
+    if (isEvicted(group)) {
+      return List.of(EVICTED); // Its mark is gone.
+    }
+    // A group that has restarted needs its notes before it can say which store is its own.
+    return add(own.wasProven() ? own : anywhere, GROUPS, group, notes);
+  }
+
+  private static List<String> add(
+      Backend place, String folder, long group, Collection<String> notes) throws IOException {
+    var all = new TreeSet<>(read(place, folder, group));
+    for (String note : notes) {
+      if (all.add(note)) {
+        place.put(
+            prefix(folder, group) + URLEncoder.encode(note, StandardCharsets.UTF_8),
+            Payload.of((note + "\n").getBytes(StandardCharsets.UTF_8)));
+      }
+    }
+    return List.copyOf(all);
+  }
+
+  private static List<String> read(Backend place, String folder, long group) throws IOException {
+    String prefix = prefix(folder, group);
+    return place.list(folder, prefix, ObjectStore.PAGE).stream()
+        .filter(key -> key.startsWith(prefix))
+        .map(key -> URLDecoder.decode(key.substring(prefix.length()), StandardCharsets.UTF_8))
+        .toList();
+  }
+
+  private static String prefix(String folder, long group) {
+    return folder + Long.toHexString(group) + ".";
+  }
+}
