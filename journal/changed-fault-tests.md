@@ -310,6 +310,13 @@ With the fixes of memory, and not yet checked by anybody else:
 - `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` was an expected failure with 90 batches. The model engine cuts a large seal by shard, which made each batch seven times its rows, and the built-in engine halves it. As it stood, the test got to its 88th batch, which needed 7% of nodes that were 88% full. It now has 90 batches of halved seals, and 85 of the old kind.
 - The keeper's `BarrierTest` expects one more report of waste, for a segment's first hidden row. `LedgerTest` lists the two new lines.
 
+Also unchecked, for CELL-8, STORE-6 and STORE-7:
+
+- `GhostCellTest` first requires that a paused cell is not forgotten, and then forgets it with `--assume-stopped`. Its other assertions are the same.
+- `RegistrarTest`'s helpers confirm that the old cell is stopped, as a leader does. Its test of CELL-8 now requires the refusal of both commands.
+- `BackupTest`'s test of STORE-7 requires a refusal, and higher numbers once the clock is right, where it required higher numbers at once. A new one is expected to fail for two copies of a backup.
+- `NodeProcessTest` expects two files for small objects, where it expected none.
+
 ### Looser than needed
 
 All three were then made strict again, with the edits that the reviewer gave.

@@ -26,4 +26,4 @@ The first cell used to take a forgotten cell back if none of its names had been 
 
 ## The price
 
-A cell whose coordinators were all down waits for another cell. Each failover in a service with cells costs one exchange, or 1 s if the other side is down. A cell that runs on, cut off, cannot be fenced without stopping healthy cells in the same position, and `docs/cells.md` says so.
+A cell whose coordinators were all down waits for another cell. Each failover in a service with cells costs one exchange, or 1 s if the other side is down. A cell that runs on, cut off, cannot be fenced without stopping healthy cells in the same position, so it is [not replaced until it is known to be stopped](known-to-be-stopped.md).

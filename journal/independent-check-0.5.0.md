@@ -30,6 +30,10 @@ Every tester was a model that had written none of the code that it tested. Each 
 | A 400 from a draft's layout check is not fenced. | Fixed: CALL-11 |
 | A pin's marks file has no checksum. | Fixed: CALL-12 |
 | Ctrl-C after a publish prints "Nothing was replaced". `--dry-run` checks only 10,000 rows of a pipe. | Fixed: CLI-18 |
+| A restore that fails on a damaged backup has already shut the old cluster out of the store. | Fixed: it checks the backup first. `BackupTest.aDamagedBackupTakesNothingFromTheOldCluster` |
+| If the other cell dies during a clash of names, `drop --cell` cannot end it, and that cell's backup may not restore. | Fixed: a restore ends a clash that the first cell has dropped out of, and otherwise names that cure. `RegistrarTest.aCellThatDiedInAClashIsRestoredOnceTheOtherHasDroppedTheName` |
+| An object that was put back is deleted after one bad read. | Fixed: it takes four that agree, as for any object. `StoreContract.aRestoredObjectIsNotDeletedForWhatHappenedToItOnTheWay` |
+| A store that is not mounted reads as having no replaced members. | Fixed: a place without the mark does not count. `EvictionTest` |
 | Two restores at once both succeed. | Fixed: STORE-12 |
 | A restored first cell forgets which cells were forgotten. | Fixed: CELL-10 |
 | Members of a once-restored 0.2.0 cluster differ in their skipped epochs. | Fixed: LOG-12 |
@@ -51,6 +55,8 @@ These came up in the checks, and have not been tried:
 - After an engine's restart, closing a view whose file cannot be fetched may hold up all its frees.
 - If the other cell dies during a clash of names, `drop --cell` cannot end the clash. A backup that was taken during one may not restore.
 - A restore that fails on a damaged backup has already shut the old cluster out of the store.
+- 0.4.0's Python client hangs up on each slow attempt, and each is now fenced. With a store that took 10 s, a write took 26 s. A slower store may fail it for good.
+- A cancelled write of the Java client may skip its immediate fence. A client whose only address passes to another cluster follows it there.
 - 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
 - Attendance entries have no fence.

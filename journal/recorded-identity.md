@@ -23,9 +23,9 @@ The first design asked for the list of collections before every first mark. A ne
 
 ## What it does not cover
 
-The coordinators' notes in `groups/` are read before there is a catalog to ask. A process that has yet to see the mark still takes any place's word for them. Refusing would stop for good a new group that restarts before its first worker has run.
+The coordinators' notes in `groups/` are read before there is a catalog to ask. To refuse every place without a mark would stop for good a new group that restarts before its first worker has run. So each coordinator keeps a file that says that its cluster has a store, and refuses such a place from then on.
 
-A copy of the store has the mark too ([STORE-15](bugs/STORE-15.md)).
+A copy of the store has the mark too, and is told apart by a stamp ([STORE-15](bugs/STORE-15.md)).
 
 A brand-new cluster whose volume is not mounted marks the mount point. After the mount it refuses the volume, and its files are under it.
 

@@ -18,7 +18,7 @@ An object of up to 64 KB is a byte array. If its bytes came with the command or 
 
 The heap is not the budget, though. A container's default heap is a quarter of its memory, and a full collection's pause grows with what is live. So past 256 MiB small objects are copied to native memory, as large ones are past three quarters of the kernel's mappings. That costs an arena each, and only on a node that would have died.
 
-The price is that a restarted node must fetch its small objects from the store again, and cannot put back a lost one that only its disk would have had.
+The price was that a restarted node could not put back a lost one. Those that are not in the log now get a file too, off the seal's path ([STORE-6](bugs/STORE-6.md)).
 
 ## The charge
 

@@ -1,21 +1,15 @@
-# A replaced cell that runs on, cut off, acknowledges writes (open)
+# A replaced cell that ran on, cut off, acknowledged writes (one case open)
 
 **Found by** a model that tested backups, upgrades and cells.
 
-**How it showed.** A cell that was cut off was forgotten. Clients that still reached it had their writes acknowledged, and the service never saw them.
+**How it showed.** A cell that was cut off was forgotten. Clients that still reached it had their writes acknowledged, and the service never saw them. A cluster whose backup was restored into its own store went on acknowledging small writes, which need no store.
 
-**Cause.** A cell's fence closes only after a sleep.
+**Cause.** Three seconds of silence passed for death, and a cell's fence closed only after a sleep.
 
-**Fix.** Narrowed, and not closed. `forget-cell` refuses a cell that answers the node which takes the call, and a restore refuses while the old cell reports.
+**Fix.** Nothing is taken from a cluster until each of its coordinators is found stopped, or has been fenced, or the operator vouches for it. A restore leaves a note in a store that it takes, which stops the old cluster if it starts again. [Replacing only what is known to be stopped](../known-to-be-stopped.md) has the options and the proof.
 
-A cell that is cut off from every other gets the same messages, none, whether the others are down or have replaced it. So it does the same in both cases: it stops in both, or it serves in both. The options were reasoned, and none was built.
+**Open.** A backup that knows of no other cell is restored as a copy. If its cluster has since become a first cell and runs on, cut off, nothing tells the restore so. To refuse every restore beside a running cluster would close that, and would refuse every trial and staging copy. Its test is `BackupTest.norIsItTakenByABackupFromBeforeItHadOtherCells`.
 
-| | verdict |
-| --- | --- |
-| A lease from the first cell | Closes it. Every cell then stops seconds after the first does, which cells exist to prevent. |
-| A fence in the old cell's store | The operator may be cut off from that store too, and every small write would need a request to it. |
-| Refuse unless the old cell's ports refuse connections, or the operator says that it is stopped | The best of these. It also refuses a paused cell, which is safe to forget, so it needs a new flag in `forget-cell` and `restore` and a change to `GhostCellTest`. |
+**Test.** `RegistrarTest.aCellThatRunsOnCutOffIsNeitherForgottenNorRestoredOver` takes the place of the test that was expected to fail. On real processes: `GhostCellTest.aCellThatRunsOnIsKeptWhileOutOfReachAndFencedBeforeItIsForgotten` and `EvictedClusterTest`.
 
-**Test.** `RegistrarTest.aCellThatStillReportsIsNotRestoredOver`. The open part is `aCellThatRunsOnCutOffIsNotForgotten`.
-
-**Cost.** A restore over a cell waits for 3 s of silence.
+**Cost.** Writing off a cell whose machines are off, paused or out of reach needs `--assume-stopped`. A lone coordinator that restarts needs the store once, as a group does. Each coordinator has the store's notes listed every 3 s. A write costs nothing more.

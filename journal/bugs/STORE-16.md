@@ -8,6 +8,8 @@
 
 **Fix.** A cluster that has had a collection, and has no mark, refuses a store that has another's claim or mark and not its own claim. The first fix asked that only while the catalog used a file, so the drop itself let the worker in, and the file still went. That looked like the restored cluster's own sweep, until a run in which the old cluster stayed off kept the file.
 
-**Test.** `StoreClaimTest.aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver`. With the first fix alone, its case of a dropped collection printed "Expecting code to raise a throwable".
+Nothing that we write can shut out a program that is already released, and 0.4.0 recorded no addresses. So a restore into a store that has its backup's files, and no record of that cluster, is now refused unless the operator vouches that it is stopped for good ([CELL-8](CELL-8.md)).
 
-**Cost.** A new cluster on another's store, which is given a collection before its first worker has run, also refuses that store. Its warning says how to go on. Nothing shuts out a cluster that starts again as 0.4.0.
+**Test.** `BackupTest.norFromOneOfAnEarlierReleaseWhichLeftOnlyItsFiles`, and `StoreClaimTest.aClusterOfAnEarlierReleaseDoesNotMarkAStoreThatAnotherHasTakenOver`. With the first fix alone, its case of a dropped collection printed "Expecting code to raise a throwable".
+
+**Cost.** A new cluster on another's store, which is given a collection before its first worker has run, also refuses that store. Its warning says how to go on.

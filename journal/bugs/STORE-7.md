@@ -1,13 +1,17 @@
-# A restore's numbers rest on a clock (partly open)
+# A restore's numbers rest on a clock (one case open)
 
 **Found by** a model that tested backups, upgrades and cells.
 
 **How it showed.** A restore from a machine whose clock was behind an earlier restore's used numbers again.
 
-**Cause.** The numbers resume at the time of day, which only the operator's machine was asked for.
+**Cause.** The numbers resume at the time of day, and nothing recorded an earlier restore's.
 
-**Fix.** The leading coordinator takes the later of that and its own time. A later cell's restore is also refused by the first cell if it is not above the last. A forced group never lowers a number. **It is open** if both clocks are behind: a new cluster and a copy of a backup hold nothing that tells of an earlier restore. A note in the backup's directory would cover only that one copy, and would need it to be writable.
+**Fix.** A restore notes its numbers in the store and in the backup, and is refused if its clock is behind any such note, or behind the list of cells. The leading coordinator takes the later of that clock and its own. A later cell's restore is also refused by the first cell if it is not above the last.
 
-**Test.** `RestoreChecksTest.onlyTheRestoreThatWonIsConfirmedAndItsNumbersGoByTheLeadersClockToo`. The open part is `BackupTest.numbersRiseEvenIfEveryClockIsBehindAnEarlierRestores`.
+To leap past the note was weighed. It would put the numbers ahead of the time of day, so a third restore that saw no note would go backwards even with a right clock. An operator can always set a clock.
 
-**Cost.** None.
+**Open.** A restore from another or a read-only copy of the backup, into a new store, has exactly the inputs that it would have if there had been no earlier one. Only a clock can order the two, so no fix is possible. A note also gives only where the earlier numbers began: a clock that is behind, but has just passed that moment, is not found out. At 1,000 changes a second to one collection, that is the first hundredth of the time between the two restores.
+
+**Test.** `BackupTest.aClockThatIsBehindAnEarlierRestoreIsFoundOutByWhatTheyShare` has the case that was expected to fail. The open one is `numbersRiseEvenIfEveryClockIsBehindAnEarlierRestoreThatLeftNoTrace`.
+
+**Cost.** A restore writes two small files into the backup's directory, if it can. After one whose clock was ahead, its notes must be deleted.

@@ -110,8 +110,8 @@ final class CatalogReplica implements Replica {
     return catalog.provenance().hasForked(order);
   }
 
-  synchronized boolean hasStore() {
-    return catalog.provenance().store() != 0;
+  synchronized long storeMark() {
+    return catalog.provenance().store();
   }
 
   long restores() {

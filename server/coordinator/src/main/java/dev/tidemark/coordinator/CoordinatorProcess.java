@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.cells.Eviction;
 import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.disk.MarkFile;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
@@ -50,7 +51,8 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Inbox inbox = new Inbox();
 
   private final PeerServer peers = new PeerServer(new Peers());
-  private final Eviction eviction = new Eviction(peers::exchangeNotes, this::hasRestartedAlone);
+  private final Eviction eviction =
+      new Eviction(peers::exchangeNotes, this::hasStore, this::hasRestartedAlone);
   private final CellFence fence =
       new CellFence(
           this::leadingTerm,
@@ -67,7 +69,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Tracer tracer;
   private final Wire wire;
   private final Roster roster;
-  private final boolean restarted;
+  private final MarkFile mark;
   private final HealthReports health;
   private final ReplicatedLog log;
 
@@ -80,6 +82,9 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private CoordinatorProcess(CoordinatorConfig config) throws IOException {
     flags = new CellFlags(config.joining());
+    // Until its catalog says so too, a later cell must not pass for a cluster on its own.
+    Optional.ofNullable(config.joining())
+        .ifPresent(to -> fence.learn(new Cells(new CellId(to.cell(), 0, 0), 0, List.of())));
     synchronized (parts) {
       try {
         tracer = parts.own(new Tracer(config.id()));
@@ -87,7 +92,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         DataDirectory directory =
             parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
-        restarted = roster.group() != Roster.NO_GROUP;
+        mark = new MarkFile(directory.mark(), replica::storeMark);
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
@@ -154,7 +159,11 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private boolean hasRestartedAlone() {
-    return restarted && roster.isAlone() && replica.hasStore();
+    return mark.wasKnownAtStart() && roster.isAlone();
+  }
+
+  private boolean hasStore() {
+    return mark.isMarked();
   }
 
   private void announce(Cells cells) {

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.coordinator.backup.Backup;
 import dev.tidemark.coordinator.backup.LiveCatalog;
@@ -392,7 +393,8 @@ class BackupTest {
 
   private static void assertKeepsItsStore(Shop old) throws IOException {
     assertThat(old.store.hasMark(new StoreId(old.group(), 1))).isTrue();
-    assertThat(old.store.tenancy().exchangeNotes(old.group(), List.of())).isEmpty();
+    assertThat(old.store.tenancy().exchangeNotes(old.group(), List.of()))
+        .containsExactly(Tenancy.MARKED);
   }
 
   /** A lone coordinator of 0.4.0 reads no note, and its workers no mark. */
@@ -427,17 +429,38 @@ class BackupTest {
     assertThat(restore(copy, NOON).store.tenancy().exchangeNotes(shop.group(), List.of()))
         .isEmpty();
 
-    List<Cells.Member> both =
-        Stream.of(CellId.FIRST, new CellId("east", 7, 0))
-            .map(id -> new Cells.Member(id, List.of(), false))
-            .toList();
-    shop.apply(new CatalogRecord.CellsSet(new Cells(CellId.FIRST, 1, both)));
+    addACell();
     take(shop);
     Shop heir = cluster("heir");
     heir.running.add(shop.coordinators());
     assertThatThrownBy(() -> restore(heir, NOON + 1)).hasMessageContaining("the old first cell");
     heir.running.clear();
     restore(heir, NOON + 1);
+
+    Shop third = cluster("third");
+    third.running.add(heir.coordinators());
+    assertThatThrownBy(() -> restore(third, NOON + 2)).hasMessageContaining("the old first cell");
+  }
+
+  @Test
+  @KnownBug(id = "CELL-8", fails = "a restore over a first cell that runs")
+  void norIsItTakenByABackupFromBeforeItHadOtherCells() throws IOException {
+    take(shop);
+    addACell();
+    Shop heir = cluster("heir");
+    heir.running.add(shop.coordinators());
+
+    assertThat(catchThrowable(() -> restore(heir, NOON)))
+        .as("a restore over a first cell that runs")
+        .isNotNull();
+  }
+
+  private void addACell() {
+    List<Cells.Member> both =
+        Stream.of(CellId.FIRST, new CellId("east", 7, 0))
+            .map(id -> new Cells.Member(id, List.of(), false))
+            .toList();
+    shop.apply(new CatalogRecord.CellsSet(new Cells(CellId.FIRST, 1, both)));
   }
 
   @ParameterizedTest

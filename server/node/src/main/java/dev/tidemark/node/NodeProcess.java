@@ -25,6 +25,7 @@ import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PutBack;
+import dev.tidemark.wire.StampQuestion;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -101,6 +102,9 @@ public final class NodeProcess implements AutoCloseable {
             config.listen(),
             new Gateway(local, writes, shell.link, directory)
                 .addTo(isolation.addTo(new Handlers()))
+                .serve(
+                    StampQuestion.METHOD,
+                    (_, asked) -> storeCheck.hasStamp(wire.cluster(), asked.stamp()))
                 .serve(Delivery.METHOD, (_, delivery) -> loader.receive(delivery))
                 .receive(Forwarder.WITHDRAW, (_, waiter) -> searches.withdraw(waiter))
                 .receive(PutBack.TOPIC, (_, lost) -> lost.objects().forEach(loader::restore))

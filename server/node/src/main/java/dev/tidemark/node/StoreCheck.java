@@ -1,6 +1,8 @@
 package dev.tidemark.node;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.wire.CoordinatorLink;
@@ -8,6 +10,7 @@ import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +76,22 @@ final class StoreCheck implements AutoCloseable {
       // No coordinator leads, which the node reports by itself.
     }
     return false;
+  }
+
+  CompletableFuture<Boolean> hasStamp(long cluster, long stamp) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            boolean has = store.tenancy().stamps(cluster).contains(stamp);
+            if (!has) {
+              store.prove();
+            }
+            return has;
+          } catch (IOException e) {
+            throw new TidemarkException(ErrorCode.UNAVAILABLE, "the store failed: " + e, e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   Optional<String> obstacle() {

@@ -2,6 +2,7 @@ package dev.tidemark.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
@@ -11,7 +12,6 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.ShardView;
 import dev.tidemark.api.Sort;
 import dev.tidemark.core.protocol.ReplicaReport;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -210,7 +210,7 @@ class NodeProcessTest {
     rig.start("n1", "n2");
     Version version = large ? rig.sealLarge(0, 10) : rig.seal(0, 10);
     rig.serve(List.of(WHOLE));
-    assertThat(cached("n1")).hasSize(large ? 2 : 0);
+    await().untilAsserted(() -> assertThat(cached("n1")).hasSize(2));
     rig.store.delete(List.of("1/1-v2"));
     var moved = new Copy("n2", WHOLE.shards());
     rig.assign(List.of(WHOLE, moved));
@@ -298,12 +298,23 @@ class NodeProcessTest {
   }
 
   @Test
-  @KnownBug(id = "STORE-6", fails = "copies of small objects")
   void aSmallObjectOutlivesARestartSoThatItCanBePutBack() throws Exception {
     rig.start("n1");
-    rig.seal(0, 10);
+    List<StoredObject> objects = rig.seal(0, 10).pieces().getFirst().content().objects();
     rig.serve(List.of(WHOLE));
     rig.stop("n1");
     assertThat(cached("n1")).as("copies of small objects on the node's disk").isNotEmpty();
+    rig.store.delete(List.of("1/1-v2"));
+
+    rig.start("n1");
+    rig.serve(List.of(WHOLE));
+    assertThat(total("n1")).isEqualTo(10);
+    rig.restore("n1", objects);
+    await().ignoreExceptions().until(() -> rig.store.read(objects.getFirst()).length > 0);
+
+    rig.forgetSegments();
+    rig.sealLarge(10, 20);
+    rig.serve(List.of(WHOLE));
+    await().untilAsserted(() -> assertThat(cached("n1")).hasSize(2));
   }
 }

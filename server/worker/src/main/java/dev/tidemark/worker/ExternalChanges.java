@@ -140,6 +140,7 @@ final class ExternalChanges {
                 + new FileName(rules.spec().id(), rules.uploadEpoch(), "UNIQUE"));
       }
     }
+    store.requireInUse();
     try {
       if (rules.spec().opaque()) {
         for (StoredObject object : change.objects()) {

@@ -43,6 +43,7 @@ final class StoreClaim implements AutoCloseable {
   private final Wire wire;
   private final CatalogClient catalog;
   private final Supplier<List<String>> coordinators;
+  private final StoreStamp stamp;
   private final long proposed = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final CompletableFuture<StoreId> id = new CompletableFuture<>();
   private final ScheduledExecutorService thread =
@@ -61,7 +62,9 @@ final class StoreClaim implements AutoCloseable {
     this.store = store;
     this.wire = wire;
     this.catalog = catalog;
+    stamp = new StoreStamp(store.tenancy(), wire, catalog);
     store.confineTo(this::awaitId);
+    store.confineToCopyInUse(stamp::requireInUse);
     thread.execute(this::round);
   }
 
@@ -104,6 +107,7 @@ final class StoreClaim implements AutoCloseable {
     }
     if (!claimed) {
       store.claim(wire.cluster()); // It shows that this worker can write.
+      stamp.requireLatest();
     }
     others = store.renewClaim(wire.cluster());
     List<String> addresses = coordinators.get();
@@ -166,7 +170,7 @@ final class StoreClaim implements AutoCloseable {
     }
     List<String> known = others;
     return known.isEmpty()
-        ? Optional.empty()
+        ? stamp.warning()
         : Optional.of(
             "another cluster has used this store, so only files that this one named are swept; if it is gone for good, delete "
                 + known

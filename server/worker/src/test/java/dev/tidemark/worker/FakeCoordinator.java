@@ -18,12 +18,16 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.CollectionSummary;
+import dev.tidemark.store.Tenancy;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.PutBack;
+import dev.tidemark.wire.StampQuestion;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,12 +69,20 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
               .handlers()
               .receive(PutBack.TOPIC, (_, lost) -> putBack.addAll(lost.objects()))
               .serve(
+                  StampQuestion.METHOD,
+                  (_, asked) -> CompletableFuture.completedFuture(reads(asked.stamp())))
+              .serve(
                   Delivery.METHOD,
                   (_, delivery) -> {
                     deliveries.add(delivery);
                     return CompletableFuture.completedFuture(new byte[0]);
                   }));
   final AtomicLong mark = new AtomicLong();
+  private final AtomicLong stamp = new AtomicLong();
+
+  /** The directory that its node reads, or null for whichever the worker has. */
+  volatile Path nodesStore;
+
   private volatile List<CollectionSummary> summaries = List.of();
   private volatile Map<String, List<StoredObject>> inUse = Map.of();
 
@@ -80,6 +92,11 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   FakeCoordinator() {
     wire.joinCluster(GROUP);
     server.announce(List.of());
+  }
+
+  private boolean reads(long asked) {
+    Path read = nodesStore;
+    return read == null || Files.exists(read.resolve(Tenancy.stampKey(GROUP, asked)));
   }
 
   static BuildRules rules(long collectionId, long epoch) {
@@ -141,6 +158,9 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
           case Call.InUse _ -> new Call.ObjectLists(inUse);
           case Call.WhichStore(long proposed) ->
               new Call.Store(mark.updateAndGet(old -> old == 0 ? proposed : old), true);
+          case Call.Restamp(long expected, long proposed) ->
+              new Call.Stamp(
+                  stamp.updateAndGet(old -> old == expected ? proposed : old), List.of(address));
           case Call.Admit admit -> new Call.Admitted(earlier(admit.write()).orElse(null), rules, 0);
           case Call.Locate _ ->
               new Call.Located(

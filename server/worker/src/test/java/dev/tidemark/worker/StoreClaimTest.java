@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.protocol.Job;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
@@ -88,15 +87,31 @@ class StoreClaimTest extends WorkerFixture {
     assertUploadsGoOn();
   }
 
-  @Test
-  @KnownBug(id = "STORE-15", fails = "an upload to the place that was left")
-  void aPlaceThatTheStoreWasCopiedFromTakesNoUploadOnceTheCopyIsInUse() throws Exception {
+  private void copyToVolume() throws Exception {
     await().until(() -> Files.exists(root.resolve("clusters/7"))); // The worker's last upload.
     try (Stream<Path> paths = Files.walk(root)) {
       for (Path path : paths.toList()) {
         Files.copy(path, volume.resolve(root.relativize(path)));
       }
     }
+  }
+
+  @Test
+  void theWorkerThatWasLeftBehindTakesNoUploadEvenIfItIsTheFirstToStart() throws Exception {
+    copyToVolume();
+    coordinator.nodesStore = volume;
+    restart("");
+    assertUploadsAreRefused();
+    awaitWarning("the query nodes read another");
+
+    mount();
+    coordinator.nodesStore = root;
+    assertUploadsGoOn();
+  }
+
+  @Test
+  void aPlaceThatTheStoreWasCopiedFromTakesNoUploadOnceTheCopyIsInUse() throws Exception {
+    copyToVolume();
     mount();
     restart("");
     assertUploadsGoOn();

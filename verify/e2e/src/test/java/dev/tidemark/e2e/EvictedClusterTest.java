@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
@@ -51,6 +52,7 @@ class EvictedClusterTest {
       }
 
       old.processes().forEach(LocalProcess::start);
+      Eventually.holds(() -> assertThatCode(() -> http.get("/healthz")).doesNotThrowAnyException());
       Eventually.holds(() -> assertThat(http.get("/readyz").body()).contains("another cluster"));
       assertThat(http.post(SHOP + "/rows", "{\"id\": \"lost\"}").status()).isEqualTo(503);
     }

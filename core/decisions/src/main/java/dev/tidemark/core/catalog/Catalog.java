@@ -148,6 +148,7 @@ public final class Catalog {
       case CatalogRecord.NodeForgotten(String node) -> nodes.remove(node);
       case CatalogRecord.FloorRaised raised -> floor = raised.floor();
       case CatalogRecord.StoreMarked(long store) -> provenance = provenance.inStore(store);
+      case CatalogRecord.StoreStamped(long stamp) -> provenance = provenance.stamped(stamp);
       case CatalogRecord.OfCells r -> directory.replay(r);
       case CatalogRecord.Created(CollectionSpec spec) -> create(spec, floor, null);
       case CatalogRecord.Drafted r -> draft(r, format);

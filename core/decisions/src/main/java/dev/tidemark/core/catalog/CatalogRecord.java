@@ -42,6 +42,9 @@ public sealed interface CatalogRecord {
   /** From now on, only a store with this mark is the cluster's. */
   record StoreMarked(long store) implements CatalogRecord {}
 
+  /** Copies of the store that were taken before now no longer pass for it. */
+  record StoreStamped(long stamp) implements CatalogRecord {}
+
   /**
    * A call has been carried out. It gets a receipt, and its subjects a new revision.
    *

@@ -9,12 +9,14 @@ import org.jspecify.annotations.Nullable;
  * compare these, and infer none of them from times or names.
  *
  * @param store the random number that marks its store, or 0 until a worker has marked one
+ * @param stamp tells that store from copies of it, or 0. A fork forgets it, as it may be too old.
  * @param restoredFrom the backup that it was filled from
  * @param forks each time that its group was forced, and so may have lost its log's end
  */
-public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork> forks) {
+public record Provenance(
+    long store, long stamp, @Nullable BackupId restoredFrom, List<Fork> forks) {
   /** Of a catalog that has recorded nothing, which none before format 4 has. */
-  public static final Provenance NONE = new Provenance(0, null, List.of());
+  public static final Provenance NONE = new Provenance(0, 0, null, List.of());
 
   /**
    * Tells one backup from every other, those of the same cluster too.
@@ -42,16 +44,20 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
 
   /** What a restore puts into the image that it sends. */
   public static Provenance ofRestore(BackupId backup) {
-    return new Provenance(0, backup, List.of());
+    return new Provenance(0, 0, backup, List.of());
   }
 
   Provenance inStore(long number) {
-    return new Provenance(number, restoredFrom, forks);
+    return new Provenance(number, stamp, restoredFrom, forks);
+  }
+
+  Provenance stamped(long latest) {
+    return new Provenance(store, latest, restoredFrom, forks);
   }
 
   /** A restore leaves the store as it is, and with it the files that a fork has lost track of. */
   Provenance restoredFrom(Provenance backup) {
-    return new Provenance(store, backup.restoredFrom, forks);
+    return new Provenance(store, stamp, backup.restoredFrom, forks);
   }
 
   /** The last collection id of a catalog that has made none. A fork raises it with the rest. */
@@ -61,7 +67,7 @@ public record Provenance(long store, @Nullable BackupId restoredFrom, List<Fork>
 
   Provenance forked(Fork fork) {
     return new Provenance(
-        store, restoredFrom, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+        store, 0, restoredFrom, Stream.concat(forks.stream(), Stream.of(fork)).toList());
   }
 
   /** Whether it has had the fork that was asked for at this base. */

@@ -10,6 +10,7 @@ import dev.tidemark.core.planner.draft.Drafts;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.DropGuard;
 import dev.tidemark.core.planner.runtime.Runtimes;
+import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.status.CellView;
 import dev.tidemark.core.planner.status.Listings;
@@ -22,12 +23,17 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.Version;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.model.status.CollectionStatus;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Answers calls. Every answer, even a refusal, waits until this planner is known still to lead. */
 final class Calls {
+  /** How many query nodes are asked whether they read the store that a worker writes. */
+  private static final int READERS = 5;
+
   /** How many messages and answers may wait for the log. */
   private static final int MAX_HELD = 50_000;
 
@@ -149,6 +155,7 @@ final class Calls {
           Call.LookUp _ ->
           true;
       case Call.WhichStore(long proposed) -> proposed == 0;
+      case Call.Restamp(long expected, long proposed) -> expected == proposed;
       default -> false;
     };
   }
@@ -215,6 +222,19 @@ final class Calls {
     }
     return new Call.Store(
         planner.catalog().provenance().store(), planner.catalog().lastCollectionId() > 0);
+  }
+
+  private Call.Stamp restamp(Call.Restamp call) {
+    if (call.proposed() != call.expected()
+        && call.expected() == planner.catalog().provenance().stamp()) {
+      planner.record(new CatalogRecord.StoreStamped(call.proposed()));
+    }
+    long stamp = planner.catalog().provenance().stamp();
+    List<NodeState> live = planner.nodes().stream().filter(NodeState::isLive).toList();
+    var readers = new ArrayList<>(live.isEmpty() ? planner.nodes() : live);
+    Collections.rotate(readers, (int) stamp); // So that each has its turn.
+    return new Call.Stamp(
+        stamp, readers.stream().limit(READERS).map(node -> node.info().address()).toList());
   }
 
   private static Version version(CollectionState state, Call.GetVersion call) {
@@ -289,6 +309,7 @@ final class Calls {
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
       case Call.WhichStore c -> store(c.proposed());
+      case Call.Restamp c -> restamp(c);
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.ReportCell c -> membership.report(c);
       case Call.Join c -> registrar.join(c.report(), c.base());

@@ -500,6 +500,21 @@ public sealed interface Call<R> {
    */
   record Store(long mark, boolean used) {}
 
+  /** Replaces the store's stamp if it is {@code expected}. With the same twice, it only asks. */
+  record Restamp(long expected, long proposed) implements Call<Stamp> {
+    @Override
+    public Class<Stamp> replyType() {
+      return Stamp.class;
+    }
+  }
+
+  /**
+   * The store's latest stamp, or 0.
+   *
+   * @param readers the addresses of a few query nodes, which are up if any is
+   */
+  record Stamp(long stamp, List<String> readers) {}
+
   /** A call about the cells of a service that answers with them. */
   sealed interface OnCells extends Call<Cells> {
     @Override
@@ -508,7 +523,7 @@ public sealed interface Call<R> {
     }
   }
 
-  /** Makes a cluster that has never had a collection into a cell that has yet to join. */
+  /** Makes a cluster that has no collection into a cell that has yet to join. */
   record Enrol(CellId id) implements OnCells {}
 
   /** Has a cell take in the list of cells, if that is news, and describe itself. */

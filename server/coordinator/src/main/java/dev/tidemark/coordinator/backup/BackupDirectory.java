@@ -8,6 +8,7 @@ import dev.tidemark.wire.DirectoryLock;
 import dev.tidemark.wire.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,11 +88,18 @@ record BackupDirectory(Path root) {
     }
   }
 
+  /** Where the coordinators were that a note of {@link #restores} is about. */
+  List<String> addressesIn(String note) throws IOException {
+    return Files.readAllLines(root.resolve(note));
+  }
+
   /** A backup that is read-only takes no note, and is restored all the same. */
-  void addRestore(String note) throws IOException {
+  void addRestore(String note, List<String> addresses) throws IOException {
     Path folder = root.resolve(RESTORES);
     if (Files.isWritable(Files.exists(folder) ? folder : root)) {
-      DurableFiles.replace(Files.createDirectories(folder).resolve(note), _ -> {});
+      DurableFiles.replace(
+          Files.createDirectories(folder).resolve(note),
+          out -> out.write(String.join("\n", addresses).getBytes(StandardCharsets.UTF_8)));
     }
   }
 

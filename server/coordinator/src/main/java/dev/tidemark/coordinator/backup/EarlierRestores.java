@@ -3,10 +3,12 @@ package dev.tidemark.coordinator.backup;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,10 +21,10 @@ import java.util.regex.Pattern;
  * <p>A restore is refused, and not moved past the note. Its numbers would be ahead of the time of
  * day, and so of every later break and of a restore that sees no note.
  *
- * @param cluster that is being restored into
+ * @param own of the cluster that is being restored into
  * @param source that the backup was taken of
  */
-record EarlierRestores(BackupDirectory directory, Tenancy store, long cluster, long source) {
+record EarlierRestores(BackupDirectory directory, Tenancy store, Coordinators own, long source) {
   private static final Pattern NOTE = Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})$");
 
   void requireBelow(long base, CatalogImage live) throws IOException {
@@ -39,7 +41,7 @@ record EarlierRestores(BackupDirectory directory, Tenancy store, long cluster, l
     for (String file : files) {
       Matcher note = NOTE.matcher(file);
       if (note.find()
-          && Long.parseUnsignedLong(note.group(1), 16) != cluster
+          && Long.parseUnsignedLong(note.group(1), 16) != own.group()
           && Long.parseLong(note.group(2)) >= base) {
         throw behind(
             "that the %s notes in %s. Set the clock or, if no client has used that restore, delete the note"
@@ -53,9 +55,23 @@ record EarlierRestores(BackupDirectory directory, Tenancy store, long cluster, l
         ErrorCode.CONFLICT, "this machine's clock is behind an earlier restore " + which);
   }
 
+  /** The clusters that the backup has been restored into. */
+  List<Coordinators> heirs() throws IOException {
+    var heirs = new LinkedHashSet<Coordinators>();
+    for (String file : directory.restores()) {
+      Matcher note = NOTE.matcher(file);
+      if (note.find()) {
+        heirs.add(
+            new Coordinators(
+                Long.parseUnsignedLong(note.group(1), 16), directory.addressesIn(file)));
+      }
+    }
+    return List.copyOf(heirs);
+  }
+
   void note(long base) throws IOException {
-    String note = Long.toHexString(cluster) + "-" + base;
+    String note = Long.toHexString(own.group()) + "-" + base;
     store.addRestore(source, note);
-    directory.addRestore(note);
+    directory.addRestore(note, own.addresses());
   }
 }

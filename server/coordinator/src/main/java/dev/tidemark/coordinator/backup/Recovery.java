@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.backup;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -66,14 +67,15 @@ public final class Recovery {
     if (obstacle.isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, obstacle.get());
     }
-    long cluster = catalog.coordinators().group();
+    Coordinators own = catalog.coordinators();
+    long cluster = own.group();
     requireOwn(store, new StoreId(cluster, live.provenance().store()));
     var earlier =
-        new EarlierRestores(directory, store.tenancy(), cluster, manifest.coordinators().group());
+        new EarlierRestores(directory, store.tenancy(), own, manifest.coordinators().group());
     long base = Restore.base(unixTimeMs.getAsLong());
     earlier.requireBelow(base, live);
     var succession = new Succession(catalog, cluster, store, assumeStopped);
-    succession.requireFirstCellsPlace(live, manifest);
+    succession.requireFirstCellsPlace(live, manifest, earlier.heirs());
     Set<Long> tenants = succession.tenants(manifest);
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
@@ -85,7 +87,7 @@ public final class Recovery {
     succession.evict(tenants);
     earlier.note(base);
     requireUndamaged(Transfers.run(files, recovery::put));
-    succession.requireFirstCellsPlace(live, manifest);
+    succession.requireFirstCellsPlace(live, manifest, earlier.heirs());
     catalog.restore(
         manifest.catalog().with(Provenance.ofRestore(manifest.id())),
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),

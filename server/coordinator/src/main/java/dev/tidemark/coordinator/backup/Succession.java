@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a restore takes from other clusters: a store, or the first cell's place. It takes neither
@@ -21,10 +22,12 @@ import java.util.stream.Collectors;
  */
 record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean assumeStopped) {
   /** The other cells will leave the old first cell, which would go on by itself. */
-  void requireFirstCellsPlace(CatalogImage live, Manifest manifest) {
+  void requireFirstCellsPlace(CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
     CatalogImage backup = manifest.catalog();
     if (CellDirectory.idOf(backup).isFirst() && (hasOtherCells(backup) || hasOtherCells(live))) {
-      requireStopped(manifest.coordinators(), "the old first cell");
+      Stream.concat(Stream.of(manifest.coordinators()), heirs.stream())
+          .filter(old -> old.group() != cluster)
+          .forEach(old -> requireStopped(old, "the old first cell"));
     }
   }
 

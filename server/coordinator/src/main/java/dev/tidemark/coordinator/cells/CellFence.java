@@ -127,7 +127,8 @@ public final class CellFence {
   private static boolean isNeededToMend(Call<?> call) {
     return call instanceof Call.Cluster
         || call instanceof Call.ForgetCell
-        || call instanceof Call.WhichStore;
+        || call instanceof Call.WhichStore
+        || call instanceof Call.Restamp;
   }
 
   /** The names that two cells have. */

@@ -98,7 +98,7 @@ public final class CellHeartbeat implements AutoCloseable {
 
   private void tick() {
     if (roster.group() != Roster.NO_GROUP) {
-      eviction.tick(roster.group(), wire.nowMs());
+      eviction.tick(roster.group(), roster.members(), wire.nowMs());
     }
     beatIfDue();
     String evicted = eviction.whyEvicted();

@@ -1,11 +1,14 @@
 package dev.tidemark.coordinator.cells;
 
+import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -15,10 +18,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stops a cluster whose store a restore has given to another. Small writes need no store, so it
- * would otherwise go on acknowledging them (EvictionTest).
+ * would otherwise go on acknowledging them (EvictedClusterTest).
  *
  * <p>The restore leaves a note where a group that has restarted looks before it does anything. A
- * lone coordinator is made to look too, and one that runs looks every few seconds.
+ * lone coordinator is made to look too, and one that runs looks every few seconds. A place without
+ * the cluster's mark has none of its notes, so a look at one does not count (EvictionTest).
  */
 public final class Eviction implements Witness {
   private static final Logger LOG = LoggerFactory.getLogger(Eviction.class);
@@ -27,9 +31,11 @@ public final class Eviction implements Witness {
       "a restore has given this cluster's store to another cluster; stop this one";
 
   private final Witness store;
+  private final BooleanSupplier hasStore;
   private final BooleanSupplier mustLookFirst;
   private volatile boolean looked;
   private volatile boolean evicted;
+  private volatile @Nullable String misplaced;
 
   // Confined to the thread that calls tick.
   private CompletableFuture<?> look = CompletableFuture.completedFuture(null);
@@ -38,16 +44,19 @@ public final class Eviction implements Witness {
   /**
    * Has yet to look.
    *
-   * @param mustLookFirst whether this is a lone coordinator that has restarted, and has a store
+   * @param hasStore whether the cluster has marked one
+   * @param mustLookFirst whether this is a lone coordinator that has restarted with one
    */
-  public Eviction(Witness store, BooleanSupplier mustLookFirst) {
+  public Eviction(Witness store, BooleanSupplier hasStore, BooleanSupplier mustLookFirst) {
     this.store = store;
+    this.hasStore = hasStore;
     this.mustLookFirst = mustLookFirst;
   }
 
   /** The notes about replaced members. It fails for an evicted group, which thus never starts. */
   @Override
   public CompletableFuture<List<String>> exchange(long group, List<String> notes) {
+    boolean needsMark = hasStore.getAsBoolean();
     return store
         .exchange(group, notes)
         .thenApply(
@@ -59,16 +68,34 @@ public final class Eviction implements Witness {
                 evicted = true;
                 throw new TidemarkException(ErrorCode.FORBIDDEN, EVICTED);
               }
+              if (needsMark && !all.contains(Tenancy.MARKED)) {
+                throw noMark(group);
+              }
               looked = true;
-              return all;
+              return all.stream().filter(note -> !note.equals(Tenancy.MARKED)).toList();
             });
   }
 
-  /** Looks in the store if that is due. It does not block. */
-  void tick(long group, long nowMs) {
+  private TidemarkException noMark(long group) {
+    String why =
+        "the store of a query node or worker has no mark of this cluster. Mount its volume, or correct --store. If it is the right one and has lost its mark, create %s, empty"
+            .formatted(new StoreId(group, 0).key());
+    if (!looked && misplaced == null) {
+      LOG.warn("This coordinator cannot look for its notes: {}", why);
+    }
+    misplaced = why;
+    return new TidemarkException(ErrorCode.UNAVAILABLE, why);
+  }
+
+  /**
+   * Looks in the store if that is due, without waiting. It also puts replacements on record again,
+   * since a new member cannot tell whether its own note reached the right place.
+   */
+  void tick(long group, List<Member> members, long nowMs) {
+    var _ = hasStore.getAsBoolean(); // Asking saves the news.
     if (!evicted && look.isDone() && (nowMs >= dueMs || isHeld())) {
       dueMs = nowMs + ObjectStore.CLAIM_PERIOD.toMillis();
-      look = exchange(group, List.of());
+      look = consult(group, members);
     }
   }
 
@@ -88,7 +115,8 @@ public final class Eviction implements Witness {
     }
     return isHeld()
         ? Optional.of(
-            "the coordinator has restarted, and waits until a query node or a worker has looked in the store")
+            "the coordinator has restarted, and must first look in the store: "
+                + Objects.requireNonNullElse(misplaced, "no query node or worker has yet"))
         : Optional.empty();
   }
 }

@@ -39,6 +39,11 @@ public final class DataDirectory implements Closeable {
     return root.resolve("roster");
   }
 
+  /** Is there once the cluster has marked a store. */
+  public Path mark() {
+    return root.resolve("has-store");
+  }
+
   /** How far the log has been applied. */
   public Path applied() {
     return root.resolve("applied");

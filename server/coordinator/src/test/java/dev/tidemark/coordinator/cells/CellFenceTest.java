@@ -26,7 +26,7 @@ class CellFenceTest {
       new CellFence(
           () -> term,
           List.of(() -> steadyMs, () -> wallMs),
-          new Eviction((_, _) -> new CompletableFuture<>(), () -> false));
+          new Eviction((_, _) -> new CompletableFuture<>(), () -> true, () -> false));
 
   @BeforeEach
   void join() {

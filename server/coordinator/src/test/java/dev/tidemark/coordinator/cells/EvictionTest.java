@@ -17,24 +17,33 @@ class EvictionTest {
 
   @Test
   void aRunningClusterGoesOnWithoutItsStoreButNotOnceThatIsAnothers() {
-    var eviction = new Eviction((_, _) -> notes, () -> false);
-    eviction.tick(7, 0);
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> false);
+    eviction.tick(7, List.of(), 0);
     assertThat(eviction.obstacle()).isEmpty();
 
     notes = completedFuture(List.of(Tenancy.EVICTED));
-    eviction.tick(7, 10_000);
+    eviction.tick(7, List.of(), 10_000);
     assertThat(eviction.obstacle()).isPresent();
     assertThat(eviction.exchange(7, List.of())).isCompletedExceptionally();
   }
 
   @Test
   void aLoneCoordinatorThatHasRestartedLooksBeforeItAnswers() {
-    var eviction = new Eviction((_, _) -> notes, () -> true);
-    eviction.tick(7, 0);
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true);
+    eviction.tick(7, List.of(), 0);
     assertThat(eviction.obstacle()).isPresent();
 
-    notes = completedFuture(List.of());
-    eviction.tick(7, 1);
+    notes = completedFuture(List.of(Tenancy.MARKED));
+    eviction.tick(7, List.of(), 1);
     assertThat(eviction.obstacle()).isEmpty();
+  }
+
+  @Test
+  void aBareMountPointDoesNotSayThatNoMemberWasReplacedUnlessThereIsNoStoreYet() {
+    notes = completedFuture(List.of());
+    assertThat(new Eviction((_, _) -> notes, () -> false, () -> false).exchange(7, List.of()))
+        .isCompletedWithValue(List.of());
+    assertThat(new Eviction((_, _) -> notes, () -> true, () -> false).exchange(7, List.of()))
+        .isCompletedExceptionally();
   }
 }

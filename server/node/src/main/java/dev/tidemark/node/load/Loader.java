@@ -65,6 +65,7 @@ public final class Loader implements AutoCloseable {
   private final Engines engines;
   private final ObjectStore store;
   private final DiskCache cache;
+  private final SmallFiles smallFiles;
   private final PinnedFiles pinned;
   private final Faults faults;
   private final EventLog events;
@@ -89,6 +90,7 @@ public final class Loader implements AutoCloseable {
     this.engines = engines;
     this.store = store;
     this.cache = new DiskCache(cacheDir);
+    this.smallFiles = new SmallFiles(cache);
     this.pinned = new PinnedFiles(cacheDir.resolveSibling("pinned"));
     this.deliveries = new Deliveries(cache);
     this.restorer = new Restorer(store, cache, chores);
@@ -134,7 +136,7 @@ public final class Loader implements AutoCloseable {
     load.fetched();
     try {
       return object.isSmall()
-          ? memory.open(object, Files.readAllBytes(kept))
+          ? openSmall(object, Files.readAllBytes(kept), false)
           : memory.open(object, Files.createLink(cache.fileOf(object), kept), true);
     } catch (IOException | RuntimeException e) {
       load.progress(0);
@@ -182,6 +184,14 @@ public final class Loader implements AutoCloseable {
 
   private CompletableFuture<Held> loadSmall(Load load) {
     StoredObject object = load.object();
+    if (SmallFiles.covers(object) && cache.adopt(object)) {
+      return CompletableFuture.supplyAsync(() -> smallFiles.read(object), loads)
+          .thenCompose(
+              left ->
+                  left.isEmpty()
+                      ? loadSmall(load)
+                      : CompletableFuture.completedFuture(openSmall(object, left.get(), true)));
+    }
     byte[] atHand = object.inLog() ? object.logged() : deliveries.takeSmall(object);
     CompletableFuture<byte[]> bytes =
         atHand != null
@@ -191,14 +201,19 @@ public final class Loader implements AutoCloseable {
                     () -> store.read(object, load::progress, InputStream::readAllBytes),
                     _ -> {})
                 .start(loads);
-    return bytes.thenApply(
-        fetched -> {
-          try {
-            return engines.builtIn.memory.open(object, fetched);
-          } catch (IOException e) {
-            throw new CompletionException(e);
-          }
-        });
+    return bytes.thenApply(fetched -> openSmall(object, fetched, false));
+  }
+
+  private Held openSmall(StoredObject object, byte[] bytes, boolean hasFile) {
+    try {
+      Held held = engines.builtIn.memory.open(object, bytes);
+      if (SmallFiles.covers(object) && !hasFile) {
+        smallFiles.keep(object, bytes);
+      }
+      return held;
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
   }
 
   private CompletableFuture<Held> loadLarge(Load load) {
@@ -376,10 +391,13 @@ public final class Loader implements AutoCloseable {
       LOG.warn("Cannot free {}: {}", object.id(), e.toString());
       return false;
     }
+    Resident freed = resident(object);
     resident.remove(object);
     chargedHeapBytes.addAndGet(-heapCharge(object, held));
     if (!object.isSmall()) {
       DiskCache.delete(cache.fileOf(object));
+    } else if (SmallFiles.covers(object) && !freed.patched()) {
+      smallFiles.delete(object);
     }
     return true;
   }
@@ -417,6 +435,7 @@ public final class Loader implements AutoCloseable {
       threads.shutdownNow();
       threads.close();
     }
+    smallFiles.close();
     pinned.close();
     engines.close();
     for (Map.Entry<StoredObject, Resident> each : resident.entrySet()) {

@@ -14,6 +14,7 @@ import dev.tidemark.api.EngineQuery;
 import dev.tidemark.api.FenceRequest;
 import dev.tidemark.api.FieldRequest;
 import dev.tidemark.api.Filter;
+import dev.tidemark.api.ForgetCellRequest;
 import dev.tidemark.api.IndexRequest;
 import dev.tidemark.api.Json;
 import dev.tidemark.api.MultiSearchRequest;
@@ -107,6 +108,7 @@ class OpenApiTest {
                   .expectingFields(SampleService.SPEC.fields())),
           Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
+          Map.entry("forget_cell", new ForgetCellRequest(true)),
           Map.entry("compact", Map.of()));
 
   @AutoClose private final TestServer server = new TestServer(new SampleService());

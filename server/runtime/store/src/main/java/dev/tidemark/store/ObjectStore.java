@@ -54,6 +54,12 @@ public final class ObjectStore implements Closeable {
   private final Backend plain;
   private final HedgedBackend unconfined;
   private final ConfinedBackend backend;
+  private volatile Check inUse = () -> {};
+
+  /** Passes, or throws. It may block. */
+  public interface Check {
+    void run() throws IOException;
+  }
 
   /** Consumes an object's bytes, to their end. It is called anew if they turn out to be corrupt. */
   public interface Reader<T> {
@@ -113,6 +119,16 @@ public final class ObjectStore implements Closeable {
    */
   public void confineTo(StoreId.Source wanted) {
     backend.confineTo(wanted);
+  }
+
+  /** From now on, saves files only while {@code check} finds that this is no copy that was left. */
+  public void confineToCopyInUse(Check check) {
+    inUse = check;
+  }
+
+  /** For a caller that vouches for files which somebody else has saved here. */
+  public void requireInUse() throws IOException {
+    inUse.run();
   }
 
   /** Throws unless this is the store that it is confined to. */
@@ -183,6 +199,7 @@ public final class ObjectStore implements Closeable {
   /** Saves a whole file, and returns once it is durable. */
   public void put(String file, Payload payload) throws IOException {
     backend.put(checked(file), payload);
+    requireInUse();
   }
 
   public byte[] read(StoredObject object) throws IOException {
@@ -225,10 +242,18 @@ public final class ObjectStore implements Closeable {
     if (logged != null) {
       return reader.read(Checksums.verifying(object, new ByteArrayInputStream(logged), progress));
     }
+    return persistently(object, () -> readEitherCopy(object, progress, reader));
+  }
+
+  private interface Read<T> {
+    T run() throws IOException;
+  }
+
+  private static <T> T persistently(StoredObject object, Read<T> read) throws IOException {
     var damage = new HashSet<String>();
     for (int reads = 1; ; reads++) {
       try {
-        return readEitherCopy(object, progress, reader);
+        return read.run();
       } catch (LostObjectException e) {
         damage.add(e.getMessage());
         if (e.reason() == Reason.MISSING || (reads == BAD_READS && damage.size() == 1)) {
@@ -278,7 +303,11 @@ public final class ObjectStore implements Closeable {
     }
     String key = restoredKey(object);
     try {
-      readFrom(key, 0, object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
+      persistently(
+          object,
+          () ->
+              readFrom(
+                  key, 0, object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream())));
     } catch (LostObjectException earlier) {
       if (earlier.reason() != Reason.MISSING) {
         backend.delete(List.of(key));

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a store records of the clusters that have used it. Each note is a file's name, so none can
@@ -16,6 +17,9 @@ public final class Tenancy {
   /** The note of a group whose store a restore has given to another. */
   public static final String EVICTED = "evicted";
 
+  /** Not saved, but given with the notes of a group that has its mark in that place. */
+  public static final String MARKED = "marked";
+
   /** For each group, the members that were replaced, and whether it is {@link #EVICTED}. */
   private static final String GROUPS = "groups/";
 
@@ -24,6 +28,9 @@ public final class Tenancy {
 
   /** For each cluster whose backup was restored here, the restores. */
   private static final String RESTORES = "restores/";
+
+  /** For each cluster, its latest stamp and those that are proposed. */
+  private static final String STAMPS = "stamps/";
 
   private final Backend anywhere;
   private final ConfinedBackend own;
@@ -39,6 +46,26 @@ public final class Tenancy {
         .flatMap(key -> StoreId.clusterOf(key).stream())
         .distinct()
         .toList();
+  }
+
+  public void addStamp(long cluster, long stamp) throws IOException {
+    own.put(stampKey(cluster, stamp), Payload.of("stamp\n".getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** It needs no proof of the place. */
+  public List<Long> stamps(long cluster) throws IOException {
+    return read(anywhere, STAMPS, cluster).stream()
+        .filter(name -> name.matches("[0-9a-f]{1,16}"))
+        .map(name -> Long.parseUnsignedLong(name, 16))
+        .toList();
+  }
+
+  public void removeStamps(long cluster, List<Long> stamps) throws IOException {
+    own.delete(stamps.stream().map(stamp -> stampKey(cluster, stamp)).toList());
+  }
+
+  public static String stampKey(long cluster, long stamp) {
+    return prefix(STAMPS, cluster) + Long.toHexString(stamp);
   }
 
   public void addAddresses(long group, List<String> addresses) throws IOException {
@@ -76,7 +103,9 @@ public final class Tenancy {
       return List.of(EVICTED); // Its mark is gone.
     }
     // A group that has restarted needs its notes before it can say which store is its own.
-    return add(own.wasProven() ? own : anywhere, GROUPS, group, notes);
+    boolean marked = marked().contains(group);
+    List<String> all = add(own.wasProven() ? own : anywhere, GROUPS, group, notes);
+    return marked ? Stream.concat(all.stream(), Stream.of(MARKED)).toList() : all;
   }
 
   private static List<String> add(

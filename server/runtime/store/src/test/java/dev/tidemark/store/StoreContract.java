@@ -217,4 +217,14 @@ abstract class StoreContract {
     assertThat(store.read(whole)).isEqualTo(bytes);
     assertThat(store.read(header)).containsExactly(1, 2);
   }
+
+  @Test
+  void aRestoredObjectIsNotDeletedForWhatHappenedToItOnTheWay() throws IOException {
+    store.delete(List.of(FILE));
+    Path cached = Files.write(temp.resolve("cached"), bytesOf(ROWS));
+    store.restore(ROWS, cached);
+    store.setConditions(StoreConditions.parse("corrupt=1"));
+
+    assertThatThrownBy(() -> store.restore(ROWS, cached)).hasMessageContaining("damaged otherwise");
+  }
 }

@@ -39,7 +39,8 @@ public final class Membership {
 
   public Cells enrol(CellId id) {
     boolean alone = planner.catalog().directory().cells().isEmpty();
-    if (alone && planner.catalog().lastCollectionId() == 0) {
+    // One that has lost its whole log has had a break, and is still that cell (RegistrarTest).
+    if (alone && planner.catalog().collections().isEmpty()) {
       planner.record(new CatalogRecord.CellsSet(new Cells(id, 0, List.of())));
     }
     requireToBe(id.name());

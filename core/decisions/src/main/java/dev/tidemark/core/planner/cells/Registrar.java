@@ -162,6 +162,10 @@ public final class Registrar {
       List<Cells.Clash> heard = membership.cells().clashes();
       withdraw(cell, clash -> heard.contains(clash) && !held.contains(clash.name()), clashes);
     }
+    settleOwn(clashes);
+  }
+
+  private void settleOwn(List<Cells.Clash> clashes) {
     List<Cells.Clash> known = membership.cells().clashes();
     withdraw(
         FIRST,
@@ -231,7 +235,13 @@ public final class Registrar {
 
   private Call.Absence absenceBefore(Call.Reserve call) {
     String cell = call.restored().name();
+    // Reports end clashes, and a cell that has died in one sends none.
+    var clashes = new ArrayList<>(membership.cells().clashes());
+    settleOwn(clashes);
     Cells cells = membership.cells();
+    if (!clashes.equals(cells.clashes())) {
+      set(cells.all(), cells.forgotten(), clashes, cells.revision());
+    }
     if (cells.find(cell).isEmpty()) {
       throw cells.hasForgotten(call.live().id())
           ? conflict("these coordinators were forgotten; restore into new ones")
@@ -243,19 +253,24 @@ public final class Registrar {
       String home = directory.home(name).orElse(cell);
       if (!home.equals(cell)) {
         throw conflict(
-            "cell %s has taken the name %s. Restore this backup into a new cluster that joins nothing"
-                .formatted(home, name));
+            "cell %s has taken the name %s. %s this backup into a new cluster that joins nothing"
+                .formatted(
+                    home,
+                    name,
+                    clashes.stream().anyMatch(it -> it.name().equals(name) && it.involves(cell))
+                        ? "Drop it there with: tidemark drop %s --cell %s. Or restore"
+                            .formatted(name, home)
+                        : "Restore"));
       }
     }
     boolean vacant = known.coordinators().group() == call.live().coordinators().group();
     var groups = new LinkedHashSet<Coordinators>();
-    if (!vacant) {
-      groups.add(known.coordinators());
-    }
+    groups.add(known.coordinators());
     // A directory that is new or restored has not seen the backup's own cell go.
     if ((vacant || known.awaited()) && !cells.hasForgotten(call.source().id())) {
       groups.add(call.source().coordinators());
     }
+    groups.removeIf(group -> group.group() == call.live().coordinators().group());
     return new Call.Absence(
         cell, List.copyOf(groups), planner.catalog().term(), vacant ? 0 : lastHeard(cell));
   }

@@ -393,6 +393,33 @@ class RegistrarTest {
     assertThat((keeper.equals("east") ? east : restored).serves("shop")).isTrue();
   }
 
+  @Test
+  void aCellThatDiedInAClashIsRestoredOnceTheOtherHasDroppedTheName() {
+    CatalogImage backup = first.image();
+    east.join(first).create("shop", first.bind("shop", "east"));
+    Group restored = Group.alone().restore(backup);
+    restored.create("shop", null);
+    east.join(restored);
+    restored.cell.pass(Registrar.SILENCE_MS);
+    Group heir = Group.cell("east", 8);
+    assertThatThrownBy(() -> heir.restore(east.image(), restored, 3 * BASE))
+        .hasMessageContaining("drop shop --cell first");
+
+    restored.drop("shop");
+    assertThat(heir.restore(east.image(), restored, 3 * BASE).join(restored).serves("shop"))
+        .isTrue();
+  }
+
+  @Test
+  void aCellThatHasLostItsWholeLogIsStillThatCell() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    Group emptied = new Group(CatalogImage.EMPTY, 1 << 30, east.coordinators).forced(BASE);
+    emptied.membership.enrol(new CellId("east", 7, 0));
+
+    assertThat(refusal(() -> emptied.create("home", null))).isEqualTo(ErrorCode.CONFLICT);
+    assertThat(emptied.join(first).create("shop", first.bind("shop", null))).isGreaterThan(BASE);
+  }
+
   /** Once every cell has reported, each collection is served by one cell, or is in a clash. */
   @Test
   void noNameIsServedTwiceWhateverIsLostForgottenForcedOrRestored() {

@@ -1,0 +1,164 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.store.Tenancy;
+import dev.tidemark.wire.StampQuestion;
+import dev.tidemark.wire.Wire;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the store from its copies, which have its mark too. A worker that was left on the place
+ * that a store was moved from would otherwise save rows only there (StoreClaimTest).
+ *
+ * <p>A worker that uploads <em>turns</em> the stamp every few seconds. Its store must have the
+ * stamp that the catalog records. It adds a new one, the query nodes must find that in their store,
+ * and the catalog records it in place of the old. So of two copies only the one that is read can
+ * take uploads, and from then on the other never passes again.
+ */
+final class StoreStamp {
+  /** An upload starts a turn if the last is this old, and waits for it if that is twice as old. */
+  private static final long PERIOD_MS = 3_000;
+
+  private static final long ASK_MS = 5_000;
+  private static final int ATTEMPTS = 5;
+
+  private final Tenancy store;
+  private final Wire wire;
+  private final CatalogClient catalog;
+  private final SecureRandom random = new SecureRandom();
+  private volatile long turnedMs = -2 * PERIOD_MS;
+  private volatile @Nullable String trouble;
+  private CompletableFuture<Boolean> turning = CompletableFuture.completedFuture(true);
+
+  StoreStamp(Tenancy store, Wire wire, CatalogClient catalog) {
+    this.store = store;
+    this.wire = wire;
+    this.catalog = catalog;
+  }
+
+  /** Throws unless the cluster has just been found to read this very store. */
+  void requireInUse() throws IOException {
+    long ageMs = wire.nowMs() - turnedMs;
+    if (ageMs < PERIOD_MS) {
+      return;
+    }
+    CompletableFuture<Boolean> turn = startTurn();
+    try {
+      if (ageMs >= 2 * PERIOD_MS) {
+        turn.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(
+          String.valueOf(e.getCause() == null ? e : e.getCause().getMessage()), e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  private synchronized CompletableFuture<Boolean> startTurn() {
+    if (turning.isDone()) {
+      var turn = new CompletableFuture<Boolean>();
+      turning = turn;
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              turn();
+              trouble = null;
+              turnedMs = wire.nowMs();
+              turn.complete(true);
+            } catch (IOException | RuntimeException e) {
+              turn.completeExceptionally(e);
+            }
+          });
+    }
+    return turning;
+  }
+
+  private void turn() throws IOException {
+    Held before = held();
+    long old = before.latest().stamp();
+    long proposed = random.nextLong(1, Long.MAX_VALUE);
+    store.addStamp(wire.cluster(), proposed);
+    List<String> readers = before.latest().readers();
+    int lead = readers.isEmpty() ? 1 : vote(readers, proposed);
+    long latest = catalog.call(new Call.Restamp(old, lead > 0 ? proposed : old)).stamp();
+    store.removeStamps(wire.cluster(), latest == proposed ? before.stamps() : List.of(proposed));
+    if (latest == old) {
+      throw lead < 0
+          ? left("the query nodes read another")
+          : new IOException("the query nodes have not confirmed that they read this store");
+    }
+    if (latest != proposed) {
+      var _ = held(); // Another worker's turn will do, if it was in this store.
+    }
+  }
+
+  /** The catalog's stamp, and those of a store that has it. */
+  private record Held(Call.Stamp latest, List<Long> stamps) {}
+
+  private Held held() throws IOException {
+    Call.Stamp latest = catalog.call(new Call.Restamp(0, 0));
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      List<Long> stamps = store.stamps(wire.cluster());
+      long sought = latest.stamp();
+      if (sought == 0 || stamps.contains(sought)) {
+        return new Held(latest, stamps);
+      }
+      latest = catalog.call(new Call.Restamp(0, 0));
+      if (latest.stamp() == sought) {
+        throw left(
+            "another has been written since. If that one is lost, create %s here, empty"
+                .formatted(Tenancy.stampKey(wire.cluster(), sought)));
+      }
+    }
+    throw new IOException("other workers keep turning a stamp that this store lacks");
+  }
+
+  private IOException left(String why) {
+    String message = "this is a copy of the cluster's store, so correct --store: " + why;
+    trouble = message;
+    return new IOException(message);
+  }
+
+  /** By how many the nodes that see the stamp outnumber those that do not. */
+  private int vote(List<String> readers, long stamp) {
+    var lead = new AtomicInteger();
+    var waiting = new AtomicInteger(readers.size());
+    var decided = new CompletableFuture<Integer>();
+    for (String reader : readers) {
+      var _ =
+          wire.call(reader, StampQuestion.METHOD, new StampQuestion(stamp), ASK_MS)
+              .handle((sees, _) -> sees == null ? 0 : sees ? 1 : -1)
+              .thenAccept(
+                  vote -> {
+                    synchronized (decided) {
+                      // The rest could at most tie. One paused node of two thus holds nothing up.
+                      int left = waiting.decrementAndGet();
+                      if (Math.abs(lead.addAndGet(vote)) >= Math.max(1, left) || left == 0) {
+                        decided.complete(lead.get());
+                      }
+                    }
+                  });
+    }
+    return decided.join();
+  }
+
+  /** Throws if another copy has been written since this one was taken. */
+  void requireLatest() throws IOException {
+    var _ = held();
+    trouble = null;
+  }
+
+  Optional<String> warning() {
+    return Optional.ofNullable(trouble);
+  }
+}
