@@ -13,7 +13,7 @@ One planner saturates well short of the 8,000 seals a second that the growth tar
 | The first cell's catalog, with a name freed by its drop | Freeing races with a create that has its home and has yet to arrive, so it needs a second round with fencing, and a floor carried back from every drop. |
 | **The first cell's catalog, with a name bound for good** | Chosen. A create is two idempotent steps, and a crash between them leaves only an unused home. One catalog issues all of a name's versions. |
 
-The price is a directory that only grows, so it has a limit of 100,000 names, and that a collection cannot move.
+The price is a directory that grows until it is [nearly full](bugs/CELL-9.md), at 100,000 names, and that a collection cannot move.
 
 We first thought that a permanent home made floors unnecessary. It does not: a name that was dropped before the second cell joined left no record, and would have started again at version 1 elsewhere. So a home comes with the first cell's floor. The same number covers a restored directory and a forgotten cell.
 

@@ -315,6 +315,7 @@ Also unchecked, for CELL-8, STORE-6 and STORE-7:
 - `GhostCellTest` first requires that a paused cell is not forgotten, and then forgets it with `--assume-stopped`. Its other assertions are the same.
 - `RegistrarTest`'s helpers confirm that the old cell is stopped, as a leader does. Its test of CELL-8 now requires the refusal of both commands.
 - `BackupTest`'s test of STORE-7 requires a refusal, and higher numbers once the clock is right, where it required higher numbers at once. A new one is expected to fail for two copies of a backup.
+- `RegistrarTest`'s test of CELL-9 lets the cell report before the next name is asked for, and also checks the versions of a name that moves.
 - `NodeProcessTest` expects two files for small objects, where it expected none.
 
 ### Looser than needed

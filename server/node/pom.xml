@@ -60,6 +60,11 @@
       <groupId>dev.tidemark</groupId>
       <artifactId>tidemark-known</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

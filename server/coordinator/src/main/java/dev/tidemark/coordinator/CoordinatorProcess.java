@@ -134,7 +134,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private void listen(CoordinatorConfig config, CellHeartbeat heartbeat) throws IOException {
     roster.watch(this::announce);
     Handlers ofCells = CellHeartbeat.addTo(flags.addTo(peers.handlers()), fence);
-    Predecessors.addTo(ofCells, roster::group, fence);
+    Predecessors.addTo(ofCells, roster::coordinators, fence);
     String address =
         wire.listen(
             Objects.requireNonNullElse(config.listen(), roster.self().address()),

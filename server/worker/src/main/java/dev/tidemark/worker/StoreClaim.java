@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
+import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -17,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,7 @@ final class StoreClaim implements AutoCloseable {
   private final ObjectStore store;
   private final Wire wire;
   private final CatalogClient catalog;
-  private final Supplier<List<String>> coordinators;
+  private final CoordinatorLink link;
   private final StoreStamp stamp;
   private final long proposed = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final CompletableFuture<StoreId> id = new CompletableFuture<>();
@@ -55,10 +55,11 @@ final class StoreClaim implements AutoCloseable {
   /** The coordinators' addresses, at which a restore into this store looks for the cluster. */
   private List<String> recorded = List.of();
 
+  private long markedInTerm;
+
   /** Confines the store at once, and claims it in the background. */
-  StoreClaim(
-      ObjectStore store, Wire wire, CatalogClient catalog, Supplier<List<String>> coordinators) {
-    this.coordinators = coordinators;
+  StoreClaim(ObjectStore store, Wire wire, CatalogClient catalog, CoordinatorLink link) {
+    this.link = link;
     this.store = store;
     this.wire = wire;
     this.catalog = catalog;
@@ -99,6 +100,7 @@ final class StoreClaim implements AutoCloseable {
 
   private void claim() throws IOException {
     if (!id.isDone()) {
+      markedInTerm = link.term();
       Call.Store known = catalog.call(new Call.WhichStore(0));
       if (known.mark() == 0 && known.used()) {
         requireOldStore();
@@ -110,10 +112,16 @@ final class StoreClaim implements AutoCloseable {
       stamp.requireLatest();
     }
     others = store.renewClaim(wire.cluster());
-    List<String> addresses = coordinators.get();
+    List<String> addresses = link.members();
     if (!addresses.equals(recorded)) {
       store.tenancy().addAddresses(wire.cluster(), addresses);
       recorded = addresses;
+    }
+    // A group that has lost its whole log has lost the mark, and no node could learn its store.
+    long term = link.term();
+    if (term != markedInTerm) {
+      var _ = catalog.call(new Call.WhichStore(awaitId().mark()));
+      markedInTerm = term;
     }
   }
 

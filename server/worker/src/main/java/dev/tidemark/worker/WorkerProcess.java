@@ -86,7 +86,7 @@ public final class WorkerProcess implements AutoCloseable {
         parts.own(
             new ChangeBuilder(
                 store, names, emptyScratch(config.dir()), recent, catalog::forUpload));
-    StoreClaim claim = parts.own(new StoreClaim(store, wire, catalog, link::members));
+    StoreClaim claim = parts.own(new StoreClaim(store, wire, catalog, link));
     var scrub = new Scrub(catalog, store, wire);
     var sweep = new Sweep(catalog, store, claim, names, scrub);
     wire.health()

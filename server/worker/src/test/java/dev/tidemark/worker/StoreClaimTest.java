@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.WriteToken;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
@@ -173,5 +175,15 @@ class StoreClaimTest extends WorkerFixture {
 
     Files.createFile(root.resolve("clusters/7"));
     assertUploadsGoOn();
+  }
+
+  @Test
+  void aCatalogThatHasLostTheMarkIsToldItAgain() {
+    long mark = coordinator.mark.getAndSet(0);
+    for (String worker : coordinator.server.peers()) {
+      coordinator.server.send(worker, new ToPeer.Leading(2, WriteToken.FIRST, 60_000));
+    }
+
+    await().untilAsserted(() -> assertThat(coordinator.mark).hasValue(mark));
   }
 }

@@ -7,9 +7,12 @@ import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.model.IndexSettings;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -17,8 +20,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 /** A cluster whose store is a real S3 server. {@code server/runtime/store/with-s3} starts one. */
 @EnabledIfEnvironmentVariable(named = "TIDEMARK_TEST_S3", matches = ".+")
 class S3Test {
-  @Test
-  void nodesWithEmptyDisksGetEverythingBackFromTheBucket() {
+  private static String newStore() {
     String endpoint = System.getenv("TIDEMARK_TEST_S3");
     String bucket = "e2e-" + UUID.randomUUID();
     String store = "s3://" + bucket + "/cell?region=us-east-1&endpoint=" + endpoint;
@@ -31,9 +33,22 @@ class S3Test {
             .build()) {
       s3.createBucket(request -> request.bucket(bucket));
     }
+    return store;
+  }
+
+  private static Cli cli(LocalCluster cluster, String store) {
+    return new Cli(
+        List.of("--coordinators=" + cluster.process("c1").address(), "--store=" + store));
+  }
+
+  @Test
+  void nodesWithEmptyDisksGetEverythingBackFromTheBucketAndSoDoesAnotherFromABackup(
+      @TempDir Path backup) {
+    String store = newStore();
+    Shop shop;
     try (LocalCluster cluster = Clusters.named("s3").nodes(2).store(store).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      Shop shop = new Shop(client, "shop", 2).write(6);
+      shop = new Shop(client, "shop", 2).write(6);
       client.admin().compact("shop");
       client.admin().setIndex("shop", "title", new IndexSettings.Text("english"));
       Eventually.settled(client, "shop");
@@ -43,6 +58,15 @@ class S3Test {
       cluster.startAll();
       shop.write(1).checkWhole(client);
       assertThat(cluster.dir().resolve("store")).doesNotExist();
+      cli(cluster, store).ok("backup", backup);
+    }
+
+    String other = newStore();
+    try (LocalCluster cluster = Clusters.named("s3-restored").nodes(2).store(other).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      cli(cluster, other).ok("restore", backup);
+      Eventually.settled(client, "shop");
+      shop.checkWhole(client);
     }
   }
 }

@@ -36,13 +36,32 @@ class UpgradeTest {
     Trees.copy(BACKUP, temp.resolve("backup"));
     try (LocalCluster cluster = Clusters.named("upgraded").nodes(1).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      new Cli(
-              List.of(
-                  "--coordinators=" + cluster.process("c1").address(),
-                  "--store=" + cluster.dir().resolve("store")))
-          .ok("restore", temp.resolve("backup"));
+      restore(cluster, temp.resolve("backup"));
       List.of("first", "second").forEach(name -> check(client, name));
     }
+  }
+
+  /** 0.4.0 wrote it, with a checkpoint, a draft, and a patch and a delete still in the log. */
+  @Test
+  void aBackupOfFormat3IsServedWhole(@TempDir Path temp) {
+    Trees.copy(BACKUP.resolve("../../format-3/backup"), temp.resolve("backup"));
+    try (LocalCluster cluster = Clusters.named("upgraded-3").nodes(1).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      restore(cluster, temp.resolve("backup"));
+      Map<String, Long> before = Map.of("a", 1L, "b", 2L, "c", 3L);
+      Eventually.holds(() -> assertThat(rows(client, "shop/copy", 0)).isEqualTo(before));
+      Eventually.holds(
+          () -> assertThat(rows(client, "shop", 0)).isEqualTo(Map.of("a", 10L, "c", 3L, "d", 4L)));
+      assertThat(rows(client, "shop", client.admin().rollback("shop", "plain"))).isEqualTo(before);
+    }
+  }
+
+  private static void restore(LocalCluster cluster, Path backup) {
+    new Cli(
+            List.of(
+                "--coordinators=" + cluster.process("c1").address(),
+                "--store=" + cluster.dir().resolve("store")))
+        .ok("restore", backup);
   }
 
   private static void check(TidemarkClient client, String name) {

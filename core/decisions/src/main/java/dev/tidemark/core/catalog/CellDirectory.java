@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What cells share: which there are and, in the first cell's catalog, the home of each name. A name
- * keeps its home after a drop, so one catalog gives out all its versions. A cluster that no cell
- * has joined keeps nothing here.
+ * keeps its home after a drop, until the directory is nearly full. A cluster that no cell has
+ * joined keeps nothing here.
  */
 public final class CellDirectory {
   /** The directory as an immutable value. */
@@ -48,6 +48,10 @@ public final class CellDirectory {
 
   public Optional<String> home(String collection) {
     return Optional.ofNullable(homes.get(collection));
+  }
+
+  public List<String> namesIn(String cell) {
+    return homes.keySet().stream().filter(name -> cell.equals(homes.get(name))).toList();
   }
 
   public int names() {

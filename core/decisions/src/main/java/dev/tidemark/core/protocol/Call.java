@@ -610,6 +610,7 @@ public sealed interface Call<R> {
    * The cell in which a name's collections are created.
    *
    * @param floor above every number that the name can have had in another cell
+   * @param revision of the list of cells when it was given
    */
-  record Home(String cell, long floor) {}
+  record Home(String cell, long floor, long revision) {}
 }

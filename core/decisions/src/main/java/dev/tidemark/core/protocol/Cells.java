@@ -15,9 +15,15 @@ import java.util.Optional;
  * @param all with the first cell first. It is empty in a cell that has yet to join.
  * @param forgotten the cells that were written off
  * @param clashes the names that two cells have, and that none serves
+ * @param homesFrom a home that was given before this revision may have been freed since
  */
 public record Cells(
-    CellId self, long revision, List<Member> all, List<CellId> forgotten, List<Clash> clashes) {
+    CellId self,
+    long revision,
+    List<Member> all,
+    List<CellId> forgotten,
+    List<Clash> clashes,
+    long homesFrom) {
   public Cells {
     forgotten = Objects.requireNonNullElse(forgotten, List.of()); // Format 1 has none.
     clashes = Objects.requireNonNullElse(clashes, List.of()); // Nor have formats 2 and 3.
@@ -56,6 +62,12 @@ public record Cells(
 
   public Cells(CellId self, long revision, List<Member> all) {
     this(self, revision, all, List.of(), List.of());
+  }
+
+  /** After a break, which ends every create that was under way. */
+  public Cells(
+      CellId self, long revision, List<Member> all, List<CellId> forgotten, List<Clash> clashes) {
+    this(self, revision, all, forgotten, clashes, 0);
   }
 
   /** Whether that cell was written off, and has not been restored since. */
@@ -102,7 +114,12 @@ public record Cells(
     Cells newer = other.revision > revision ? other : this;
     return restored || other.revision > revision
         ? new Cells(
-            restored ? other.self : self, newer.revision, newer.all, newer.forgotten, newer.clashes)
+            restored ? other.self : self,
+            newer.revision,
+            newer.all,
+            newer.forgotten,
+            newer.clashes,
+            newer.homesFrom)
         : this;
   }
 }

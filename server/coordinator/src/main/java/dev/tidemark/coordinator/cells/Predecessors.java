@@ -13,7 +13,7 @@ import java.net.ConnectException;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
 /**
@@ -26,7 +26,7 @@ public final class Predecessors {
   private static final Method<Ask, Standing> ASK = Method.cbor(14, Ask.class, Standing.class);
   private static final int TIMEOUT_MS = 1_500;
 
-  private record Ask(long group, boolean fence) {}
+  private record Ask(Coordinators old, boolean fence) {}
 
   /** How a coordinator was found, from best to worst. */
   private enum Standing {
@@ -38,16 +38,19 @@ public final class Predecessors {
 
   private Predecessors() {}
 
-  public static Handlers addTo(Handlers handlers, LongSupplier group, CellFence fence) {
+  public static Handlers addTo(Handlers handlers, Supplier<Coordinators> own, CellFence fence) {
     return handlers.serveAnyCluster(
-        ASK, (_, ask) -> CompletableFuture.completedFuture(answer(ask, group.getAsLong(), fence)));
+        ASK, (_, ask) -> CompletableFuture.completedFuture(answer(ask, own.get(), fence)));
   }
 
-  private static Standing answer(Ask ask, long group, CellFence fence) {
-    if (ask.group() != group) {
+  private static Standing answer(Ask ask, Coordinators own, CellFence fence) {
+    if (ask.old().group() != own.group()) {
       return Standing.GONE;
     }
-    return ask.fence() && fence.dismiss() ? Standing.FENCED : Standing.RUNNING;
+    // A member that was put in while the cell was cut off is not asked, and may go on.
+    return ask.fence() && ask.old().addresses().containsAll(own.addresses()) && fence.dismiss()
+        ? Standing.FENCED
+        : Standing.RUNNING;
   }
 
   /** Whether none of them runs. It blocks. */
@@ -90,7 +93,7 @@ public final class Predecessors {
 
   private static Standing worst(Wire wire, Coordinators old, boolean fence) {
     List<String> addresses = old.addresses();
-    var ask = new Ask(old.group(), fence);
+    var ask = new Ask(old, fence);
     return addresses.stream()
         .gather(Gatherers.mapConcurrent(Math.max(1, addresses.size()), at -> find(wire, at, ask)))
         .max(Standing::compareTo)

@@ -16,8 +16,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Greets each other cell once an upload epoch, to keep its {@link CellTokens}. To ask for a token
- * when a call is in hand would be too late: the call may have waited in this node for many epochs.
+ * Greets each other cell a few times an upload epoch, to keep its {@link CellTokens}. To ask for a
+ * token when a call is in hand would be too late: the call may have waited in this node for many
+ * epochs.
  */
 final class Greeter {
   private static final long MIN_TICK_MS = 10;
@@ -57,13 +58,21 @@ final class Greeter {
     wire.eventLoop().execute(this::tick);
   }
 
+  static long tickMs(long epochMs) {
+    return Math.clamp(epochMs / TICKS_PER_EPOCH, MIN_TICK_MS, MAX_TICK_MS);
+  }
+
+  /** Greetings that are a whole epoch apart skip one now and then, which looks like an absence. */
+  static long pauseMs(long epochMs) {
+    return epochMs / 4;
+  }
+
   private void tick() {
     long shortestMs =
         others.values().stream()
             .mapToLong(other -> other.epochMs)
             .reduce(Long.MAX_VALUE, Math::min);
-    long delayMs = Math.clamp(shortestMs / TICKS_PER_EPOCH, MIN_TICK_MS, MAX_TICK_MS);
-    var _ = wire.eventLoop().schedule(this::tick, delayMs, TimeUnit.MILLISECONDS);
+    var _ = wire.eventLoop().schedule(this::tick, tickMs(shortestMs), TimeUnit.MILLISECONDS);
     Cells cells = link.cells();
     if (cells == null || cells.all().isEmpty()) {
       if (cells == null && link.term() > 0) {
@@ -93,7 +102,7 @@ final class Greeter {
       Other other = find(cell);
       other.tokens.heard(news);
       other.epochMs = news.epochMs();
-      other.dueAtMs = wire.nowMs() + news.epochMs();
+      other.dueAtMs = wire.nowMs() + pauseMs(news.epochMs());
     }
   }
 

@@ -39,7 +39,9 @@ final class HomeFinder {
     }
   }
 
-  /** Holds only names that have had a home, so the directory's limit bounds it. */
+  /** Twice what the directory holds at once. It frees dropped names, and this does not hear so. */
+  private static final int MAX_NAMES = 200_000;
+
   private final Map<String, Heard> homes = new ConcurrentHashMap<>();
 
   HomeFinder(Directory own, OtherCells others) {
@@ -61,6 +63,7 @@ final class HomeFinder {
 
   CompletableFuture<Home> find(Cells cells, String name) {
     String collection = DraftName.owner(name);
+    forgetAllIfFull();
     Heard known = homes.get(collection);
     if (known != null && cells.find(known.home().cell()).isPresent()) {
       return CompletableFuture.completedFuture(known.under(cells));
@@ -122,11 +125,18 @@ final class HomeFinder {
 
   /** Takes in the directory's word. */
   Home bound(String collection, Call.Home home) {
+    forgetAllIfFull();
     homes.merge(
         DraftName.owner(collection),
         new Heard(Home.in(home.cell()), 0),
         (old, now) -> old.home().cell().equals(home.cell()) ? old : now);
     return Home.in(home.cell());
+  }
+
+  private void forgetAllIfFull() {
+    if (homes.size() >= MAX_NAMES) {
+      homes.clear();
+    }
   }
 
   private static TidemarkException explained(String collection, TidemarkException refusal) {

@@ -104,6 +104,10 @@ public final class Membership {
   public void admit(Call.@Nullable Home home) {
     if (home != null) {
       requireToBe(home.cell());
+      if (home.revision() < cells().homesFrom()) {
+        throw new TidemarkException(
+            ErrorCode.UNAVAILABLE, "unused names were freed while this create was on its way");
+      }
       raiseFloor(home.floor());
     } else if (planner.catalog().directory().cells().isPresent()) {
       throw new TidemarkException(

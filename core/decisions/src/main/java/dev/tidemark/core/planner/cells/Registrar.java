@@ -44,6 +44,7 @@ public final class Registrar {
   private final PlannerState planner;
   private final Membership membership;
   private final CellDirectory directory;
+  private final NameSweep sweep;
   private final Map<String, Room> rooms = new LinkedHashMap<>();
   private final Map<String, Call.Absence> confirmed = new LinkedHashMap<>();
 
@@ -51,6 +52,7 @@ public final class Registrar {
     this.planner = planner;
     this.membership = membership;
     this.directory = planner.catalog().directory();
+    this.sweep = new NameSweep(planner, membership);
   }
 
   public Cells join(CellReport report, long base) {
@@ -78,7 +80,11 @@ public final class Registrar {
     boolean isNew = known.filter(member -> member.id().equals(id) && !member.awaited()).isEmpty();
 
     var clashes = new ArrayList<>(cells.clashes());
-    if (isNew) {
+    if (sweep.awaits(report)) {
+      sweep.sweep(report, namesIn(report));
+    }
+    // Each planner compares the names once, since release 0.4.0 could leave one in two cells.
+    if (isNew || !rooms.containsKey(id.name())) {
       adopt(
           report, Breaks.above(Math.max(report.floor(), planner.catalog().floor()), base), clashes);
     }
@@ -108,6 +114,7 @@ public final class Registrar {
         || report.revision() > cells.revision()) {
       set(all, cells.forgotten(), clashes, Math.max(report.revision(), cells.revision()));
     }
+    sweep.beginIfDue();
     return membership.cells();
   }
 
@@ -124,16 +131,17 @@ public final class Registrar {
     }
   }
 
-  /** Takes in the names of a cell that is new here, or that either side has since been restored. */
+  /** Takes in a cell's names, and notes those that have another home. */
   private void adopt(CellReport report, long base, List<Cells.Clash> clashes) {
     String cell = report.cell().name();
     List<String> names = namesIn(report);
     var free = new ArrayList<String>();
     for (String name : names) {
-      String home = directory.home(name).orElse(cell);
-      if (home.equals(cell)) {
+      String home = directory.home(name).orElse(null);
+      if (home == null) {
         free.add(name);
-      } else if (clashes.stream().noneMatch(it -> it.name().equals(name) && it.involves(cell))) {
+      } else if (!home.equals(cell)
+          && clashes.stream().noneMatch(it -> it.name().equals(name) && it.involves(cell))) {
         clashes.add(new Cells.Clash(name, home, cell, base));
       }
     }
@@ -329,14 +337,21 @@ public final class Registrar {
       List<Cells.Member> all, List<CellId> forgotten, List<Cells.Clash> clashes, long after) {
     planner.record(
         new CatalogRecord.CellsSet(
-            new Cells(CellId.FIRST, after + 1, all, forgotten, List.copyOf(clashes))));
+            new Cells(
+                CellId.FIRST,
+                after + 1,
+                all,
+                forgotten,
+                List.copyOf(clashes),
+                membership.cells().homesFrom())));
   }
 
   public Call.Home lookUp(String collection) {
     requireDirectory();
     return new Call.Home(
         directory.home(collection).orElseThrow(() -> unbound(collection)),
-        planner.catalog().floor());
+        planner.catalog().floor(),
+        membership.cells().revision());
   }
 
   private TidemarkException unbound(String collection) {
@@ -354,11 +369,15 @@ public final class Registrar {
     if (directory.home(call.collection()).isEmpty()) {
       requireEveryName();
       if (directory.names() >= MAX_NAMES) {
-        throw conflict("the directory has its " + MAX_NAMES + " names; reuse a dropped one");
+        throw conflict(
+            "the directory has its "
+                + MAX_NAMES
+                + " names; dropped ones are freed within a minute, in cells that are up");
       }
       planner.record(
           new CatalogRecord.Bound(choose(wanted, call.bytes()), List.of(call.collection())));
     }
+    sweep.spare(call.collection());
     Call.Home home = lookUp(call.collection());
     if (wanted != null && !wanted.equals(home.cell())) {
       throw conflict("the name " + call.collection() + " belongs to cell " + home.cell());

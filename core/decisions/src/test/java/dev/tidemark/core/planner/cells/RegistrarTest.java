@@ -5,39 +5,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.tidemark.core.catalog.Batch;
-import dev.tidemark.core.catalog.Breaks;
-import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.catalog.Provenance;
-import dev.tidemark.core.catalog.Registration;
 import dev.tidemark.core.catalog.Restore;
-import dev.tidemark.core.output.OutputBuffer;
-import dev.tidemark.core.planner.memory.Ledgers;
-import dev.tidemark.core.planner.state.PlannerSettings;
-import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
-import dev.tidemark.core.protocol.Cells;
-import dev.tidemark.core.protocol.Coordinators;
-import dev.tidemark.core.protocol.FromPeer;
-import dev.tidemark.core.protocol.Session;
-import dev.tidemark.core.protocol.ToPeer;
-import dev.tidemark.known.KnownBug;
-import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ErrorCode;
-import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.TidemarkException;
-import dev.tidemark.model.status.Memory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,129 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The directory, with the calls between cells made by hand. */
 class RegistrarTest {
-  private static final long BASE = 1L << 40;
-  private static final AtomicLong GROUPS = new AtomicLong();
-
-  /** One cell's planner, with one node. */
-  private static final class Group implements OutputBuffer.Io {
-    final PlannerState cell;
-    final Membership membership;
-    final Registrar registrar;
-    final Coordinators coordinators;
-
-    Group(CatalogImage image, long budgetBytes) {
-      this(image, budgetBytes, new Coordinators(GROUPS.incrementAndGet(), List.of("c1:7100")));
-    }
-
-    Group(CatalogImage image, long budgetBytes, Coordinators coordinators) {
-      this.coordinators = coordinators;
-      cell =
-          new PlannerState(
-              new Catalog(image),
-              PlannerSettings.DEFAULTS,
-              new OutputBuffer(this, new Catalog()),
-              _ -> {});
-      membership = new Membership(cell, new Ledgers(cell));
-      registrar = new Registrar(cell, membership);
-      cell.record(
-          new CatalogRecord.NodeSet(
-              new Registration(new NodeInfo("n1", "n1:1", "", "", "", budgetBytes, 1), false, 0)));
-      cell.node("n1")
-          .reported(
-              new FromPeer.Report(
-                  Session.NONE, 0, -1, Memory.NONE, List.of(), List.of(), 0, null, false, false),
-              0);
-    }
-
-    static Group alone() {
-      return new Group(CatalogImage.EMPTY, 1 << 30);
-    }
-
-    static Group cell(String name, long origin) {
-      var group = new Group(CatalogImage.EMPTY, 2L << 30);
-      group.membership.enrol(new CellId(name, origin, 0));
-      return group;
-    }
-
-    Group join(Group first) {
-      Cells heard = first.registrar.join(membership.report(true).from(coordinators), 2 * BASE);
-      membership.report(new Call.ReportCell(membership.cells().self().name(), heard, false));
-      return this;
-    }
-
-    Call.Home bind(String name, String wanted) {
-      return registrar.bind(new Call.Bind(name, wanted, 0));
-    }
-
-    /** Returns the first version. */
-    long create(String name, Call.Home home) {
-      membership.admit(home);
-      cell.record(
-          new CatalogRecord.Created(new CollectionSpec(name, 0, 1, 1, List.of(), Map.of())));
-      return cell.catalog().confirm(new Call.Confirm(List.of(name))).versions().getFirst();
-    }
-
-    CatalogImage image() {
-      return cell.catalog().image();
-    }
-
-    /** As the leader of a later cell does it, when whatever it replaces is found stopped. */
-    Group restore(CatalogImage backup, Group first, long base) {
-      Call.Reserve call = reservation(backup, Coordinators.UNKNOWN, base);
-      first.registrar.confirm(first.registrar.absence(call));
-      first.registrar.reserve(call);
-      return new Group(restored(backup, base), 1 << 30, coordinators);
-    }
-
-    CatalogImage restored(CatalogImage backup, long base) {
-      var origin = Provenance.ofRestore(new Provenance.BackupId(1, 1, 1));
-      return Restore.into(image(), backup.with(origin), base);
-    }
-
-    Call.Reserve reservation(CatalogImage backup, Coordinators source, long base) {
-      CatalogImage restored = restored(backup, base);
-      return new Call.Reserve(
-          new Cells.Member(membership.cells().self(), List.of(), false, coordinators),
-          new Cells.Member(CellDirectory.idOf(backup), List.of(), false, source),
-          CellDirectory.idOf(restored),
-          CellDirectory.namesOf(restored),
-          false);
-    }
-
-    Group forced(long base) {
-      return new Group(Breaks.forced(image(), base).image(), 1 << 30, coordinators);
-    }
-
-    void drop(String name) {
-      cell.record(new CatalogRecord.Dropped(name));
-    }
-
-    boolean serves(String name) {
-      return membership.names().contains(name)
-          && membership.cells().clashes().stream().noneMatch(clash -> clash.name().equals(name));
-    }
-
-    void forget(String name, long base) {
-      cell.pass(Registrar.SILENCE_MS);
-      var call = new Call.ForgetCell(name, base, false);
-      registrar.confirm(registrar.absence(call));
-      registrar.forget(call);
-    }
-
-    Group restore(CatalogImage backup) {
-      assertThat(Restore.obstacle(image(), backup, BASE)).isEmpty();
-      return new Group(Restore.into(image(), backup, BASE), 1 << 30);
-    }
-
-    @Override
-    public void append(Batch batch) {}
-
-    @Override
-    public void confirm() {}
-
-    @Override
-    public void send(String peer, ToPeer message) {}
-  }
+  private static final long BASE = Group.BASE;
 
   private final Group first = Group.alone();
   private final Group east = Group.cell("east", 7);
@@ -541,12 +400,51 @@ class RegistrarTest {
   }
 
   @Test
-  @KnownBug(id = "CELL-9", fails = "the directory has its 100000 names")
-  void aDroppedNameDoesNotCountTowardsTheLimit() {
-    east.join(first).create("gone", first.bind("gone", "east"));
+  void aDroppedNameDoesNotCountTowardsTheLimitAndItsVersionsStillRise() {
+    long last = east.join(first).create("gone", first.bind("gone", "east"));
     east.drop("gone");
-    east.join(first);
-    IntStream.range(1, Registrar.MAX_NAMES).forEach(i -> first.bind("c" + i, "east"));
+    east.create("kept", first.bind("kept", "east"));
+    fill(Registrar.MAX_NAMES - 2);
+
+    east.join(first).join(first);
+
     assertThat(first.bind("more", "east").cell()).isEqualTo("east");
+    assertThat(first.create("gone", first.bind("gone", "first"))).isGreaterThan(last);
+    assertThat(first.bind("kept", null).cell()).isEqualTo("east");
+  }
+
+  private void fill(int names) {
+    IntStream.range(0, names).forEach(i -> first.bind("c" + i, "east"));
+  }
+
+  @Test
+  void aNameIsNotFreedUnderACreateThatCanStillArrive() {
+    east.join(first);
+    fill(NameSweep.FROM_NAMES);
+    Call.Home late = first.bind("late", "east");
+    Call.Home unheard = first.bind("unheard", "east");
+    first.registrar.join(east.membership.report(true), BASE);
+    first.registrar.join(east.membership.report(true), BASE);
+    east.create("unheard", unheard);
+    Call.Home askedAgain = first.bind("c0", "east");
+
+    east.join(first).join(first);
+
+    assertThat(refusal(() -> east.create("late", late))).isEqualTo(ErrorCode.UNAVAILABLE);
+    east.create("c0", askedAgain);
+    assertThat(first.cell.catalog().directory().namesIn("east"))
+        .containsExactlyInAnyOrder("unheard", "c0");
+  }
+
+  @Test
+  void aNameThatAnEarlierReleaseLeftInTwoCellsIsFound() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    first.cell.record(new CatalogRecord.Bound("first", List.of("shop")));
+    first.create("shop", first.bind("shop", "first"));
+
+    var upgraded = new Group(first.image(), 1 << 30);
+    east.join(upgraded);
+
+    assertThat(List.of(east, upgraded)).noneMatch(cell -> cell.serves("shop"));
   }
 }
