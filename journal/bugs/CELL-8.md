@@ -10,6 +10,6 @@
 
 **Open.** A backup that knows of no other cell is restored as a copy. If its cluster has since become a first cell and runs on, cut off, nothing tells the restore so. To refuse every restore beside a running cluster would close that, and would refuse every trial and staging copy. Its test is `BackupTest.norIsItTakenByABackupFromBeforeItHadOtherCells`.
 
-**Test.** `RegistrarTest.aCellThatRunsOnCutOffIsNeitherForgottenNorRestoredOver` takes the place of the test that was expected to fail. On real processes: `GhostCellTest.aCellThatRunsOnIsKeptWhileOutOfReachAndFencedBeforeItIsForgotten` and `EvictedClusterTest`.
+**Test.** `RegistrarTest.aCellThatRunsOnCutOffIsNeitherForgottenNorRestoredOver` takes the place of the test that was expected to fail. Without the check it fails, and so does `CellHistoriesTest`, with "who acknowledges a at step 76 of seed 2". On real processes: `GhostCellTest.aCellThatRunsOnIsKeptWhileOutOfReachAndFencedBeforeItIsForgotten` and `EvictedClusterTest`.
 
 **Cost.** Writing off a cell whose machines are off, paused or out of reach needs `--assume-stopped`. A lone coordinator that restarts needs the store once, as a group does. Each coordinator has the store's notes listed every 3 s. A write costs nothing more.

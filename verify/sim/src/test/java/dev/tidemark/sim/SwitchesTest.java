@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;

@@ -91,6 +91,14 @@ public record Cells(
       this(id, gateways, awaited, Coordinators.UNKNOWN);
     }
 
+    /**
+     * Whether a restored directory knows it only from a backup, which gives no gateways. After a
+     * break it is awaited too, but it has been met, and may since have left for another first cell.
+     */
+    public boolean isUnmet() {
+      return awaited && gateways.isEmpty();
+    }
+
     public String name() {
       return id.name();
     }

@@ -77,7 +77,7 @@ public final class CellFence {
     Cells known = cells;
     return known == null
         || (known.self().isFirst()
-            && known.all().stream().allMatch(cell -> cell.id().isFirst() || cell.awaited()));
+            && known.all().stream().allMatch(cell -> cell.id().isFirst() || cell.isUnmet()));
   }
 
   /** Makes the call if the fence is open, and passes its outcome on if it still is. */

@@ -129,4 +129,17 @@ class CellFenceTest {
     fence.recognised(fence.spell());
     assertThat(answers()).isTrue();
   }
+
+  @Test
+  void aFirstCellThatWakesWithABreakStillWaitsForAnotherThoughARestoredOneDoesNot() {
+    var self = new Cells.Member(CellId.FIRST, List.of(), false);
+    var east = new CellId("east", 7, 0);
+    steadyMs += CellFence.SLEEP_MS;
+    fence.learn(
+        new Cells(CellId.FIRST, 1, List.of(self, new Cells.Member(east, List.of("n1:1"), true))));
+    assertThat(answers()).isFalse();
+
+    fence.learn(new Cells(CellId.FIRST, 2, List.of(self, new Cells.Member(east, List.of(), true))));
+    assertThat(answers()).isTrue();
+  }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -446,5 +447,17 @@ class RegistrarTest {
     east.join(upgraded);
 
     assertThat(List.of(east, upgraded)).noneMatch(cell -> cell.serves("shop"));
+  }
+
+  @Test
+  @KnownBug(id = "CELL-15", fails = "the version that a replaced cell serves")
+  void aReplacedCellThatWakesWithABreakStaysBelowItsSuccessor() {
+    east.join(first).create("shop", first.bind("shop", "east"));
+    Group successor = Group.cell("east", 8).restore(east.image()).join(first);
+    var read = new Call.Confirm(List.of("shop"));
+
+    assertThat(east.forced(3 * BASE).cell.catalog().confirm(read).versions().getFirst())
+        .as("the version that a replaced cell serves")
+        .isLessThan(successor.cell.catalog().confirm(read).versions().getFirst());
   }
 }
