@@ -42,6 +42,7 @@ Every tester was a model that had written none of the code that it tested. Each 
 | A cancelled write of the Java client skips its immediate fence. | Fixed: CLIENT-19 |
 | A client whose only address passes to another cluster follows it there. | Fixed: CLIENT-20 |
 | A lone field `price` takes another currency's column in a later file. | True, and now remarked on by name. A field has no currency to check: see [CLI-16](bugs/CLI-16.md). |
+| After an engine's restart, closing a view whose file cannot be fetched may hold up all its frees. | Real by the code, and fixed with ENGINE-11. |
 | `12 x 16` finds fewer rows after an upgrade. | Not reproduced. Of 1,182 searches 13 differed, all by the new plurals and typos. |
 | A nearly full cluster does not settle after a restore. | Not reproduced in two runs, at 93% and 95%. |
 | A conversion whose input is compacted away during its job counts as failed for good. | Fixed with [MEM-6](bugs/MEM-6.md). It was reproduced in the planner alone. |
@@ -52,7 +53,6 @@ Every tester was a model that had written none of the code that it tested. Each 
 These came up in the checks, and have not been tried:
 
 - ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served.
-- After an engine's restart, closing a view whose file cannot be fetched may hold up all its frees.
 - If the other cell dies during a clash of names, `drop --cell` cannot end the clash. A backup that was taken during one may not restore.
 - A restore that fails on a damaged backup has already shut the old cluster out of the store.
 - 0.4.0's Python client hangs up on each slow attempt, and each is now fenced. With a store that took 10 s, a write took 26 s. A slower store may fail it for good.

@@ -1,13 +1,22 @@
-# ENGINE-4: one query can kill the engines of all copies
+# ENGINE-4: one query could kill the engines of all copies, for as long as it was sent
 
-**Open.**
+**Partly open.** **Found by** models that built the engine protocol and tried the manual as new users.
 
-**Found by** models that built the engine protocol and tried the manual as new users.
-
-**How it shows.** A query that crashes an engine gets a retryable error there. The entry tries the next copy, whose engine it crashes too, and a client's retries go on doing so. Two lesser gaps stand beside it: a compaction or swap that the engine refuses cannot be withdrawn, and copies are placed on nodes that lack the engine.
+**How it showed.** A query that crashed an engine got a retryable error there. The entry tried the next copy, whose engine it crashed too, and a client's retries went on doing so. Two lesser gaps stood beside it: a compaction or swap that the engine refused could not be withdrawn, and copies are placed on nodes that lack the engine.
 
 **Cause.** A node cannot tell which of the calls that were open ended the process.
 
-**Why it is open.** Two cures were reasoned about, and neither was built. Not retrying a search whose engine ended would fail every innocent search at each crash. Banning a query that was open at two crashes would ban a popular one after two unrelated crashes. A sound cure runs the suspects one at a time after a restart, and tells the other nodes the culprit, which needs a new message. The two gaps need a new call and a new field in each node's report. No answer is wrong, and nothing is lost.
+**Fix.** Each of them is a suspect, and runs alone until it is answered. One that ends the engine alone is refused by that node, for a minute and then for twice as long each time. And a replacement that an engine refuses gives way to another with its inputs, as one with a lost file did.
 
-**Test.** `OwnEngineTest.aQueryThatKillsOneEngineLeavesTheOtherCopyAlone` is expected to fail. The two gaps have no test.
+| also weighed | why not |
+| --- | --- |
+| Try no other copy once an engine has ended. | Every innocent search would fail at each crash, and its client's retry would go to another copy anyway. |
+| Ban a query that was open at two ends. | A popular query is open at every end. |
+| Tell all nodes the suspects, and try them only where they were open. | A plain `kill -9` of one engine would then stop the popular queries everywhere, until it had loaded again. |
+| Make the refusal final. | An unlucky query would be lost to its caller, where another copy can answer it. |
+
+**Still open.** The query ends each copy's engine twice before it is refused. After one end it looks exactly like a search that was open at a `kill -9`, and the manual promises that one another copy. So the first end on each copy cannot be prevented while that promise stands. Placement still does not know which nodes have an engine. Status names such a node, and its flag.
+
+**Tests.** `OwnEngineTest.aQueryThatKillsEnginesStopsBeingRunHoweverOftenItIsSent` counted 12 ends without the fix, and allows 4. `aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs` got "is being replaced" for three minutes. `aQueryThatKillsOneEngineLeavesTheOtherCopyAlone` is expected to fail.
+
+**Cost.** After an end, each query that was open runs once with no other beside it.

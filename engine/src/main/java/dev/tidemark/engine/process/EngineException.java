@@ -1,6 +1,7 @@
 package dev.tidemark.engine.process;
 
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** An engine refused a call, or ended before it answered. */
 public final class EngineException extends RuntimeException {
@@ -17,15 +18,29 @@ public final class EngineException extends RuntimeException {
   }
 
   private final Kind kind;
+  private final boolean wasOpen;
 
   EngineException(Kind kind, String message) {
+    this(kind, message, false);
+  }
+
+  EngineException(Kind kind, String message, boolean wasOpen) {
     super(message, null, false, false);
     this.kind = kind;
+    this.wasOpen = wasOpen;
+  }
+
+  /** Whether the process had the call when it ended, and so may have ended of it. */
+  public static boolean wasOpenAtTheEnd(Throwable failure) {
+    return causeOf(failure) instanceof EngineException e && e.wasOpen;
   }
 
   /** The kind of a call's failure, as a future gives it. */
   public static Kind kindOf(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof EngineException e ? e.kind : Kind.FAILED;
+    return causeOf(failure) instanceof EngineException e ? e.kind : Kind.FAILED;
+  }
+
+  private static @Nullable Throwable causeOf(Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 }

@@ -137,6 +137,11 @@ public final class EngineProcess implements AutoCloseable {
     return ended;
   }
 
+  /** True from just before its calls fail. */
+  boolean hasEnded() {
+    return endedFor != null;
+  }
+
   /** The process and all that it has started. */
   public List<ProcessHandle> processes() {
     children.removeIf(child -> !child.isAlive());
@@ -297,7 +302,7 @@ public final class EngineProcess implements AutoCloseable {
 
   private void failAll(String why) {
     for (Map.Entry<Long, Unanswered> call; (call = unanswered.pollFirstEntry()) != null; ) {
-      call.getValue().reply().completeExceptionally(new EngineException(Kind.ENDED, why));
+      call.getValue().reply().completeExceptionally(new EngineException(Kind.ENDED, why, true));
     }
   }
 

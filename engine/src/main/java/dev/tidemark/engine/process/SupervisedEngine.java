@@ -5,18 +5,24 @@ import dev.tidemark.engine.process.EngineException.Kind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +37,7 @@ public final class SupervisedEngine implements AutoCloseable {
   private static final long WATCH_MS = 250;
   private static final long MAX_RESTART_PAUSE_MS = 8_000;
 
-  private static final long MEND_PAUSE_MS = 1_000;
+  private static final long FIRST_RETRY_MS = 1_000;
   private static final int MENDING_THREADS = 4;
 
   /** Makes sure that an object's file is whole, and fetches it again if it is not. */
@@ -50,11 +56,32 @@ public final class SupervisedEngine implements AutoCloseable {
   public record Settings(
       String name, List<String> command, long allowanceBytes, Duration patience) {}
 
+  /**
+   * Why it does not hold all that it was given.
+   *
+   * @param only the objects whose views wait, or none if that may be any
+   */
+  public record Trouble(String why, Set<String> only) {}
+
+  /** A load or open that is repeated for a new process, and the objects that wait for it. */
+  private record Repeat(
+      EngineCall call, Mender mender, List<String> objects, CompletableFuture<RawJson> done) {}
+
   /** One process, and what it has been given. */
   private static final class Run {
     final EngineProcess process;
     final Map<String, CompletableFuture<?>> loads = new HashMap<>();
     final Map<String, CompletableFuture<?>> opens = new HashMap<>();
+
+    /** Each open waits for one of these. A close cancels it, so as not to wait for the loads. */
+    final Map<String, CompletableFuture<?>> gates = new HashMap<>();
+
+    /** The views that are opening for the first time, whose caller waits for the outcome. */
+    final Set<String> awaited = new HashSet<>();
+
+    /** The repeats that have not succeeded yet, and why each has failed, if it has. */
+    final IdentityHashMap<Repeat, Optional<String>> owed = new IdentityHashMap<>();
+
     CompletableFuture<?> closes = CompletableFuture.completedFuture(null);
 
     /** The most that it has been charged at once, since few runtimes give freed pages back. */
@@ -89,9 +116,18 @@ public final class SupervisedEngine implements AutoCloseable {
     var _ = watcher.scheduleWithFixedDelay(this::watch, WATCH_MS, WATCH_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Why it does not hold all that it was given, while that is so. */
-  public synchronized Optional<String> trouble() {
-    return Optional.ofNullable(trouble != null ? trouble : slowAt);
+  public synchronized Optional<Trouble> trouble() {
+    String slow = slowAt;
+    if (slow != null || trouble == null) {
+      return Optional.ofNullable(slow).map(why -> new Trouble(why, Set.of()));
+    }
+    Optional<String> refusal =
+        run.owed.values().stream().flatMap(Optional::stream).sorted().findFirst();
+    var only = new HashSet<String>();
+    if (refusal.isPresent() && run.owed.values().stream().allMatch(Optional::isPresent)) {
+      run.owed.keySet().forEach(repeat -> only.addAll(repeat.objects()));
+    }
+    return Optional.of(new Trouble(refusal.orElse(trouble), only));
   }
 
   /** If this fails, the object is not loaded. {@code mender} runs before each repeated load. */
@@ -104,7 +140,15 @@ public final class SupervisedEngine implements AutoCloseable {
   /** If this fails, the view is not open. */
   public synchronized CompletableFuture<?> open(EngineCall.Open open) {
     views.put(open.view(), open);
-    return undoneIfFailed(opened(open.view()), () -> close(open.view()));
+    Run first = run;
+    first.awaited.add(open.view());
+    return undoneIfFailed(
+        opened(open, run.process::call).whenComplete((_, _) -> noLongerAwaited(first, open.view())),
+        () -> close(open.view()));
+  }
+
+  private synchronized void noLongerAwaited(Run by, String view) {
+    by.awaited.remove(view);
   }
 
   /** The view must stay open until this has ended. */
@@ -123,6 +167,8 @@ public final class SupervisedEngine implements AutoCloseable {
     views.remove(view);
     CompletableFuture<?> open = run.opens.remove(view);
     if (open != null) {
+      Objects.requireNonNull(run.gates.remove(view)).cancel(false);
+      giveUp(call -> call instanceof EngineCall.Open it && it.view().equals(view));
       EngineProcess process = run.process;
       CompletableFuture<?> closed =
           open.thenCompose(
@@ -140,6 +186,7 @@ public final class SupervisedEngine implements AutoCloseable {
     CompletableFuture<?> load = holder.loads.get(object);
     // A process that starts before the reply must not be given the object.
     Given wanted = objects.remove(object);
+    giveUp(call -> call instanceof EngineCall.Load it && it.object().equals(object));
     CompletableFuture<RawJson> freed =
         load == null
             ? CompletableFuture.completedFuture(EngineProcess.NULL)
@@ -187,49 +234,94 @@ public final class SupervisedEngine implements AutoCloseable {
   }
 
   /**
-   * A file may have been damaged since its first load, and the engine would answer from it ({@code
-   * OwnEngineTest}). While one cannot be mended, only the views that have it wait.
+   * Gives a new process what the last one held, until it takes it. A file may have been damaged
+   * since its first load, and the engine would answer from it ({@code OwnEngineTest}). While one
+   * cannot be mended or is refused, only the views that have it wait.
    */
-  private CompletableFuture<?> loadedAgain(Given given) {
-    EngineProcess process = run.process;
-    var whole = new CompletableFuture<Boolean>();
-    menders.execute(() -> mend(given, process, whole, true));
-    return whole.thenCompose(_ -> process.call(given.load()));
+  private synchronized CompletableFuture<RawJson> repeated(
+      Run to, EngineCall call, Mender mender, List<String> waiting) {
+    var repeat = new Repeat(call, mender, waiting, new CompletableFuture<>());
+    to.owed.put(repeat, Optional.empty());
+    menders.execute(() -> attempt(to, repeat, FIRST_RETRY_MS));
+    return repeat.done();
   }
 
-  private void mend(
-      Given given, EngineProcess process, CompletableFuture<Boolean> whole, boolean first) {
-    String object = given.load().object();
+  private void attempt(Run to, Repeat repeat, long pauseMs) {
+    CompletableFuture<RawJson> reply;
     try {
-      given.mender().mend();
-      whole.complete(true);
+      if (isOwed(to, repeat)) {
+        repeat.mender().mend();
+      }
+      reply = send(to, repeat);
     } catch (IOException | RuntimeException e) {
-      if (process.ended().isDone() || !isWanted(object)) {
-        whole.completeExceptionally(new EngineException(Kind.ENDED, "could not load " + object));
-        return;
+      reply = CompletableFuture.failedFuture(e);
+    }
+    var _ = reply.whenComplete((result, failure) -> attempted(to, repeat, pauseMs, failure));
+  }
+
+  private synchronized boolean isOwed(Run to, Repeat repeat) {
+    return to.owed.containsKey(repeat) && !to.process.hasEnded();
+  }
+
+  private synchronized CompletableFuture<RawJson> send(Run to, Repeat repeat) {
+    return isOwed(to, repeat)
+        ? to.process.call(repeat.call())
+        : CompletableFuture.failedFuture(new EngineException(Kind.ENDED, "no longer needs it"));
+  }
+
+  private synchronized void attempted(
+      Run to, Repeat repeat, long pauseMs, @Nullable Throwable failure) {
+    if (failure == null) {
+      to.owed.remove(repeat);
+      repeat.done().complete(EngineProcess.NULL);
+    } else if (!isOwed(to, repeat)) {
+      to.owed.remove(repeat);
+      repeat.done().completeExceptionally(new EngineException(Kind.ENDED, "was not given it"));
+    } else {
+      String why =
+          "cannot %s %s again: %s"
+              .formatted(repeat.call().method(), repeat.objects(), failure.getMessage());
+      if (Objects.requireNonNull(to.owed.put(repeat, Optional.of(why))).isEmpty()) {
+        log.accept("It " + why);
       }
-      if (first) {
-        log.accept("The file of " + object + " is bad, and cannot be fetched yet: " + e);
-      }
-      var _ =
-          menders.schedule(
-              () -> mend(given, process, whole, false), MEND_PAUSE_MS, TimeUnit.MILLISECONDS);
+      failOpensOf(to, repeat, why);
+      long longer = Math.min(2 * pauseMs, MAX_RESTART_PAUSE_MS);
+      var _ = menders.schedule(() -> attempt(to, repeat, longer), pauseMs, TimeUnit.MILLISECONDS);
     }
   }
 
-  private synchronized boolean isWanted(String object) {
-    return objects.containsKey(object);
+  /** A view that waited for good would hold its objects, even once its collection was dropped. */
+  private void failOpensOf(Run to, Repeat stuck, String why) {
+    for (String view : List.copyOf(to.awaited)) {
+      EngineCall.Open open = views.get(view);
+      if (open != null && !Collections.disjoint(objectsOf(open), stuck.objects())) {
+        Objects.requireNonNull(to.gates.get(view))
+            .completeExceptionally(new EngineException(Kind.FAILED, why));
+      }
+    }
   }
 
-  private CompletableFuture<?> opened(String view) {
-    EngineCall.Open open = Objects.requireNonNull(views.get(view));
-    var loads = new ArrayList<CompletableFuture<?>>();
+  /** Such a repeat ends with its attempt, if one is under way, or else at its next. */
+  private void giveUp(Predicate<EngineCall> unwanted) {
+    run.owed.keySet().removeIf(repeat -> unwanted.test(repeat.call()));
+  }
+
+  private CompletableFuture<?> opened(
+      EngineCall.Open open, Function<EngineCall, CompletableFuture<RawJson>> send) {
+    CompletableFuture<?> gate = all(objectsOf(open).stream().map(this::loaded).toList());
+    CompletableFuture<?> opened = gate.thenCompose(_ -> send.apply(open));
+    run.gates.put(open.view(), gate);
+    run.opens.put(open.view(), opened);
+    return opened;
+  }
+
+  private static List<String> objectsOf(EngineCall.Open open) {
+    var names = new ArrayList<String>();
     for (EngineCall.Segment segment : open.segments()) {
-      loads.add(loaded(segment.object()));
-      segment.indexes().forEach(index -> loads.add(loaded(index.object())));
+      names.add(segment.object());
+      segment.indexes().forEach(index -> names.add(index.object()));
     }
-    EngineProcess process = run.process;
-    return run.opens.computeIfAbsent(view, _ -> all(loads).thenCompose(_ -> process.call(open)));
+    return names;
   }
 
   /** An exception would cancel the task, and with it every later restart. */
@@ -293,6 +385,7 @@ public final class SupervisedEngine implements AutoCloseable {
     if (restartAtNanos == 0) {
       trouble = why + ", and is being started again";
       slowAt = null;
+      run.owed.clear();
       log.accept("It " + trouble);
       restartAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(restartPauseMs);
       restartPauseMs = Math.clamp(2 * restartPauseMs, WATCH_MS, MAX_RESTART_PAUSE_MS);
@@ -307,17 +400,28 @@ public final class SupervisedEngine implements AutoCloseable {
       log.accept("It cannot be started: " + e.getMessage());
       return;
     }
-    objects.forEach((object, each) -> run.loads.put(object, loadedAgain(each)));
-    var given = new ArrayList<CompletableFuture<?>>();
-    views.keySet().forEach(view -> given.add(opened(view)));
-    objects.keySet().forEach(object -> given.add(loaded(object)));
     Run started = run;
-    var _ = all(given).whenComplete((_, failure) -> caughtUp(started, failure));
+    objects.forEach(
+        (object, each) ->
+            started.loads.put(
+                object, repeated(started, each.load(), each.mender(), List.of(object))));
+    var given = new ArrayList<CompletableFuture<?>>();
+    for (EngineCall.Open open : views.values()) {
+      given.add(opened(open, _ -> reopened(started, open)));
+    }
+    objects.keySet().forEach(object -> given.add(loaded(object)));
+    // One fails only if it is no longer wanted, or if the process has ended.
+    var _ = all(given).whenComplete((_, _) -> caughtUp(started));
   }
 
-  private synchronized void caughtUp(Run started, @Nullable Throwable failure) {
-    killIfFailed(started.process, failure);
-    if (failure == null && started == run) {
+  private synchronized CompletableFuture<RawJson> reopened(Run to, EngineCall.Open open) {
+    return views.containsKey(open.view())
+        ? repeated(to, open, () -> {}, objectsOf(open))
+        : CompletableFuture.failedFuture(new EngineException(Kind.ENDED, "no longer needs it"));
+  }
+
+  private synchronized void caughtUp(Run started) {
+    if (started == run && !started.process.hasEnded()) {
       trouble = null;
       restartPauseMs = 0;
     }
@@ -339,7 +443,7 @@ public final class SupervisedEngine implements AutoCloseable {
         });
   }
 
-  private static CompletableFuture<?> all(List<CompletableFuture<?>> work) {
+  private static CompletableFuture<?> all(List<? extends CompletableFuture<?>> work) {
     return CompletableFuture.allOf(work.toArray(CompletableFuture[]::new));
   }
 

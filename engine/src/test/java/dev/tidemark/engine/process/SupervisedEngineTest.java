@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tidemark.api.RawJson;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -17,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -181,6 +184,44 @@ class SupervisedEngineTest {
       storeIsUp.set(true);
       awaitAnswer(engine, first);
       assertThat(search(engine, "damaged").get()).hasToString("6");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'\"path\":\"a\"'", "'\"view\":\"old\"'"})
+  void whatItRefusesAfterARestartHoldsUpNothingElse(String refused, @TempDir Path dir)
+      throws Exception {
+    Path broken = dir.resolve("broken");
+    String refusal =
+        """
+        case $call in *%s*) if [ -e %s ]; then
+          echo '{"jsonrpc":"2.0","id":'$id',"error":{"code":1,"message":"no such format"}}'; continue
+        fi;; esac\
+        """
+            .formatted(refused, broken);
+    try (var engine = start("echo engine $$ >&2", refusal, log::add)) {
+      load(engine, "a").get();
+      load(engine, "b").get();
+      open(engine, "old").get();
+      engine.open(new EngineCall.Open("other", EMPTY, List.of())).get();
+      ProcessHandle first = named("engine");
+      Files.createFile(broken);
+      first.destroyForcibly();
+      await().atMost(PATIENCE).until(() -> engine.trouble().toString().contains("no such format"));
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(() -> search(engine, "other").get() != null);
+      assertThat(log.stream().filter(line -> line.startsWith("engine "))).as("restarts").hasSize(1);
+
+      assertThat(open(engine, "new").handle((_, _) -> "ended")).succeedsWithin(PATIENCE);
+      var _ = open(engine, "brief");
+      engine.close("brief");
+      assertThat(engine.free("b")).as("a free after that close").succeedsWithin(PATIENCE);
+
+      Files.delete(broken);
+      awaitAnswer(engine, first);
+      assertThat(search(engine, "old").get()).hasToString("6");
     }
   }
 

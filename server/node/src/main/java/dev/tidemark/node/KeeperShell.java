@@ -21,6 +21,7 @@ import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.load.ParkedSlices;
+import dev.tidemark.node.load.RefusedObjectException;
 import dev.tidemark.node.load.View;
 import dev.tidemark.node.relay.CellTokens;
 import dev.tidemark.node.relay.TraceNotebook;
@@ -176,6 +177,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
   private void loadEnded(Load load, @Nullable Throwable failure) {
     if (failure == null) {
       keeper.loaded(load);
+    } else if (failure instanceof RefusedObjectException) {
+      keeper.loadRefused(load, String.valueOf(failure.getMessage()));
     } else {
       LOG.debug("Loading {} failed: {}", load.object().id(), failure.toString());
       boolean lost =

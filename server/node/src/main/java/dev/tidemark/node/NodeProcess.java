@@ -14,6 +14,7 @@ import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.relay.Forwarder;
 import dev.tidemark.node.relay.WriteRelay;
+import dev.tidemark.node.search.EngineMerges;
 import dev.tidemark.node.search.SearchService;
 import dev.tidemark.node.search.SearchThreads;
 import dev.tidemark.node.search.ShardServer;
@@ -88,7 +89,9 @@ public final class NodeProcess implements AutoCloseable {
     shell.link.keepNotes(store.tenancy()::exchangeNotes);
     storeCheck.start(wire, shell.link);
     Directory directory = shell.keeper.directory();
-    shards = new ShardServer(config.id(), shell.keeper, engines, loader.parkedSlices(), threads);
+    var merges = new EngineMerges(wire, directory, engines);
+    shards =
+        new ShardServer(config.id(), shell.keeper, engines, merges, loader.parkedSlices(), threads);
     var forwarder = new Forwarder(wire, shell.link, directory, entry.peers());
     var searches =
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);
@@ -109,6 +112,7 @@ public final class NodeProcess implements AutoCloseable {
                 .receive(Forwarder.WITHDRAW, (_, waiter) -> searches.withdraw(waiter))
                 .receive(PutBack.TOPIC, (_, lost) -> lost.objects().forEach(loader::restore))
                 .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))
+                .serve(EngineMerges.MERGE, (_, request) -> merges.serve(request))
                 .serve(ShardServer.LEASE, (_, lease) -> shards.take(lease))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);

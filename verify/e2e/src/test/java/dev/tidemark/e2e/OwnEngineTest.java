@@ -1,6 +1,7 @@
 package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.ChangeRequest;
@@ -28,6 +29,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Wait;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +69,7 @@ class OwnEngineTest {
             .arguments(Role.NODE, "--engine=sum=" + command)
             .start();
     client = Clusters.client(cluster);
+    create("probe");
   }
 
   @AfterAll
@@ -235,16 +238,80 @@ class OwnEngineTest {
     seal("poisoned", segment("poisoned", 0, 1));
     Eventually.settled(client, "poisoned");
     sumsOnceEnginesAreBack("poisoned");
-    int before = logs().split("exited with status 7", -1).length;
+    int before = logs().split("It exited with status 7", -1).length;
     new Http(cluster.url()).post("/v1/collections/poisoned/query", "{\"query\": \"crash\"}");
     sumsOnceEnginesAreBack("poisoned");
-    int killed = logs().split("exited with status 7", -1).length - before;
+    int killed = logs().split("It exited with status 7", -1).length - before;
     client.admin().drop("poisoned");
     assertThat(killed).as("engines that one query killed").isLessThan(2);
   }
 
+  @Test
+  void aQueryThatKillsEnginesStopsBeingRunHoweverOftenItIsSent() throws IOException {
+    create("retried");
+    seal("retried", segment("retried", 0, 1));
+    Eventually.settled(client, "retried");
+    sumsOnceEnginesAreBack("retried");
+    int before = logs().split("It exited with status 7", -1).length;
+    String refusal = "";
+    for (int retry = 0; retry < 6; retry++) {
+      refusal =
+          new Http(cluster.url())
+              .post("/v1/collections/retried/query", "{\"query\": \"crash\"}")
+              .body();
+      awaitEngines();
+    }
+    int killed = logs().split("It exited with status 7", -1).length - before;
+    client.admin().drop("retried");
+
+    assertThat(killed).as("ends of the two engines").isLessThanOrEqualTo(4);
+    assertThat(refusal).contains("this query has ended the engine sum");
+  }
+
+  @Test
+  void twoObjectsThatStartAtOneByteAreBothServed() throws IOException {
+    create("nested");
+    StoredObject whole = upload("nested", 6, 1_000);
+    int crc = StoredObject.checksum(ByteBuffer.wrap("6\n".getBytes(StandardCharsets.UTF_8)));
+    var head = new StoredObject(whole.file(), 0, 2, crc, null, whole.charge());
+    long change =
+        seal(
+            "nested",
+            new Content(ShardSet.of(0), 0, 0, head, List.of()),
+            new Content(ShardSet.of(1), 0, 0, whole, List.of()));
+
+    assertThat(sum("nested", change)).isEqualTo(1_012);
+    client.admin().drop("nested");
+  }
+
+  @Test
+  void aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs() throws IOException {
+    create("refuses");
+    seal("refuses", segment("refuses", 0, 1));
+    Eventually.settled(client, "refuses");
+    Piece piece = pieces("refuses").getFirst();
+    var inputs = List.of(new Change.Input(piece.id(), piece.shards()));
+    StoredObject bad = upload("refuses", Files.writeString(dir.resolve("bad"), "no number\n"));
+    var output = new Content(ShardSet.of(0), 0, 0, bad, List.of());
+    submit("refuses", new Change.Compact(inputs, List.of(output), false));
+
+    var mended = new Change.Compact(inputs, List.of(segment("refuses", 0, 2)), false);
+    Eventually.holds(
+        () -> assertThatCode(() -> submit("refuses", mended)).doesNotThrowAnyException());
+    Eventually.settled(client, "refuses");
+    assertThat(sum("refuses", 0)).isEqualTo(2);
+    client.admin().drop("refuses");
+  }
+
+  /** A node answers with its neighbour's engine too, so only a seal shows that both are back. */
+  private void awaitEngines() throws IOException {
+    seal("probe", segment("probe", 0, 0));
+    Eventually.settled(client, "probe");
+  }
+
   /** The first answer of each node. */
-  private static List<Long> sumsOnceEnginesAreBack(String collection) {
+  private List<Long> sumsOnceEnginesAreBack(String collection) throws IOException {
+    awaitEngines();
     var sums = new ArrayList<Long>();
     for (LocalProcess node : cluster.nodes()) {
       Eventually.holds(
@@ -265,11 +332,8 @@ class OwnEngineTest {
     Eventually.settled(client, "hangs");
     LocalProcess node = cluster.nodes().getFirst();
     List<ProcessHandle> hung = node.signalChildren("STOP");
-    // The other node finds the parts, but only the entry's own engine can merge them.
-    var stuck =
-        new Http(node.url())
-            .post("/v1/collections/hangs/query", "{\"query\": \"sum\", \"timeout_ms\": 1000}");
-    assertThat(stuck.toString()).contains("timeout");
+    var passedOn = new Http(node.url()).post("/v1/collections/hangs/query", "{\"query\": \"sum\"}");
+    assertThat(passedOn.body()).as("by the other node's engine").contains("\"result\":1");
     long change = seal("hangs", segment("hangs", 1, 2));
     assertThat(sum("hangs", change)).isEqualTo(3);
     Eventually.holds(
@@ -333,9 +397,13 @@ class OwnEngineTest {
   }
 
   private StoredObject upload(String collection, long... numbers) throws IOException {
-    Path file =
+    return upload(
+        collection,
         Files.write(
-            dir.resolve("numbers"), LongStream.of(numbers).mapToObj(Long::toString).toList());
+            dir.resolve("numbers"), LongStream.of(numbers).mapToObj(Long::toString).toList()));
+  }
+
+  private static StoredObject upload(String collection, Path file) {
     String object =
         Cli.OFFLINE.ok(
             "segment",

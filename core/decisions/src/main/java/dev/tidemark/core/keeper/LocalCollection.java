@@ -257,10 +257,11 @@ final class LocalCollection<S> {
         troubles.add(slice.trouble);
       } else if (slice.spec().opaque()
           && keeper.failingEngines.containsKey(slice.spec().engine())) {
-        String why = Objects.requireNonNull(keeper.failingEngines.get(slice.spec().engine()));
+        EngineTrouble of = Objects.requireNonNull(keeper.failingEngines.get(slice.spec().engine()));
         slice.objects().stream()
+            .filter(of::concerns)
             .limit(1)
-            .forEach(any -> troubles.add(new ReplicaReport.Trouble(any, false, why)));
+            .forEach(any -> troubles.add(new ReplicaReport.Trouble(any, false, of.why())));
       }
     }
     var stagedReady = new ArrayList<Long>();

@@ -14,6 +14,7 @@ final class Progress {
   private long advancedAtMs;
 
   private boolean lost;
+  private boolean refused;
   private String detail = "no bytes are arriving";
 
   /** {@code silentMs} is how long the loads that it takes the place of went without a byte. */
@@ -39,6 +40,11 @@ final class Progress {
     furthest = Math.min(furthest, Load.FETCHED - 1);
   }
 
+  /** Says whether the last failure was the engine's refusal. */
+  void refused(boolean byEngine) {
+    refused = byEngine;
+  }
+
   void excuse(long waitedMs) {
     advancedAtMs += waitedMs;
   }
@@ -54,6 +60,6 @@ final class Progress {
 
   ReplicaReport.@Nullable Trouble trouble(StoredObject object, long nowMs) {
     boolean stalled = furthest < Load.FETCHED && nowMs - advancedAtMs >= Timing.STALL_MS;
-    return lost || stalled ? new ReplicaReport.Trouble(object, lost, detail) : null;
+    return lost || stalled ? new ReplicaReport.Trouble(object, lost, detail, 0, refused) : null;
   }
 }

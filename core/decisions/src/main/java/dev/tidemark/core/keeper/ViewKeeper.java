@@ -104,7 +104,7 @@ public final class ViewKeeper<S> {
   /** Those that its first command listed, until each has been loaded once or released. */
   private @Nullable List<LocalCollection<S>> toCatchUp;
 
-  Map<String, String> failingEngines = Map.of();
+  Map<String, EngineTrouble> failingEngines = Map.of();
   private NodeInfo self;
   private long nowMs;
   private boolean warming;
@@ -195,7 +195,14 @@ public final class ViewKeeper<S> {
 
   /** A load failed or was cancelled. It is {@code lost} if missing or corrupt in the store. */
   public void loadFailed(Load load, boolean lost, String detail) {
+    load.resident.progress.refused(false);
     ledger.loadFailed(load, lost, detail);
+  }
+
+  /** A load failed because a running engine would not take the whole file. */
+  public void loadRefused(Load load, String detail) {
+    load.resident.progress.refused(true);
+    ledger.loadFailed(load, false, detail);
   }
 
   /** A store that does not answer is not missing anything. */
@@ -260,7 +267,7 @@ public final class ViewKeeper<S> {
   }
 
   /** Says which engines cannot serve what they have open, and why. Their replicas are troubled. */
-  public void enginesFail(Map<String, String> byName) {
+  public void enginesFail(Map<String, EngineTrouble> byName) {
     if (!byName.equals(failingEngines)) {
       failingEngines = byName;
       collections.values().forEach(LocalCollection::reachedMilestone);

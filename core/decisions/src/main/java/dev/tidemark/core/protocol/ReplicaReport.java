@@ -69,8 +69,14 @@ public record ReplicaReport(
    *     neither.
    * @param patchBytes if an open found no room for the rows that patches give, what those come to
    *     at least
+   * @param refused whether it is the collection's own engine that will not load the object
    */
-  public record Trouble(StoredObject object, boolean lost, String detail, long patchBytes) {
+  public record Trouble(
+      StoredObject object, boolean lost, String detail, long patchBytes, boolean refused) {
+    public Trouble(StoredObject object, boolean lost, String detail, long patchBytes) {
+      this(object, lost, detail, patchBytes, false);
+    }
+
     public Trouble(StoredObject object, boolean lost, String detail) {
       this(object, lost, detail, 0);
     }

@@ -1,5 +1,6 @@
 package dev.tidemark.node.load;
 
+import dev.tidemark.core.keeper.EngineTrouble;
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.process.SupervisedEngine;
 import dev.tidemark.model.CollectionSpec;
@@ -54,11 +55,11 @@ public final class Engines implements Closeable {
   }
 
   /** What is wrong with each of those that is not serving all that it was given, by its name. */
-  public Map<String, String> troubles() {
+  public Map<String, EngineTrouble> troubles() {
     if (beside.isEmpty()) {
       return Map.of();
     }
-    var troubles = new TreeMap<String, String>();
+    var troubles = new TreeMap<String, EngineTrouble>();
     beside.forEach((name, engine) -> engine.trouble().ifPresent(why -> troubles.put(name, why)));
     return troubles;
   }

@@ -2,6 +2,7 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.api.Json;
 import dev.tidemark.api.RawJson;
+import dev.tidemark.core.keeper.EngineTrouble;
 import dev.tidemark.core.keeper.Opened;
 import dev.tidemark.core.keeper.PinnedSnapshot;
 import dev.tidemark.engine.OpenObject;
@@ -30,9 +31,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +53,8 @@ public final class ProcessEngine implements ServingEngine {
   private final String name;
   private final SupervisedEngine engine;
   private final SearchWindow window;
+  private final Suspects suspects;
+  private final Map<String, StoredObject> given = new ConcurrentHashMap<>();
   private final AtomicLong views = new AtomicLong();
   private final Map<Long, Integer> searches = new ConcurrentHashMap<>();
 
@@ -56,6 +62,7 @@ public final class ProcessEngine implements ServingEngine {
     this.name = settings.name();
     this.window =
         new SearchWindow(name, Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
+    this.suspects = new Suspects(name, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     this.engine =
         new SupervisedEngine(settings, line -> LOG.info("Engine {}: {}", settings.name(), line));
   }
@@ -74,9 +81,28 @@ public final class ProcessEngine implements ServingEngine {
             refetch.mend();
           }
         };
-    var load = new EngineCall.Load(object.id(), path, object.charge(), settingsOf(spec));
-    await(engine.load(load, mender));
-    return new Held(() -> await(engine.free(object.id())), Home.ENGINE, null, null);
+    var load = new EngineCall.Load(nameOf(object), path, object.charge(), settingsOf(spec));
+    CompletableFuture<?> loaded = engine.load(load, mender);
+    try {
+      await(loaded);
+    } catch (IOException e) {
+      boolean refused =
+          loaded.isCompletedExceptionally()
+              && EngineException.kindOf(loaded.exceptionNow()) != EngineException.Kind.ENDED;
+      throw refused ? new RefusedObjectException(String.valueOf(e.getMessage())) : e;
+    }
+    given.put(nameOf(object), object);
+    return new Held(() -> release(object), Home.ENGINE, null, null);
+  }
+
+  private void release(StoredObject object) throws IOException {
+    await(engine.free(nameOf(object)));
+    given.remove(nameOf(object));
+  }
+
+  /** Two objects may start at one byte of a file, so the length is part of the name. */
+  private static String nameOf(StoredObject object) {
+    return object.id() + "-" + object.length();
   }
 
   private static boolean isWhole(StoredObject object, Path file) {
@@ -104,27 +130,51 @@ public final class ProcessEngine implements ServingEngine {
 
   /** The view must stay open until this has ended. */
   public CompletableFuture<RawJson> search(CollectionSpec spec, EngineCall.Search search) {
+    var query = new Suspects.Query(spec.id(), search.shards(), search.query());
+    LongFunction<CompletableFuture<RawJson>> call =
+        leftMs ->
+            engine.search(
+                new EngineCall.Search(search.view(), search.shards(), search.query(), leftMs));
     return admitted(
         spec,
         () ->
-            window.run(
-                search.timeoutMs(),
-                leftMs ->
-                    named(
-                        engine.search(
-                            new EngineCall.Search(
-                                search.view(), search.shards(), search.query(), leftMs)),
-                        ErrorCode.BAD_REQUEST)));
+            suspects.isSuspect(query)
+                ? alone(query, search.timeoutMs(), call)
+                : window.run(search.timeoutMs(), left -> judged(query, false, call.apply(left))));
   }
 
   public CompletableFuture<RawJson> merge(
-      CollectionSpec spec, RawJson query, List<RawJson> partials) {
+      CollectionSpec spec, RawJson text, List<RawJson> partials, long timeoutMs) {
+    var query = new Suspects.Query(spec.id(), List.of(), text);
+    var merge = new EngineCall.Merge(settingsOf(spec), text, partials);
     return admitted(
         spec,
         () ->
-            named(
-                engine.merge(new EngineCall.Merge(settingsOf(spec), query, partials)),
-                ErrorCode.BAD_REQUEST));
+            suspects.isSuspect(query)
+                ? alone(query, timeoutMs, _ -> engine.merge(merge))
+                : judged(query, false, engine.merge(merge)));
+  }
+
+  /** It is asked for again at its turn, as another of its callers may have ended the engine. */
+  private CompletableFuture<RawJson> alone(
+      Suspects.Query query, long timeoutMs, LongFunction<CompletableFuture<RawJson>> call) {
+    return window.runAlone(
+        timeoutMs, leftMs -> judged(query, suspects.isSuspect(query), call.apply(leftMs)));
+  }
+
+  private CompletableFuture<RawJson> judged(
+      Suspects.Query query, boolean alone, CompletableFuture<RawJson> call) {
+    return named(
+        call.whenComplete(
+            (_, failure) -> {
+              if (failure == null
+                  || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
+                suspects.answered(query);
+              } else if (EngineException.wasOpenAtTheEnd(failure)) {
+                suspects.wasOpenAtTheEnd(query, alone);
+              }
+            }),
+        ErrorCode.BAD_REQUEST);
   }
 
   @Override
@@ -137,8 +187,17 @@ public final class ProcessEngine implements ServingEngine {
     held.open().close();
   }
 
-  Optional<String> trouble() {
-    return engine.trouble().map(why -> "the engine " + name + " " + why);
+  Optional<EngineTrouble> trouble() {
+    return engine
+        .trouble()
+        .map(
+            it ->
+                new EngineTrouble(
+                    "the engine " + name + " " + it.why(),
+                    it.only().stream()
+                        .map(given::get)
+                        .filter(Objects::nonNull)
+                        .collect(Collectors.toSet())));
   }
 
   private CompletableFuture<RawJson> admitted(
@@ -146,7 +205,7 @@ public final class ProcessEngine implements ServingEngine {
     CompletableFuture<RawJson> reply =
         searches.merge(spec.id(), 1, Integer::sum) > MAX_SEARCHES
             ? CompletableFuture.failedFuture(window.overloaded())
-            : call.get();
+            : CompletableFuture.completedFuture(call).thenCompose(Supplier::get);
     return reply.whenComplete(
         (_, _) ->
             searches.computeIfPresent(spec.id(), (_, count) -> count == 1 ? null : count - 1));
@@ -177,7 +236,7 @@ public final class ProcessEngine implements ServingEngine {
 
   private static EngineCall.Segment segment(Piece piece) {
     return new EngineCall.Segment(
-        piece.content().rows().id(),
+        nameOf(piece.content().rows()),
         piece.shards().first(),
         piece.segment().change(),
         piece.content().indexes().stream().map(ProcessEngine::index).toList());
@@ -186,7 +245,7 @@ public final class ProcessEngine implements ServingEngine {
   private static EngineCall.Index index(Index index) {
     Object settings = ((IndexSettings.Opaque) index.settings()).opaque();
     return new EngineCall.Index(
-        index.object().id(), index.field(), new RawJson(Json.write(settings)));
+        nameOf(index.object()), index.field(), new RawJson(Json.write(settings)));
   }
 
   private static RawJson settingsOf(CollectionSpec spec) {

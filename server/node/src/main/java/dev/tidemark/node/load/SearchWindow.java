@@ -14,10 +14,12 @@ import java.util.function.LongFunction;
  */
 final class SearchWindow {
   private final String engine;
+  private final int size;
   private final Semaphore places;
 
   SearchWindow(String engine, int size) {
     this.engine = engine;
+    this.size = size;
     this.places = new Semaphore(size, true);
   }
 
@@ -26,21 +28,32 @@ final class SearchWindow {
    * most, which leaves the rest to the engine or to another replica.
    */
   <T> CompletableFuture<T> run(long timeoutMs, LongFunction<CompletableFuture<T>> search) {
+    return run(1, timeoutMs, search);
+  }
+
+  /** The same, once every other search has been answered, and with none beside it. */
+  <T> CompletableFuture<T> runAlone(long timeoutMs, LongFunction<CompletableFuture<T>> search) {
+    return run(size, timeoutMs, search);
+  }
+
+  private <T> CompletableFuture<T> run(
+      int taken, long timeoutMs, LongFunction<CompletableFuture<T>> search) {
     CompletableFuture<Long> leftMs =
-        !places.hasQueuedThreads() && places.tryAcquire()
+        !places.hasQueuedThreads() && places.tryAcquire(taken)
             ? CompletableFuture.completedFuture(timeoutMs)
-            : CompletableFuture.supplyAsync(() -> await(timeoutMs), Thread::startVirtualThread);
+            : CompletableFuture.supplyAsync(
+                () -> await(taken, timeoutMs), Thread::startVirtualThread);
     return leftMs.thenCompose(
         left ->
             CompletableFuture.completedFuture(left)
                 .thenCompose(search::apply)
-                .whenComplete((_, _) -> places.release()));
+                .whenComplete((_, _) -> places.release(taken)));
   }
 
-  private long await(long timeoutMs) {
+  private long await(int taken, long timeoutMs) {
     long start = System.nanoTime();
     try {
-      if (places.tryAcquire(timeoutMs / 2, TimeUnit.MILLISECONDS)) {
+      if (places.tryAcquire(taken, timeoutMs / 2, TimeUnit.MILLISECONDS)) {
         return Math.max(1, timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
       }
     } catch (InterruptedException _) {

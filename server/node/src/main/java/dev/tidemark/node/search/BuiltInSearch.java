@@ -65,7 +65,7 @@ record BuiltInSearch(SearchCall call, Queries queries, SearchThreads threads)
   }
 
   @Override
-  public CompletableFuture<?> merge(Answer<ShardResult> answer) {
+  public CompletableFuture<?> merge(Answer<ShardResult> answer, long leftMs) {
     boolean explain = queries.explains();
     var found = new ArrayList<List<Partial>>(answer.parts().size());
     for (Part<ShardResult> part : answer.parts()) {

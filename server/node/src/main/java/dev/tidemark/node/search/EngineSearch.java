@@ -31,5 +31,5 @@ sealed interface EngineSearch permits BuiltInSearch, ProcessSearch {
   }
 
   /** The body of the client's reply. */
-  CompletableFuture<?> merge(Answer<ShardResult> answer);
+  CompletableFuture<?> merge(Answer<ShardResult> answer, long leftMs);
 }

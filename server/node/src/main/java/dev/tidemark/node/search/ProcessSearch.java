@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A query that another process answers. The node only carries its bytes. */
-record ProcessSearch(ProcessEngine engine, CollectionSpec spec, RawJson query)
+record ProcessSearch(ProcessEngine engine, EngineMerges merges, CollectionSpec spec, RawJson query)
     implements EngineSearch {
   @Override
   public ShardSet shards() {
@@ -50,13 +50,14 @@ record ProcessSearch(ProcessEngine engine, CollectionSpec spec, RawJson query)
   }
 
   @Override
-  public CompletableFuture<EngineAnswer> merge(Answer<ShardResult> answer) {
+  public CompletableFuture<EngineAnswer> merge(Answer<ShardResult> answer, long leftMs) {
     List<RawJson> partials =
         answer.parts().stream()
             .map(part -> new RawJson(part.found().toBytes().getFirst()))
             .toList();
-    return engine
-        .merge(spec, query, partials)
+    List<String> answered = answer.parts().stream().map(Part::node).toList();
+    return merges
+        .merge(new EngineMerges.Request(spec, query, partials, leftMs), answered)
         .thenApply(result -> new EngineAnswer(answer.version(), answer.through(), result));
   }
 }

@@ -293,9 +293,11 @@ public final class SearchService {
     }
 
     private void complete(Answer<ShardResult> answer) {
+      long leftMs = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+      EngineSearch compiled = Objects.requireNonNull(query);
       var _ =
           CompletableFuture.completedFuture(answer)
-              .thenCompose(Objects.requireNonNull(query)::merge)
+              .thenCompose(parts -> compiled.merge(parts, leftMs))
               .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               .exceptionallyCompose(Admitted::mergeFailed)
               .thenApply(

@@ -76,18 +76,21 @@ public final class ShardServer implements Turns.Cores {
   private final ParkedSlices parked;
   private final ViewKeeper<View> keeper;
   private final Engines engines;
+  private final EngineMerges merges;
   private final SearchThreads threads;
 
   public ShardServer(
       String self,
       ViewKeeper<View> keeper,
       Engines engines,
+      EngineMerges merges,
       ParkedSlices parked,
       SearchThreads threads) {
     this.parked = parked;
     this.self = self;
     this.keeper = keeper;
     this.engines = engines;
+    this.merges = merges;
     this.threads = threads;
   }
 
@@ -111,7 +114,7 @@ public final class ShardServer implements Turns.Cores {
               : spec.name() + " has the built-in engine, which takes POST .../search");
     }
     return call instanceof EngineQuery opaque
-        ? new ProcessSearch(engines.beside(spec), spec, opaque.query())
+        ? new ProcessSearch(engines.beside(spec), merges, spec, opaque.query())
         : new BuiltInSearch(call, Queries.compile(spec, call).inRound(round), threads);
   }
 

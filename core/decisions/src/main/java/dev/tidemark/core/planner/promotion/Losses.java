@@ -109,18 +109,22 @@ public final class Losses {
 
   /**
    * The waiting replacements that a pipeline's new change takes the place of: those whose whole
-   * input it has, and that are blocked for a lost file. Nothing could ever replace that input
-   * otherwise. One node's bad reads must not be enough, or two changes that race are both
-   * acknowledged and one is gone (HistoryTest).
+   * input it has, and that are blocked for a lost file or by their engine. Nothing could ever
+   * replace that input otherwise. One node's bad reads must not be enough, or two changes that race
+   * are both acknowledged and one is gone (HistoryTest).
    */
   public List<Waiting> supersededBy(Change fresh) {
-    return lost.isEmpty()
-        ? List.of()
-        : collection.state().waiting().stream()
-            .filter(change -> ChangeRules.replacesAllOf(fresh, change))
-            .filter(change -> change.objects().stream().anyMatch(this::isGone))
-            .filter(change -> stallsShard(change::objectsFor))
-            .toList();
+    return collection.state().waiting().stream()
+        .filter(change -> ChangeRules.replacesAllOf(fresh, change))
+        .filter(change -> change.objects().stream().anyMatch(it -> isGone(it) || isRefused(it)))
+        .filter(change -> stallsShard(change::objectsFor))
+        .toList();
+  }
+
+  private boolean isRefused(StoredObject object) {
+    return collection.replicas().stream()
+        .flatMap(replica -> replica.troubles().stream())
+        .anyMatch(trouble -> trouble.refused() && trouble.object().equals(object));
   }
 
   /** A worker has found an input missing or corrupt. */
