@@ -318,6 +318,8 @@ Also unchecked, for CELL-8, STORE-6 and STORE-7:
 - `RegistrarTest`'s test of CELL-9 lets the cell report before the next name is asked for, and also checks the versions of a name that moves.
 - `NodeProcessTest` expects two files for small objects, where it expected none.
 
+For FIND-2 and 5, not yet checked by anyone else: `QueryModel` counts live rows as the engine now does, and `QueryAgainstModelTest` holds the engine to it under a summary too. That test and `PartsTest` run all of a query's rounds. The compaction test moved to `SameRowsSameMatchesTest` and names its total, and `KnownMissesTest` became `PlainMissesTest`. `FrozenAnalyzersTest` knows `english` by its new class, with the same fingerprints.
+
 ### Looser than needed
 
 All three were then made strict again, with the edits that the reviewer gave.

@@ -10,6 +10,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -62,6 +63,19 @@ class FormatSamplesTest extends ShelfTest {
     var seal = new Change.Seal(List.of(shelf.pieces.getFirst().content()));
     shelf.builder().verify(seal, _ -> Optional.empty(), shelf::read);
     checkAnswers();
+  }
+
+  @Test
+  @KnownBug(id = "FIND-8", fails = "the scores after a compaction")
+  void aCompactionChangesNoScore() throws IOException {
+    shelf.seal(rows("{'id':'desk','title':'Oak desk'}"));
+    shelf.summarize();
+    SearchRequest oak = SearchRequest.builder().query("oak").build();
+    List<Float> before = shelf.search(shelf.slice(), oak).hits().stream().map(Hit::score).toList();
+    shelf.compact(_ -> true, ShardSet.all(4), true);
+    assertThat(shelf.search(shelf.slice(), oak).hits().stream().map(Hit::score).toList())
+        .as("the scores after a compaction")
+        .isEqualTo(before);
   }
 
   @Test
