@@ -10,4 +10,4 @@
 
 **Tests.** `SameRowsSameMatchesTest.whateverTheHistory` reaches the same rows by seeded histories, under no summary, a stale one, one with dead rows and a fresh one. All 12 seeds failed without the fix, the first with a total of 22 for 32. `aCompactionChangesNoMatches` printed `expected: 23L but was: 3L`. `QueryModel` now counts live rows too, and is held to the engine with a summary as well as without.
 
-**Cost.** A query with ten rows that have all its words takes one round, as before. One that loosens takes two or three, and about three times the CPU. A row that lacks some words or has typos can change its score when a write takes one of the query's words to ten rows. An ask between nodes and a part of an answer have new fields.
+**Cost.** A query with ten rows that have all its words takes one round, as before. One that loosens takes two or three, and up to four times the CPU. A row that lacks some words or has typos can change its score when a write takes one of the query's words to ten rows. An ask between nodes and a part of an answer have new fields.
