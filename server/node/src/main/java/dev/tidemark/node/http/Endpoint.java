@@ -28,14 +28,23 @@ record Endpoint(
       String line,
       Access access,
       Function<Request, CompletableFuture<Reply>> handler) {
+    return withBody(
+        name,
+        line,
+        access,
+        line.startsWith("DELETE ") ? handler.compose(Request::withoutKeys) : handler);
+  }
+
+  /** The same, for a handler that checks its own body even if it is a {@code DELETE}. */
+  static Endpoint withBody(
+      String name,
+      String line,
+      Access access,
+      Function<Request, CompletableFuture<Reply>> handler) {
     int space = line.indexOf(' ');
     HttpMethod method = HttpMethod.valueOf(line.substring(0, space));
     return new Endpoint(
-        name,
-        method,
-        List.of(segments(line.substring(space + 1))),
-        access,
-        method.equals(HttpMethod.DELETE) ? handler.compose(Request::withoutKeys) : handler);
+        name, method, List.of(segments(line.substring(space + 1))), access, handler);
   }
 
   static String[] segments(String path) {

@@ -144,7 +144,8 @@ final class Endpoints {
             "DELETE /v1/nodes/{node}",
             MANAGE_CLUSTER,
             r -> overview.onNode(r, new Call.Forget(r.item()))),
-        Endpoint.of("forget_cell", "DELETE /v1/cells/{cell}", MANAGE_CLUSTER, overview::forgetCell),
+        Endpoint.withBody(
+            "forget_cell", "DELETE /v1/cells/{cell}", MANAGE_CLUSTER, overview::forgetCell),
         Endpoint.of(
             "drop_in_cell",
             "DELETE " + COLLECTION + "/cells/{cell}",
