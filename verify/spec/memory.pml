@@ -7,15 +7,29 @@
  *
  * It asserts that no node passes its budget, and that no waiting replacement is overtaken without
  * end. When no step is left, it asserts that every acknowledged write is served, every replacement
- * has passed, all waste and superseded data is freed, and a delete would still be taken.
+ * has passed unless it grows and lacks the room, all waste and superseded data is freed, and a
+ * delete would still be taken.
  *
  * It leaves out moves, budgets that shrink, stalled loads, patches, and the share of free room that
- * replacements leave to seals. Seals here never wait, and a replacement that grows may be dropped.
+ * replacements leave to seals. Seals here never wait.
+ *
+ * A replacement that grows and lacks room is dropped. With LASTING it may also be stuck, as an
+ * index swap or as a compaction that a user has ordered, and deletes may leave tombstones. Those
+ * runs have smaller nodes and no optional claims, to keep their states few.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
  */
 
+/* check with: -DPLAIN */
+/* check with: -DLASTING */
+#ifdef LASTING
+#define BUDGET 7
+#define GAP    2
+#else
 #define BUDGET 8
+#define GAP    1
+#endif
+#define LASTS  (GAP == 2)
 #define SLOT   2
 #define LANES  3
 
@@ -30,7 +44,28 @@
 #ifdef WITHOUT_SECOND_LINE
 #define ROWS DELETES
 #else
-#define ROWS (DELETES - 1)
+#define ROWS (DELETES - GAP)
+#endif
+
+/* So do deletes that may leave a tombstone and free nothing. */
+#ifdef WITHOUT_LINE_FOR_TOMBSTONES /* -DLASTING */
+#define TOMBSTONES DELETES
+#else
+#define TOMBSTONES (DELETES - 1)
+#endif
+
+/* Stuck swaps take no place among the outputs that may wait. */
+#ifdef WITHOUT_PLACES_BESIDE_STUCK_SWAPS /* -DLASTING */
+#define HAS_PLACE (!stuckSwaps)
+#else
+#define HAS_PLACE true
+#endif
+
+/* A stuck compaction gives up its inputs once they have deleted rows. */
+#ifdef WITHOUT_GIVING_UP_INPUTS /* -DLASTING */
+#define GIVES_UP false
+#else
+#define GIVES_UP (waste > 0)
 #endif
 
 /* A write is acknowledged only with its room in hand. */
@@ -80,6 +115,8 @@ byte taken;                     /* how much of that the replacements have as inp
 byte rows, deletes;             /* saved, and not yet served */
 byte growth;                    /* what reserved rewrites will add */
 byte optional[2], superseded[2], staged[2];
+byte stuckInputs;               /* how much of current an ordered compaction holds, for lack of room */
+bool stuckSwaps;                /* whether as many swaps lack room as outputs may wait */
 bool pinned, stopped;
 
 /* The replacements. One that cleans drops a unit of waste; one that grows adds a unit of rows. */
@@ -151,25 +188,32 @@ inline promote(l) {
   :: d_step { !stopped && FREE(l) && UNTAKEN >= 1 -> build(l, same, 1) } \
   :: d_step { !stopped && FREE(l) && UNTAKEN >= LARGEST -> build(l, same, LARGEST) } \
   :: d_step { !stopped && FREE(l) && UNTAKEN >= SLOT - 1 -> build(l, grows, SLOT) } \
-  :: d_step { FREE(l) && waste > CLEANING && UNTAKEN >= 1 -> build(l, cleans, (UNTAKEN >= SLOT -> SLOT - 1 : 0)) } \
+  :: d_step { FREE(l) && HAS_PLACE && waste > CLEANING && UNTAKEN >= 1 -> build(l, cleans, (UNTAKEN >= SLOT -> SLOT - 1 : 0)) } \
   RESERVES(l) \
   :: d_step { kind[l] == grows && reserved[l] == 0 && !MAY_GROW -> finish(l); if :: oldest == l -> nextOldest() :: else fi } \
   :: d_step { reserved[l] == 3 -> promote(l) }
 
 #define NODE(n) \
-  :: d_step { !stopped && optional[n] == 0 && KEPT + 3 <= ROWS && HELD(n) + 3 <= BUDGET -> optional[n] = 3 } \
+  :: d_step { !LASTS && !stopped && optional[n] == 0 && KEPT + 3 <= ROWS && HELD(n) + 3 <= BUDGET -> optional[n] = 3 } \
   :: d_step { EVICTS(n) -> superseded[n] = superseded[n] + optional[n]; optional[n] = 0 } \
   :: d_step { FREES(n) -> superseded[n] = 0 }
 
 active proctype cell() {
   do
   :: d_step { !stopped && MAY_SAVE(ROWS) -> rows++ }
+  /* A tombstone of an id that never had a row takes room like one. */
+  :: d_step { LASTS && !stopped && MAY_SAVE(TOMBSTONES) -> rows++ }
   :: d_step { !stopped && live > deletes && MAY_SAVE(DELETES) -> deletes++ }
   :: d_step { !stopped && !pinned -> pinned = true }
   :: d_step { !stopped -> stopped = true }
   :: d_step { rows > 0 && FITS(1) -> rows--; live++ }
   /* A delete takes a unit, and makes waste of itself and of its row. */
   :: d_step { deletes > 0 && FITS(1) -> deletes--; live--; waste = waste + 2 }
+  /* What is stuck goes on, as the lanes' rewrites that grow, once it has room. */
+  :: d_step { LASTS && !stopped && !stuckSwaps && !MAY_GROW -> stuckSwaps = true }
+  :: d_step { stuckSwaps && MAY_GROW -> stuckSwaps = false }
+  :: d_step { LASTS && !stopped && stuckInputs == 0 && !MAY_GROW && UNTAKEN > 0 -> stuckInputs = UNTAKEN; taken = taken + stuckInputs }
+  :: d_step { stuckInputs > 0 && (MAY_GROW || GIVES_UP) -> taken = taken - stuckInputs; stuckInputs = 0 }
   NODE(0)
   NODE(1)
   LANE(0)

@@ -18,6 +18,7 @@ public record BuiltSegment(
     int editCount,
     boolean noSettledRevisions,
     List<LargeRows> largeRows,
+    long patchBytes,
     byte[] rows,
     List<BuiltIndex> indexes) {
 
@@ -32,6 +33,7 @@ public record BuiltSegment(
         editCount,
         noSettledRevisions,
         largeRows,
+        patchBytes,
         null);
   }
 

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a change from a user's pipeline, so that no node ever has to distrust an object. */
 final class ChangeVerifier {
@@ -211,10 +212,19 @@ final class ChangeVerifier {
         object.id(),
         counts);
     require(
-        content.largeRows().stream().allMatch(large -> large.isPossibleIn(content)),
-        "%s cannot have the large rows that the change says",
+        content.largeRows().stream().allMatch(large -> large.isPossibleIn(content))
+            && isPossible(content.patchBytes(), rows),
+        "%s cannot have the large rows or patch bytes that the change says",
         object.id());
     return rows;
+  }
+
+  private static boolean isPossible(@Nullable Long patchBytes, List<SealedRow> rows) {
+    boolean any = rows.stream().anyMatch(PatchSizes::givesValues);
+    return patchBytes == null
+        || (any
+            ? patchBytes > 0 && patchBytes / rows.size() <= Integer.MAX_VALUE
+            : patchBytes == 0);
   }
 
   private void checkIndex(Index index, IndexLabel label, List<SealedRow> rows) throws IOException {

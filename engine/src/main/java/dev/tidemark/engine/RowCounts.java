@@ -25,7 +25,7 @@ record RowCounts(ShardSet shards, int rows, int deletes, int edits) {
     return new RowCounts(shards, rows.size(), deletes, edits);
   }
 
-  private static boolean onlyDeletes(SealedRow row) {
+  static boolean onlyDeletes(SealedRow row) {
     return switch (row.mark().kind()) {
       case PLAIN, REVISED -> true;
       case SETTLED, EXPIRED, INHERITED -> row.mark().revision() == Edit.NO_REVISION;

@@ -11,7 +11,6 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
-import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -294,21 +292,10 @@ public final class SegmentBuilder {
         counts.deletes(),
         counts.edits(),
         rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
-        largeRows(rows, length),
+        RowSizes.largeAmong(rows, length),
+        PatchSizes.of(rows, spec, sample -> build(sample, true).length()),
         object,
         List.copyOf(indexes));
-  }
-
-  /** A row's share of its segment may be less than it takes alone, where it shares no value. */
-  private static List<LargeRows> largeRows(List<SealedRow> rows, long length) {
-    long[] raw = rows.stream().mapToLong(SegmentBuilder::rawBytes).toArray();
-    long sum = Arrays.stream(raw).sum();
-    long least = LargeRows.leastAmong(sum / Math.max(1, raw.length));
-    double scale = (double) length / sum;
-    return LargeRows.sum(
-        Arrays.stream(raw)
-            .filter(bytes -> bytes >= least)
-            .mapToObj(bytes -> LargeRows.one(Math.max(bytes, (long) (scale * bytes)))));
   }
 
   private Function<IndexLabel, byte[]> beginIndex(

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *     a revision. A compaction that has the context of its inputs settles them.
  * @param noSettledRevisions whether it is known that no row but an edit has a revision. A builder
  *     may not say, as 0.3.0 did not.
- * @param largeRows a builder may leave them out, as 0.3.0 did
+ * @param largeRows a builder may leave them out, as 0.3.0 did. 0.4.0 gave only those of 8 KiB.
+ * @param patchBytes about what the values of its patches and conditional writes take once they are
+ *     rows. A builder that gives it has left out no large row.
  * @param summarizes null unless it {@link #isSummary}
  */
 public record Content(
@@ -28,6 +30,7 @@ public record Content(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) int editCount,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean noSettledRevisions,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<LargeRows> largeRows,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long patchBytes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Basis summarizes) {
   /**
    * What a summary was made from, by which the planner tells when it is out of date.
@@ -51,6 +54,30 @@ public record Content(
     this(shards, rowCount, deleteCount, rows, indexes, editCount, false, List.of(), null);
   }
 
+  /** One whose builder does not give its {@link #patchBytes}. */
+  public Content(
+      ShardSet shards,
+      int rowCount,
+      int deleteCount,
+      StoredObject rows,
+      List<Index> indexes,
+      int editCount,
+      boolean noSettledRevisions,
+      List<LargeRows> largeRows,
+      @Nullable Basis summarizes) {
+    this(
+        shards,
+        rowCount,
+        deleteCount,
+        rows,
+        indexes,
+        editCount,
+        noSettledRevisions,
+        largeRows,
+        null,
+        summarizes);
+  }
+
   public static Content summary(CollectionSpec spec, StoredObject object, Basis basis) {
     return new Content(spec.allShards(), 0, 0, object, List.of(), 0, true, List.of(), basis);
   }
@@ -69,6 +96,11 @@ public record Content(
   @JsonIgnore
   public boolean isSummary() {
     return summarizes != null;
+  }
+
+  /** Whether it is known which of its rows are large. */
+  public boolean hasRowSizes() {
+    return patchBytes != null;
   }
 
   public boolean mayHaveRevisions() {
@@ -132,6 +164,7 @@ public record Content(
         editCount,
         noSettledRevisions,
         largeRows,
+        patchBytes,
         null);
   }
 }

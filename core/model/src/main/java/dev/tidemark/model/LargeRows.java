@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param bytes about what they take, with their indexes
  */
 public record LargeRows(int band, long rows, long bytes) {
-  private static final int ALWAYS_LARGE_BYTES = 8 << 10;
+  public static final int ALWAYS_LARGE_BYTES = 8 << 10;
   private static final int NEVER_LARGE_BYTES = 64;
 
   /** From what size a row is large among rows of this mean. Others are known by their average. */

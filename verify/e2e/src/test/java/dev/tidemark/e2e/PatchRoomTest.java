@@ -9,7 +9,6 @@ import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -18,6 +17,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,7 +118,6 @@ class PatchRoomTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-26", fails = "no_room")
   void keywordsThatRowsShareCountOnceAgainstTheirPatches() {
     try (LocalCluster cluster = Clusters.named("patch-shared").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
@@ -137,6 +137,48 @@ class PatchRoomTest {
       String some = new String(patches(0, 8_000, 1).toJsonLines(), UTF_8);
       assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", some).body())
           .startsWith("{\"change\"");
+      Eventually.settled(client, "shop");
+    }
+  }
+
+  /** The rows are tiny, and each patch is as large as the next. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatPatchesAddNeedsRoomToo(boolean vectors) {
+    int rows = 12_000;
+    try (LocalCluster cluster = Clusters.named("patch-fill").nodes(1).memory(24 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      Field added =
+          vectors ? new Field("added", FieldType.VECTOR, 256) : Field.of("added", FieldType.TEXT);
+      client.admin().create("shop", CreateRequest.of(4, 1, List.of(added)));
+      var tiny = new Batch();
+      IntStream.range(0, rows).forEach(id -> tiny.put("p" + id, Map.of()));
+      client.write("shop", tiny);
+      Eventually.settled(client, "shop");
+      var random = new Random(1);
+      BiFunction<Integer, Integer, Batch> fill =
+          (from, to) -> {
+            var batch = new Batch();
+            for (int id = from; id < to; id++) {
+              Object value =
+                  vectors
+                      ? random.ints(256, 1, 10).boxed().toList()
+                      : random
+                          .ints(100, 0, 20_000)
+                          .mapToObj(word -> "w" + word)
+                          .collect(Collectors.joining(" "));
+              batch.patch("p" + id, Map.of("added", value));
+            }
+            return batch;
+          };
+
+      String all = new String(fill.apply(0, rows).toJsonLines(), UTF_8);
+      assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
+          .contains("no_room");
+      for (int from = 0; from < rows / 2; from += 1_000) {
+        client.write("shop", fill.apply(from, from + 1_000));
+      }
+      Eventually.settled(client, "shop");
     }
   }
 

@@ -294,9 +294,11 @@ final class SimEngine {
       fieldCounts.put(object, spec.fields().size());
       List<Index> indexes =
           spec.indexes().keySet().stream().map(field -> index(object, field)).toList();
+      long patchBytes = bytes(rows.stream().filter(row -> row.kind() == Row.Kind.PATCH).toList());
       boolean none =
           rows.stream().noneMatch(row -> row.mark() == Row.Mark.SETTLED && row.revision() > 0);
-      return new Content(shards, count, deletes, object, indexes, edits, none, List.of(), null);
+      return new Content(
+          shards, count, deletes, object, indexes, edits, none, List.of(), patchBytes, null);
     }
 
     Index index(StoredObject rows, String field) {

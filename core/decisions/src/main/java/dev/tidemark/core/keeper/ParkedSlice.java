@@ -75,6 +75,7 @@ public final class ParkedSlice {
             had.editCount(),
             had.noSettledRevisions(),
             had.largeRows(),
+            had.patchBytes(),
             had.summarizes());
     return new Piece(
         new Segment(segment.id(), segment.change(), segment.origin(), content), piece.shards());

@@ -9,6 +9,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +87,34 @@ class WriteAdmissionTest {
     rig.call(rig.submit("shop", new Change.Seal(List.of(deletes))));
 
     assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  @Test
+  void aPatchNeedsRoomForRowsThatStillWaitToBeServed() {
+    rig.nodes.get("n1").loadsBefore = rig.state("shop").current().number() + 1;
+    rig.write("shop", 1_000);
+    rig.write("shop", 9 * MB);
+    assertThatThrownBy(() -> patch(4_000)).hasMessageContaining("lacks");
+  }
+
+  /** Each segment has 100,000 rows in 12 MB, and 1,500 of them could be 8 KiB each. */
+  @Test
+  void segmentsThatDoNotSayWhichRowsAreLargeCountAtTheirWorstUntilTheyAreRewritten() {
+    var by040 = new ArrayList<Content>();
+    for (int shard = 0; shard < 50; shard++) {
+      Content it = rig.content("shop", ShardSet.of(shard), 100_000, 12 * MB);
+      by040.add(
+          new Content(it.shards(), 100_000, 0, it.rows(), List.of(), 0, true, List.of(), null));
+    }
+    rig.call(rig.submit("shop", new Change.Seal(by040)));
+    var worker = new FakeWorker(rig);
+    assertThat(worker.compactions(3_000)).isEmpty();
+
+    assertThatThrownBy(() -> patch(50_000)).hasMessageContaining("lacks");
+    assertThat(worker.compactions(1_000)).hasSize(50);
+    worker.finish();
+    rig.pass(1_000);
+    patch(50_000);
   }
 
   /** A hundred of the rows take 9 MB. */

@@ -67,7 +67,10 @@ abstract sealed class Bucket permits FreshBucket, GroupBucket {
   abstract @Nullable Run rewrite(List<Piece> inputs, boolean eager);
 
   private boolean isDue(Piece piece) {
-    return needsCleaning(piece) || segments.isOversize(piece) || isUnfinished(piece);
+    return needsCleaning(piece)
+        || segments.isOversize(piece)
+        || segments.hidesRowSizes(piece)
+        || isUnfinished(piece);
   }
 
   boolean needsCleaning(Piece piece) {

@@ -8,6 +8,7 @@ import dev.tidemark.core.planner.memory.Footprint;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.memory.Reservations;
+import dev.tidemark.core.planner.memory.WriteAdmission;
 import dev.tidemark.core.planner.promotion.Losses;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
@@ -60,6 +61,7 @@ public final class Compaction {
   private final Reservations reservations;
   private final Losses losses;
   private final Ledgers ledgers;
+  private final WriteAdmission writes;
   private final LongSupplier buildableBytes;
 
   /** Only the adviser's thread may touch it. */
@@ -91,12 +93,14 @@ public final class Compaction {
       Reservations reservations,
       Losses losses,
       Ledgers ledgers,
+      WriteAdmission writes,
       LongSupplier buildableBytes) {
     this.planner = planner;
     this.collection = collection;
     this.reservations = reservations;
     this.losses = losses;
     this.ledgers = ledgers;
+    this.writes = writes;
     this.buildableBytes = buildableBytes;
   }
 
@@ -257,6 +261,7 @@ public final class Compaction {
         collection.isCoveredBy(ReplicaState::isRoutable),
         maxSegmentBytes(),
         patchedBytes,
+        writes.refusesPatches(),
         reservations.lackingRoom());
   }
 

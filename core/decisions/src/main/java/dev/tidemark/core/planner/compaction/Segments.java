@@ -155,6 +155,11 @@ public final class Segments {
         && !rewrittenInVain.test(piece);
   }
 
+  /** Whether patches are refused for rows that it may have, and a rewrite would say if it does. */
+  boolean hidesRowSizes(Piece piece) {
+    return situation.conditions().refusesPatches() && !piece.content().hasRowSizes();
+  }
+
   /** Whether its hidden rows and idle deletes are worth a rewrite. */
   boolean isWasteful(Piece piece) {
     return pressure.isWorth(hiddenBytes(piece) + idleDeleteBytes(piece), length(piece));

@@ -48,6 +48,7 @@ record Situation(
    * @param logDue whether the seals that are only in the log must now go to the store
    * @param reported whether every shard has a copy in sync, so that its waste is known
    * @param patchedBytes the most that a node holds of rows that it has built from patches
+   * @param refusesPatches whether patches were lately refused for lack of room
    * @param lackingRoom the numbers of the replacements that wait until somebody makes room
    */
   record Conditions(
@@ -56,6 +57,7 @@ record Situation(
       boolean reported,
       long maxSegmentBytes,
       long patchedBytes,
+      boolean refusesPatches,
       Set<Long> lackingRoom) {}
 
   /** A change that needed its fullest node to have so much room. */

@@ -175,27 +175,13 @@ public final class Footprint {
         int whole = content.editCount() == 0 ? content.rowCount() - content.deleteCount() : 0;
         rows += whole;
         bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
-        addSizes(content, whole, large);
+        large.addAll(PatchedSizes.ofRows(content));
         long its = content.charge();
         charge += its;
         largest = Math.max(largest, its);
       }
     }
     return new Weight(charge, largest, rows, bytes, LargeRows.sum(large.stream()));
-  }
-
-  /** Rows of one size may have segments to themselves, in which none of them is large. */
-  private static void addSizes(Content content, long wholeRows, List<LargeRows> sizes) {
-    long rows = wholeRows;
-    long bytes = wholeRows == 0 ? 0 : content.lengthOf(content.rowCount());
-    for (LargeRows band : content.largeRows()) {
-      sizes.add(band);
-      rows -= band.rows();
-      bytes -= band.bytes();
-    }
-    if (rows > 0 && bytes >= rows) {
-      sizes.add(new LargeRows(LargeRows.one(bytes / rows).band(), rows, bytes));
-    }
   }
 
   public static long charge(Version version, ShardSet shards) {
@@ -268,13 +254,14 @@ public final class Footprint {
    */
   private long patchEstimate(List<Content> contents, ShardSet placed) {
     double patches = 0;
-    long added = 0;
+    double added = 0;
     for (Content content : contents) {
       double its = patchesIn(content, placed);
       patches += its;
-      added += its == 0 ? 0 : content.largeRows().stream().mapToLong(LargeRows::bytes).sum();
+      added +=
+          its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
     }
-    return patchedRows(patches, placed) + added;
+    return patchedRows(patches, placed) + (long) added;
   }
 
   /**
@@ -296,7 +283,7 @@ public final class Footprint {
   }
 
   private double patchesIn(Content content, ShardSet placed) {
-    int patches = Math.min(content.editCount(), content.rowCount() - content.deleteCount());
+    int patches = PatchedSizes.patchesIn(content);
     if (patches == 0) {
       return 0;
     }
@@ -313,15 +300,24 @@ public final class Footprint {
    * PatchRoomTest}).
    */
   private long patchedRows(double count, ShardSet placed) {
-    Weight weight = count == 0 ? Weight.NONE : ofNewest(placed);
+    if (count == 0) {
+      return 0;
+    }
+    Weight weight = ofNewest(placed);
+    Stream<LargeRows> waiting =
+        collection.backlog().seals().stream()
+            .flatMap(seal -> seal.segments().stream())
+            .map(Segment::content)
+            .filter(content -> content.shards().intersects(placed))
+            .flatMap(content -> PatchedSizes.ofRows(content).stream());
     double left = count;
     double bytes = 0;
-    for (LargeRows band : weight.largeRows()) {
+    for (LargeRows band : LargeRows.sum(Stream.concat(weight.largeRows().stream(), waiting))) {
       double met = Math.min(left, (double) band.rows());
       bytes += met * band.bytes() / band.rows();
       left -= met;
     }
-    return (long) (bytes + left * weight.wholeBytes() / Math.max(1, weight.wholeRows()));
+    return (long) Math.max(bytes, count * weight.wholeBytes() / Math.max(1, weight.wholeRows()));
   }
 
   long largestInput(Waiting change) {

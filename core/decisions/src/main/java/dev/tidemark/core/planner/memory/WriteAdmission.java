@@ -202,6 +202,14 @@ public final class WriteAdmission {
     return demand.charge(collection.allShards());
   }
 
+  /** Whether a write was lately refused that needed room for patched rows. */
+  public boolean refusesPatches() {
+    return refused.stream()
+        .filter(each -> each.until() > collection.now())
+        .flatMap(each -> each.demand().contents().stream())
+        .anyMatch(content -> PatchedSizes.patchesIn(content) > 0);
+  }
+
   /** The most that was lately refused. */
   public Demand demand() {
     if (refused.isEmpty()) {

@@ -50,7 +50,8 @@ public record CollectionRuntime(
     var losses = new Losses(replicas, reservations, promotion, ledgers);
     var writes = new WriteAdmission(replicas, reservations, ledgers);
     var compaction =
-        new Compaction(planner, replicas, reservations, losses, ledgers, workers::buildableBytes);
+        new Compaction(
+            planner, replicas, reservations, losses, ledgers, writes, workers::buildableBytes);
     return new CollectionRuntime(
         replicas,
         reservations,

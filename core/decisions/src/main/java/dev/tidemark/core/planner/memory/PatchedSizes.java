@@ -1,0 +1,59 @@
+package dev.tidemark.core.planner.memory;
+
+import dev.tidemark.model.Content;
+import dev.tidemark.model.LargeRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * What a segment's entry in the catalog says of the rows that patches give. Where its builder has
+ * not said, the worst is assumed: such a patch was once saved, and could never be loaded ({@code
+ * WriteAdmissionTest}).
+ */
+final class PatchedSizes {
+  private static final long LARGEST_ROW = 1 << 20;
+
+  /** How many times their lines' length the values of patches may take, if nobody has measured. */
+  private static final int UNMEASURED_GROWTH = 4;
+
+  private PatchedSizes() {}
+
+  /** How many rows its nodes may have to build. A whole row with a revision is not among them. */
+  static int patchesIn(Content content) {
+    return Objects.equals(content.patchBytes(), 0L)
+        ? 0
+        : Math.min(content.editCount(), content.rowCount() - content.deleteCount());
+  }
+
+  /** What its patches add to the rows that they meet. */
+  static long addedBy(Content content) {
+    return Objects.requireNonNullElse(
+        content.patchBytes(), UNMEASURED_GROWTH * content.lengthOf(patchesIn(content)));
+  }
+
+  /** Its rows by size, for the later patches that may meet them. */
+  static List<LargeRows> ofRows(Content content) {
+    long rows = content.rowCount() - content.deleteCount();
+    long bytes = Math.max(content.lengthOf(content.rowCount()), addedBy(content));
+    var sizes = new ArrayList<>(content.largeRows());
+    for (LargeRows band : content.largeRows()) {
+      rows -= band.rows();
+      bytes -= band.bytes();
+    }
+    if (rows > 0 && bytes >= rows) {
+      // Rows of one size may have segments to themselves, in which none of them is large.
+      long few = content.hasRowSizes() ? rows : Math.ceilDiv(bytes, largestUnlisted(content));
+      long count = Math.min(rows, few);
+      sizes.add(new LargeRows(LargeRows.one(bytes / count).band(), count, bytes));
+    }
+    return sizes;
+  }
+
+  /** 0.4.0 listed rows from a fixed size on, and was the first to say either of these things. */
+  private static long largestUnlisted(Content content) {
+    return content.noSettledRevisions() || !content.largeRows().isEmpty()
+        ? LargeRows.ALWAYS_LARGE_BYTES
+        : LARGEST_ROW;
+  }
+}
