@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A write is acknowledged only with its room in hand. */
@@ -115,6 +121,32 @@ class WriteAdmissionTest {
     worker.finish();
     rig.pass(1_000);
     patch(50_000);
+  }
+
+  @Test
+  void besideARebuildAPatchNeedsRoomForLargerIndexes() {
+    var text = new IndexSettings.Text("whitespace");
+    List<Field> fields = List.of(Field.of("title", FieldType.TEXT));
+    rig.call(
+        new Call.Create(new CollectionSpec("parts", 0, 50, 1, fields, Map.of("title", text)), 0));
+    var segments = new ArrayList<Content>();
+    for (int shard = 0; shard < 50; shard++) {
+      Content it = rig.content("parts", ShardSet.of(shard), 100, 4 * MB);
+      var index = new StoredObject(it.rows().file(), 4 * MB, 4 * MB, 0);
+      segments.add(it.with(new Index("title", text, index)));
+    }
+    rig.call(rig.submit("parts", new Change.Seal(segments)));
+    Runnable patch =
+        () -> {
+          Content lines = rig.content("parts", ShardSet.all(50), 1_000, 10_000);
+          var edits = new Content(lines.shards(), 1_000, 0, lines.rows(), lines.indexes(), 1_000);
+          rig.call(rig.submit("parts", new Change.Seal(List.of(edits))));
+        };
+
+    rig.call(new Call.SetIndex("parts", "title", new IndexSettings.Text("folded")));
+    assertThatThrownBy(patch::run).hasMessageContaining("lacks");
+    rig.call(new Call.SetIndex("parts", "title", text));
+    patch.run();
   }
 
   /** A hundred of the rows take 9 MB. */

@@ -7,6 +7,8 @@ import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Index;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.LargeRows;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -26,15 +28,22 @@ public final class Footprint {
    * @param wholeRows the rows of the segments that have no edits
    * @param wholeBytes the length of those segments
    * @param largeRows those of all the segments, and each one's other rows at their average
+   * @param indexBytes the length of their indexes
    */
   record Weight(
       long charge,
       long largestSegment,
       long wholeRows,
       long wholeBytes,
-      List<LargeRows> largeRows) {
-    static final Weight NONE = new Weight(0, 0, 0, 0, List.of());
+      List<LargeRows> largeRows,
+      Map<IndexKind, Long> indexBytes) {
+    static final Weight NONE = new Weight(0, 0, 0, 0, List.of(), Map.of());
   }
+
+  private record IndexKind(String field, IndexSettings settings) {}
+
+  /** The most that another analyzer has been seen to multiply an index by. */
+  private static final int REBUILT_GROWTH = 10;
 
   /**
    * A patched row is kept twice: as its node built it, and for the compaction that stores it, which
@@ -159,8 +168,18 @@ public final class Footprint {
                   LargeRows.sum(
                       Stream.concat(
                           Stream.concat(old.largeRows().stream(), more.largeRows().stream()),
-                          less.largeRows().stream().map(LargeRows::negated))));
+                          less.largeRows().stream().map(LargeRows::negated))),
+                  followed(old.indexBytes(), more.indexBytes(), less.indexBytes()));
         });
+  }
+
+  private static Map<IndexKind, Long> followed(
+      Map<IndexKind, Long> old, Map<IndexKind, Long> more, Map<IndexKind, Long> less) {
+    var sum = new HashMap<>(old);
+    more.forEach((kind, bytes) -> sum.merge(kind, bytes, Long::sum));
+    less.forEach((kind, bytes) -> sum.merge(kind, -bytes, Long::sum));
+    sum.values().removeIf(bytes -> bytes == 0);
+    return sum;
   }
 
   private static Weight weigh(List<Piece> pieces, ShardSet shards) {
@@ -169,6 +188,7 @@ public final class Footprint {
     long rows = 0;
     long bytes = 0;
     var large = new ArrayList<LargeRows>(0);
+    var indexBytes = new HashMap<IndexKind, Long>();
     for (Piece piece : pieces) {
       if (piece.shards().intersects(shards)) {
         Content content = piece.content();
@@ -176,12 +196,16 @@ public final class Footprint {
         rows += whole;
         bytes += whole == 0 ? 0 : content.lengthOf(content.rowCount());
         large.addAll(PatchedSizes.ofRows(content));
+        for (Index index : content.indexes()) {
+          var kind = new IndexKind(index.field(), index.settings());
+          indexBytes.merge(kind, index.object().length(), Long::sum);
+        }
         long its = content.charge();
         charge += its;
         largest = Math.max(largest, its);
       }
     }
-    return new Weight(charge, largest, rows, bytes, LargeRows.sum(large.stream()));
+    return new Weight(charge, largest, rows, bytes, LargeRows.sum(large.stream()), indexBytes);
   }
 
   public static long charge(Version version, ShardSet shards) {
@@ -317,7 +341,22 @@ public final class Footprint {
       bytes += met * band.bytes() / band.rows();
       left -= met;
     }
-    return (long) Math.max(bytes, count * weight.wholeBytes() / Math.max(1, weight.wholeRows()));
+    double average = (double) weight.wholeBytes() / Math.max(1, weight.wholeRows());
+    return (long) (Math.max(bytes, count * average) * growthInRebuild(weight));
+  }
+
+  /**
+   * A patched row is indexed by the newest settings, whichever its segment has. Beside a rebuild it
+   * took six times the room that it was given ({@code WriteAdmissionTest}).
+   */
+  private double growthInRebuild(Weight weight) {
+    Map<String, IndexSettings> wanted = collection.state().newestSpec().indexes();
+    long outdated = 0;
+    for (Map.Entry<IndexKind, Long> each : weight.indexBytes().entrySet()) {
+      IndexKind kind = each.getKey();
+      outdated += kind.settings().equals(wanted.get(kind.field())) ? 0 : each.getValue();
+    }
+    return 1 + (REBUILT_GROWTH - 1.0) * outdated / Math.max(1, weight.charge());
   }
 
   long largestInput(Waiting change) {

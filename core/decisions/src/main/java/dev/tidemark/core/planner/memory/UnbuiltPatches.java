@@ -4,7 +4,9 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.ShardSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ public final class UnbuiltPatches {
 
   /** The last seal in service then. The bytes included those of every seal since. */
   private long through;
+
+  /** The index settings then. Under others the rows have another size. */
+  private Map<String, IndexSettings> indexes = Map.of();
 
   UnbuiltPatches(ReplicaSet collection) {
     this.collection = collection;
@@ -38,6 +43,7 @@ public final class UnbuiltPatches {
         seal = last;
         bytesPerShard = most;
         through = collection.state().current().through();
+        indexes = collection.state().spec().indexes();
         return true;
       }
     }
@@ -54,11 +60,15 @@ public final class UnbuiltPatches {
     return change == seal ? bytesPerShard() * shards.size() : 0;
   }
 
-  /** It is 0 once a seal has been served or merged, after which the nodes try again. */
+  /**
+   * It is 0 once a seal has been served or merged, or the index settings change, after which the
+   * nodes try again.
+   */
   @SuppressWarnings("ReferenceEquality") // As above.
   public long bytesPerShard() {
     if (seal != null
         && (through != collection.state().current().through()
+            || !indexes.equals(collection.state().spec().indexes())
             || collection.state().waiting().stream().noneMatch(change -> change == seal))) {
       seal = null;
     }
