@@ -18,10 +18,11 @@
  * runs have smaller nodes and no optional claims, to keep their states few.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
+ *
+ * check with: -DPLAIN
+ * check with: -DLASTING
  */
 
-/* check with: -DPLAIN */
-/* check with: -DLASTING */
 #ifdef LASTING
 #define BUDGET 7
 #define GAP    2
