@@ -34,7 +34,7 @@ final class PatchedSizes {
 
   /** Its rows by size, for the later patches that may meet them. */
   static List<LargeRows> ofRows(Content content) {
-    long rows = content.rowCount() - content.deleteCount();
+    long rows = (long) content.rowCount() - content.deleteCount();
     long bytes = Math.max(content.lengthOf(content.rowCount()), addedBy(content));
     var sizes = new ArrayList<>(content.largeRows());
     for (LargeRows band : content.largeRows()) {
