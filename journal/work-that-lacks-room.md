@@ -40,4 +40,4 @@ Dropping rows then always shrinks a segment, and is never held back. The new ind
 
 A blocked rebuild takes the room that deletes free, up to the line for rows. New rows are refused until it fits or the old settings are back.
 
-`verify/spec/memory.pml` has stuck swaps and a stuck ordered compaction, and fails without the first rule or the second. The other three are left to the simulator.
+`verify/spec/memory.pml` has stuck swaps and a stuck ordered compaction, and fails without the first rule or the second. The other three are left to other tests. `CompactionPolicyTest`'s two cases, for the split that drops rows and for demand, were later seen to fail with those rules taken out.

@@ -17,6 +17,6 @@
 
 Those batches need 7% of a node, as the model cuts them by shard. Halved as by the real engine, they fill the nodes to 92 to 94%. Joining up to twice the usual size was rejected by reasoning: the slot would grow at once, and the gain come only with many segments.
 
-**Test.** `MemoryTest.manyShardsOnSmallBudgetsCanFillThem`, which [was changed](../changed-fault-tests.md#for-050).
+**Test.** `MemoryTest.manyShardsOnSmallBudgetsCanFillThem`, which [was changed](../changed-fault-tests.md#for-050). Without `Scraps` both its cases get `LOCKED_OUT`, at 84% and 88% of memory.
 
 **Cost.** A full node rewrites its small segments a few times more. On budgets over about 60 MB, full segments are too large to be taken.
