@@ -6,7 +6,7 @@
 
 **Cause.** The patched rows were weighed by their stored segments, which had the old indexes, and were built with the new settings. And the planner remembered what the node had lacked for them until a seal was served, whatever the settings.
 
-**Fix.** Outdated indexes count ten times in a patch's room, which is the most that an analyzer has been seen to add. What a node lacked is forgotten when the index settings change, so it tries again.
+**Fix.** Outdated indexes count ten times in a patch's room, and that room is kept twice. What a node lacked is forgotten when the index settings change, so it tries again.
 
 **Test.** `WriteAdmissionTest.besideARebuildAPatchNeedsRoomForLargerIndexes`. The second half of the fix has no test of its own.
 

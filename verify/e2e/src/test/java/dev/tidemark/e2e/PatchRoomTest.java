@@ -141,6 +141,13 @@ class PatchRoomTest {
     }
   }
 
+  private static String word(int number) {
+    return String.valueOf(number)
+        .chars()
+        .mapToObj(digit -> Character.toString('a' + digit - '0'))
+        .collect(Collectors.joining());
+  }
+
   /** The rows are tiny, and each patch is as large as the next. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -165,7 +172,7 @@ class PatchRoomTest {
                       ? random.ints(256, 1, 10).boxed().toList()
                       : random
                           .ints(100, 0, 20_000)
-                          .mapToObj(word -> "w" + word)
+                          .mapToObj(PatchRoomTest::word)
                           .collect(Collectors.joining(" "));
               batch.patch("p" + id, Map.of("added", value));
             }
@@ -175,7 +182,7 @@ class PatchRoomTest {
       String all = new String(fill.apply(0, rows).toJsonLines(), UTF_8);
       assertThat(new Http(cluster.url()).post("/v1/collections/shop/rows", all).body())
           .contains("no_room");
-      for (int from = 0; from < rows / 2; from += 1_000) {
+      for (int from = 0; from < rows / 4; from += 1_000) {
         client.write("shop", fill.apply(from, from + 1_000));
       }
       Eventually.settled(client, "shop");

@@ -42,7 +42,7 @@ public final class Footprint {
 
   private record IndexKind(String field, IndexSettings settings) {}
 
-  /** The most that another analyzer has been seen to multiply an index by. */
+  /** Another analyzer can multiply an index by about this much. */
   private static final int REBUILT_GROWTH = 10;
 
   /**
