@@ -72,3 +72,13 @@ Its first rules were too strict in some places where the docs were silent. None 
 - A setting that was changed and changed back counts as unchanged.
 - A create may get 404 if what it made has gone before it was served, and a repeated setting 409 if its collection has been created again.
 - In the simulator, a rollback's 409 is repeated until it succeeds, since damaged reads make a checkpoint look lost.
+
+## Fields and nights
+
+For 0.5.0 its drafts drop `stock` or `day`, and make `day` a keyword, under which a filter for a bare day passes other rows. Between rounds on real processes the coordinators are restarted with `--epoch-ms 1` until over a day has passed. For that a planner now begins every epoch that is due, where it began one a tick at most.
+
+A revision whose row was gone for a night may be forgotten by any later write that it would stop, and the search tries both. A draft must then have what the collection had, or be refused.
+
+It is stricter in three ways. A publish beside only writes may be refused just for a filter that changes its meaning or a revision that may have expired, where any patch with a revision or condition used to excuse it. A copy with no writes of its own must delete just the collection's rows. A publish that discards has none of the collection's later definitions.
+
+Writing the rules for a blocked draft found [ROW-29](bugs/ROW-29.md). Then 260 seeds passed on real processes, but 150 others did not notice that [ROW-24](bugs/ROW-24.md)'s fix had been taken out. So drafts now stay open until the night, and a feed whose revisions have started again follows it. With that, 3 of 100 seeds gave wrong rows without the fix, and the first 60 of them passed with it.

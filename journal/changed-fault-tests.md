@@ -304,7 +304,8 @@ Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its sto
 
 Nobody else has checked these either. `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409.
 
-Of drafts, also unchecked: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused.
+Of drafts, also unchecked: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
+
 With the fixes of memory, and not yet checked by anybody else:
 
 - `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` was an expected failure with 90 batches. The model engine cuts a large seal by shard, which made each batch seven times its rows, and the built-in engine halves it. As it stood, the test got to its 88th batch, which needed 7% of nodes that were 88% full. It now has 90 batches of halved seals, and 85 of the old kind.

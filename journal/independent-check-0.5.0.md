@@ -48,11 +48,16 @@ Every tester was a model that had written none of the code that it tested. Each 
 | A conversion whose input is compacted away during its job counts as failed for good. | Fixed with [MEM-6](bugs/MEM-6.md). It was reproduced in the planner alone. |
 | A graph of duplicate vectors returns the opposite ones. | Fixed: FIND-6 |
 | Graph answers differ between kinds of CPU. | Fixed: FIND-7 |
+| ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served. | True by reading, and left so. The row goes back to what the manual promised, and nothing in the data says which release judged a write. The changelog says to compact first. |
+| An `_if` on a field that a following copy dropped gets the publish a 409. | Not reproduced since ROW-1's fix. The model of every call now drops such fields, and allows no 409 for it. |
+| A publish beside patches may never fit its 10 s. | Open: ROW-30 |
+| A forgotten draft's trail, and some tombstones, are never dropped. | True by reading, and left so. A trail is what lets its draft be published, and stops growing once it cannot be. A deleted row's revision goes only after later writes with revisions, and is charged to its node until then. |
+| The mutant that never tells jobs of edits survives. | Fixed: `DraftJobsTest.jobsAreToldThatThereAreEdits` |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
 
-- ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served.
+- In one run of the model of every call, on an overloaded machine and a build with fixes taken out, a node that had just been restarted ended with no word in its log.
 - If the other cell dies during a clash of names, `drop --cell` cannot end the clash. A backup that was taken during one may not restore.
 - A restore that fails on a damaged backup has already shut the old cluster out of the store.
 - 0.4.0's Python client hangs up on each slow attempt, and each is now fenced. With a store that took 10 s, a write took 26 s. A slower store may fail it for good.
@@ -60,3 +65,7 @@ These came up in the checks, and have not been tried:
 - 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
 - Attendance entries have no fence.
+
+## What 0.4.0 left stuck
+
+The scripts of ROW-4, 6, 9, 10 and 13 were run on the released 0.4.0 until they had failed. Then every process was killed, and 0.5.0 was started on the same directories with the same heaps. Each collection settled, no process had exited by then, and a search with the newest change counted the rows that its writes call for. ROW-6 was run with a patch and with a draft. ROW-4 needed nodes of 512 MiB to stay stuck, and ROW-13 its closing compaction left out, since that cures it.

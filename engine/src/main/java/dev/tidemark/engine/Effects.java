@@ -48,7 +48,7 @@ final class Effects {
   List<Step> of(List<Entry> entries, long after, long epoch, String id) throws MisfitException {
     for (Write write : Write.allOf(entries.stream().filter(entry -> !entry.leads()).toList())) {
       if (write.seal() <= after) {
-        carryOut(write);
+        carryOut(write, after);
       }
     }
     var steps = new ArrayList<Step>();
@@ -58,7 +58,7 @@ final class Effects {
             "row %s got revision %d when the higher one of its delete may or may not have expired"
                 .formatted(Checks.quote(id), write.mark().revision()));
       }
-      if (carryOut(write)) {
+      if (carryOut(write, after)) {
         steps.add(RowHistory.stepOf(write, id, parser));
         if (write.mark().kind() == Kind.PLAIN) {
           history.tombstone(write.seal(), epoch, id).ifPresent(steps::add);
@@ -87,7 +87,7 @@ final class Effects {
         : !step.deletes() && !parser.storedLine(step.line()).edit().readsRow();
   }
 
-  private boolean carryOut(Write write) {
+  private boolean carryOut(Write write, long after) {
     RowMark mark = write.mark();
     if (mark.kind() == Kind.REVISED || mark.kind() == Kind.SETTLED) {
       notBefore = Math.max(notBefore, mark.epoch());
@@ -103,6 +103,7 @@ final class Effects {
       sureThrough = Math.min(sureThrough, notBefore + LastRevision.KEPT_EPOCHS);
       outlivesInDraft |=
           mark.kind() == Kind.PLAIN
+              && write.seal() <= after
               && history.revision.isDated()
               && history.revision.countsIn(began);
     }

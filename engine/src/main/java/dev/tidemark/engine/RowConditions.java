@@ -6,6 +6,8 @@ import dev.tidemark.api.Row;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -13,19 +15,24 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A saved line's condition. It tests one row's values, where a search tests columns. */
 final class RowConditions {
   private static final Set<FieldType> NUMBERS = EnumSet.of(FieldType.LONG, FieldType.DOUBLE);
 
-  private final List<Filter> filters;
+  private static final Comparator<ValueRange> WIDEST_FIRST =
+      Comparator.comparing(ValueRange::first, Arrays::compareUnsigned)
+          .thenComparing(ValueRange::last, (a, b) -> Arrays.compareUnsigned(b, a));
+
   private final boolean asWritten;
+  private final Predicate<OpenRow> test;
 
   /** {@code line} is the step's, and was saved under {@code spec}. */
   RowConditions(Step step, Row line, CollectionSpec spec) {
-    filters = line.edit().condition().stream().map(filter -> filter.check(spec)).toList();
     asWritten = step.asWritten();
+    test = allOf(line.edit().condition().stream().map(filter -> filter.check(spec)).toList());
   }
 
   /**
@@ -60,56 +67,104 @@ final class RowConditions {
   }
 
   boolean holdFor(OpenRow row) {
-    return filters.stream().allMatch(filter -> holds(filter, row));
+    return test.test(row);
   }
 
-  private boolean holds(Filter filter, OpenRow row) {
-    if (filter.any() != null) {
-      return filter.any().stream().anyMatch(part -> holds(part, row));
-    }
-    if (filter.all() != null) {
-      return filter.all().stream().allMatch(part -> holds(part, row));
-    }
-    if (filter.not() != null) {
-      return !holds(filter.not(), row);
-    }
-    String field = Objects.requireNonNull(filter.field());
-    List<byte[]> values = row.sortedValues(field);
-    if (Boolean.FALSE.equals(filter.exists())) {
-      return values.isEmpty() && filter.equals(Filter.exists(field, false));
-    }
-    return filter.in() == null
-        ? anyPasses(values, null, filter)
-        : filter.in().stream().anyMatch(one -> anyPasses(values, one, filter));
+  private Predicate<OpenRow> allOf(List<Filter> filters) {
+    return filters.stream().map(this::testOf).reduce(Predicate::and).orElse(_ -> true);
   }
 
   /**
-   * Only the lowest value that reaches every lower bound need be tested. A batch may have 200,000
-   * conditions on an array of as many values ({@code PatchWorkTest}).
+   * Operands are encoded and sorted once, since a publish tests all of a draft's rows against a
+   * delete's list of thousands ({@code FilterFoldTest}).
    */
-  private boolean anyPasses(List<byte[]> sorted, @Nullable Object one, Filter filter) {
-    Comparator<byte[]> reaches =
-        (value, _) ->
-            is(value, one, order -> order >= 0)
-                    && is(value, filter.eq(), order -> order >= 0)
-                    && is(value, filter.gt(), order -> order > 0)
-                    && is(value, filter.gte(), order -> order >= 0)
-                ? 1
-                : -1;
-    int lowest = -1 - Collections.binarySearch(sorted, SealedRow.NOTHING, reaches);
-    return lowest < sorted.size() && passes(sorted.get(lowest), one, filter);
+  private Predicate<OpenRow> testOf(Filter filter) {
+    if (filter.any() != null) {
+      return filter.any().stream().map(this::testOf).reduce(Predicate::or).orElse(_ -> false);
+    }
+    if (filter.all() != null) {
+      return allOf(filter.all());
+    }
+    if (filter.not() != null) {
+      return testOf(filter.not()).negate();
+    }
+    String field = Objects.requireNonNull(filter.field());
+    if (Boolean.FALSE.equals(filter.exists())) {
+      boolean alone = filter.equals(Filter.exists(field, false));
+      return row -> alone && row.sortedValues(field).isEmpty();
+    }
+    Predicate<byte[]> reaches =
+        is(filter.eq(), order -> order >= 0)
+            .and(is(filter.gt(), order -> order > 0))
+            .and(is(filter.gte(), order -> order >= 0));
+    Predicate<byte[]> exceeds =
+        is(filter.eq(), order -> order <= 0)
+            .and(is(filter.lt(), order -> order < 0))
+            .and(is(filter.lte(), order -> order <= 0))
+            .negate();
+    List<ValueRange> listed = filter.in() == null ? null : disjoint(filter.in());
+    return row -> {
+      List<byte[]> values = from(row.sortedValues(field), reaches);
+      values = values.subList(0, values.size() - from(values, exceeds).size());
+      return listed == null ? !values.isEmpty() : meet(values, listed);
+    };
   }
 
-  private boolean passes(byte[] value, @Nullable Object one, Filter filter) {
-    return is(value, one, order -> order == 0)
-        && is(value, filter.eq(), order -> order == 0)
-        && is(value, filter.lt(), order -> order < 0)
-        && is(value, filter.lte(), order -> order <= 0);
+  /** In order. A day may hold instants that are listed too. */
+  private List<ValueRange> disjoint(List<Object> operands) {
+    var ranges = new ArrayList<ValueRange>();
+    for (ValueRange range : operands.stream().map(this::rangeOf).sorted(WIDEST_FIRST).toList()) {
+      if (ranges.isEmpty() || ranges.getLast().placeOf(range.last()) > 0) {
+        ranges.add(range);
+      }
+    }
+    return ranges;
   }
 
-  private boolean is(byte[] value, @Nullable Object operand, IntPredicate order) {
-    return operand == null
-        || order.test(
-            (asWritten ? ValueRange.of(operand) : ValueRange.only(operand)).placeOf(value));
+  /**
+   * It goes through the shorter list. A batch may have 200,000 conditions on an array of as many
+   * values ({@code PatchWorkTest}).
+   */
+  private static boolean meet(List<byte[]> values, List<ValueRange> ranges) {
+    for (int at = 0; at < Math.min(values.size(), ranges.size()); at++) {
+      if (values.size() <= ranges.size()
+          ? isListed(values.get(at), ranges)
+          : holdsAny(ranges.get(at), values)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isListed(byte[] value, List<ValueRange> ranges) {
+    List<ValueRange> notBelow = from(ranges, range -> range.placeOf(value) <= 0);
+    return !notBelow.isEmpty() && notBelow.getFirst().placeOf(value) == 0;
+  }
+
+  private static boolean holdsAny(ValueRange range, List<byte[]> values) {
+    List<byte[]> notBelow = from(values, value -> range.placeOf(value) >= 0);
+    return !notBelow.isEmpty() && range.placeOf(notBelow.getFirst()) == 0;
+  }
+
+  /** The end of a sorted list, from the first item that passes on. All later ones must pass. */
+  private static <T> List<T> from(List<T> sorted, Predicate<T> passes) {
+    if (sorted.isEmpty()) {
+      return sorted;
+    }
+    Comparator<T> order = (item, _) -> passes.test(item) ? 1 : -1;
+    int first = -1 - Collections.binarySearch(sorted, sorted.getFirst(), order);
+    return sorted.subList(first, sorted.size());
+  }
+
+  private Predicate<byte[]> is(@Nullable Object operand, IntPredicate order) {
+    if (operand == null) {
+      return _ -> true;
+    }
+    ValueRange range = rangeOf(operand);
+    return value -> order.test(range.placeOf(value));
+  }
+
+  private ValueRange rangeOf(Object operand) {
+    return asWritten ? ValueRange.of(operand) : ValueRange.only(operand);
   }
 }

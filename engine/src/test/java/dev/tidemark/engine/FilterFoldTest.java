@@ -2,8 +2,10 @@ package dev.tidemark.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.tidemark.model.Piece;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -44,6 +46,21 @@ class FilterFoldTest extends TrailTest {
     long before = lengthOf(trail);
     foldTrail();
     assertThat(lengthOf(trail)).isLessThan(2 * before);
+  }
+
+  /** Bytes allocated stand for the work, since they do not depend on the machine. */
+  @Test
+  void aReplayDoesNotGoThroughAListForEachRow() throws IOException {
+    beginDraft(false);
+    writeToDraft(lines(5_000, "'rev':1"));
+    writeToDraft("{'id':'listed','rev':500}");
+    String list = IntStream.range(2, 1_000).boxed().toList().toString();
+    deleteWhere("{'field':'rev','in':" + list + "}", List.of("-"));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    replay();
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(60 << 20);
+    assertThat(draft.getLast().content().deleteCount()).isEqualTo(1);
   }
 
   private FilterFoldTest on(FilterFoldTest other) {

@@ -5,7 +5,6 @@ import dev.tidemark.model.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Gives the shelf's collection a draft, with the jobs that a planner would run for it. */
 abstract class TrailTest extends EditingTest {
@@ -35,8 +34,12 @@ abstract class TrailTest extends EditingTest {
 
   /** {@code ids} are those that its search found. */
   void deleteWhere(String field, Object value, String... ids) {
-    String rest = "','_delete':true,'_if':[{'field':'" + field + "','eq':" + value + "}]}";
-    follow(Stream.of(ids).map(id -> "{'id':'" + id + rest).toArray(String[]::new));
+    deleteWhere("{'field':'" + field + "','eq':" + value + "}", List.of(ids));
+  }
+
+  void deleteWhere(String filter, List<String> ids) {
+    String rest = "','_delete':true,'_if':[" + filter + "]}";
+    follow(ids.stream().map(id -> "{'id':'" + id + rest).toArray(String[]::new));
     filters.add(trail.getLast().segment().change());
     unfolded.add(filters.getLast());
   }

@@ -294,6 +294,28 @@ class RebuildTest {
         .containsExactly("{\"price\":5}", "{\"price\":7}");
   }
 
+  /** The refusal names {@code discard_changes} as the way out. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLineThatDoesNotFitLeavesTheDraftsOwnWritesWithinReach(boolean follow) {
+    client.write(NAME, puts(1, "a"));
+    DraftRequest copy =
+        DraftRequest.CURRENT.withFields(List.of(PRICE, Field.of("code", FieldType.LONG)));
+    admin.createDraft(NAME, "next", follow ? copy.following() : copy);
+    client.write(NAME, new Batch().put("odd", Map.of("price", 1, "code", "x1")));
+    client.write(DRAFT, puts(2, "own", "gone").put("gone", price(3)));
+    assertThatThrownBy(() -> admin.publish(NAME, "next", ANY_SHARE))
+        .hasMessageContaining("discard_changes");
+    if (follow) {
+      client.write(DRAFT, new Batch().delete("gone"));
+    } else {
+      client.delete(DRAFT, List.of(Filter.eq("price", 3)));
+    }
+
+    admin.publish(NAME, "next", ANY_SHARE.discardingChanges());
+    assertThat(prices()).isEqualTo(Map.of("a", 1L, "own", 2L));
+  }
+
   @Test
   void aLineThatDoesNotFitTheDraftIsNamed() {
     var fields = List.of(PRICE, Field.of("code", FieldType.LONG));

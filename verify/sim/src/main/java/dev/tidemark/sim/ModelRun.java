@@ -23,10 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class ModelRun {
   /**
    * What cannot exist here. A model row has no values, so nothing filters it, and it stands for
-   * many real rows, so no share of rows can be foretold.
+   * many real rows, so no share of rows can be foretold. Its revision never expires.
    */
   private static final Set<Feature> ABSENT =
-      Set.of(Feature.CONDITIONS, Feature.ADDED_VALUES, Feature.ROW_SHARES);
+      Set.of(Feature.CONDITIONS, Feature.ADDED_VALUES, Feature.ROW_SHARES, Feature.NIGHTS);
 
   /** All but the loss of objects, which only an operator can mend. */
   private static final List<Faults.Kind> FAULTS =

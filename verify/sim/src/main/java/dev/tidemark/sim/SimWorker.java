@@ -33,6 +33,9 @@ final class SimWorker extends Peer {
 
   boolean failsConversions;
 
+  /** What a job for patches takes to read the collection's rows. */
+  long contextMs;
+
   /** If positive, it cannot reach the store: it beats as usual, and fails each job after this. */
   long storeTimeoutMs;
 
@@ -105,7 +108,13 @@ final class SimWorker extends Peer {
         List<Content> inputs = job.inputs().stream().map(Piece::content).toList();
         List<Piece> context = job.carry() == null ? List.of() : job.carry().context();
         if (canRead(work, context.stream().map(Piece::content).toList())) {
-          build(work, job.rules(), inputs, rules -> engine.convert(rules, job));
+          Runnable convert =
+              () -> build(work, job.rules(), inputs, rules -> engine.convert(rules, job));
+          if (contextMs > 0 && !context.isEmpty()) {
+            after(contextMs, convert);
+          } else {
+            convert.run();
+          }
         }
       }
       case Job.Rebuild job ->

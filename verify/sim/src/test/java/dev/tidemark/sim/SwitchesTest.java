@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;
@@ -91,6 +92,32 @@ class SwitchesTest {
 
     assertThat(sim.tally.publishes).isEqualTo(1);
     assertThat(sim.tally.refusedWrites).isZero();
+  }
+
+  @Test
+  void aRebuildBesidePatchesIsPublishedIfTheirJobTakesSeconds() {
+    assertThat(publishesBesidePatches(3_000)).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(id = "ROW-30", fails = "the publishes in five minutes")
+  void itIsPublishedIfTheirJobTakesLongerThanWritersMayWait() {
+    assertThat(publishesBesidePatches(12_000)).as("the publishes in five minutes").isEqualTo(1);
+  }
+
+  private long publishesBesidePatches(long jobMs) {
+    sim.workers.getFirst().contextMs = jobMs;
+    sim.call(steering.creation(SHOP, "x", 4, false, false));
+    put(DRAFT, 0, 100);
+    for (int second = 0; second < 300 && sim.tally.publishes == 0; second++) {
+      sim.client.write(
+          SHOP, List.of(Row.written(second % 100, 1, Row.Kind.PATCH, sim.nextId(), 0)));
+      sim.clock.run(1_000);
+      if (second % 3 == 0) {
+        sim.client.call(steering.publishing(DRAFT, 0), _ -> {}, _ -> {});
+      }
+    }
+    return sim.tally.publishes;
   }
 
   @Test

@@ -28,9 +28,6 @@ import picocli.CommandLine.Spec;
     name = "model",
     description = "Check concurrent calls of every kind against a model of what the docs promise.")
 final class ModelCommand implements Callable<Integer> {
-  /** How many trials share one cluster of real processes. */
-  private static final int SIDE_BY_SIDE = 24;
-
   private static final int SIMULATED_AT_ONCE = 500;
 
   @Spec CommandSpec command;
@@ -65,6 +62,11 @@ final class ModelCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description = "With --processes: how long a call may take (default: ${DEFAULT-VALUE}).")
   int patience = 120;
+
+  @Option(
+      names = "--side-by-side",
+      description = "With --processes: the seeds that share a cluster (default: ${DEFAULT-VALUE}).")
+  int sideBySide = 24;
 
   @Option(
       names = "--without",
@@ -116,6 +118,6 @@ final class ModelCommand implements Callable<Integer> {
     List<String> tidemark =
         launcher == null ? ProcessRun.ownLauncher() : List.of(launcher.toAbsolutePath().toString());
     return new ProcessRun(tidemark, dir, features, Duration.ofSeconds(patience))
-        .run(first, (int) Math.min(most, SIDE_BY_SIDE));
+        .run(first, (int) Math.min(most, sideBySide));
   }
 }

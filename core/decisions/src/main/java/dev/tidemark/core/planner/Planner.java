@@ -198,7 +198,8 @@ public final class Planner {
           .forEach(this::announce);
     }
 
-    if (hasPassed(state.settings().epochMs())) {
+    long epochMs = state.settings().epochMs();
+    for (long epoch = tickedAt / epochMs; epoch < state.now() / epochMs; epoch++) {
       state.record(new CatalogRecord.EpochStarted());
       drafts.checkpoints().expire();
       if (state.catalog().uploadEpoch() % EPOCHS_PER_SWEEP == 0) {

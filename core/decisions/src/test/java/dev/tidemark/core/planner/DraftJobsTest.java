@@ -117,6 +117,15 @@ class DraftJobsTest {
     assertThat(foldedEntries()).containsExactly(9);
   }
 
+  /** A compaction must then keep an id's earlier writes, between which an edit may lie. */
+  @Test
+  void jobsAreToldThatThereAreEdits() {
+    start(1, MB, false);
+    assertThat(rig.call(new Call.Describe("shop")).edits()).isFalse();
+    rig.call(rig.submit("shop", rig.patches("shop", 1)));
+    assertThat(rig.call(new Call.Describe("shop")).edits()).isTrue();
+  }
+
   private void log() {
     rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, 60_000)));
   }

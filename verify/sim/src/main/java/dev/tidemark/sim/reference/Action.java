@@ -46,7 +46,8 @@ public sealed interface Action {
     }
   }
 
-  record DeleteWhere(Line.Condition filter, @Nullable Position position) implements Edit {
+  record DeleteWhere(Line.Condition filter, @Nullable Position position, int night)
+      implements Edit {
     @Override
     public String toString() {
       return "DeleteWhere[" + filter + "]" + Position.suffix(position);

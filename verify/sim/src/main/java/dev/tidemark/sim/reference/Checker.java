@@ -271,7 +271,7 @@ final class Checker {
     } else if (step.part == Part.SELECT && event.action() instanceof Action.DeleteWhere delete) {
       for (Table view :
           state.saved == null ? List.<Table>of() : state.saved.beneath(event.request())) {
-        List<Line> found = view.deletesOf(delete.filter());
+        List<Line> found = view.deletesOf(delete);
         states.add(new State(state.saved, Maps.with(state.selected, number, found)));
       }
       return states.isEmpty() ? List.of(state) : states;

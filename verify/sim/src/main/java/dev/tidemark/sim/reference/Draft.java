@@ -105,7 +105,8 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    * @param tried whether a publish of it may have been tried
    */
   List<Table> views(boolean tried) {
-    Set<Table> following = starts();
+    Set<Table> following = starts(made.follow() || tried);
+    boolean stuck = false;
     Set<Table> stopped = new LinkedHashSet<>();
     Set<Table> lagging = new LinkedHashSet<>();
     for (Entry entry : log) {
@@ -115,7 +116,14 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
         lagging.clear();
       } else if (made.follow() || tried) {
         (entry.isWrite() ? lagging : stopped).addAll(following);
-        if (entry.isWrite()) {
+        stuck |= isCopyThatFollows() && mayNotCarry(entry);
+        if (entry.isWrite() && stuck) {
+          // A publish that discards has it do without those that it has not taken yet.
+          Set<Table> taken = afterOrWithout(following, entry);
+          following.addAll(
+              afterOrWithout(following, new Entry(false, moveOf(entry), List.of(), 0)));
+          following.addAll(taken);
+        } else if (entry.isWrite()) {
           following = afterOrWithout(following, entry);
         } else if (entry.action instanceof Action.Edit) {
           following.addAll(afterOrWithout(following, entry));
@@ -127,6 +135,10 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     following.addAll(lagging);
     following.addAll(stopped);
     return List.copyOf(following);
+  }
+
+  private static Action moveOf(Entry write) {
+    return new Action.Write(List.of(), Action.Path.LOG, ((Action.Edit) write.action).position());
   }
 
   private Set<Table> afterOrWithout(Set<Table> tables, Entry entry) {
@@ -145,10 +157,12 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return analyzer == null ? table : table.withAnalyzer(Schema.TITLE, analyzer);
   }
 
-  /** The same with any of those definitions, since it may be unable to take over each. */
-  private Set<Table> starts() {
+  /** The same with any of those definitions if it takes them, since it may be unable to. */
+  private Set<Table> starts(boolean takes) {
     var starts = new LinkedHashSet<>(List.of(start()));
-    log.stream().filter(Entry::defines).forEach(it -> starts.addAll(afterOrWithout(starts, it)));
+    log.stream()
+        .filter(it -> takes && it.defines())
+        .forEach(it -> starts.addAll(afterOrWithout(starts, it)));
     return starts;
   }
 
@@ -156,7 +170,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   List<Table> base() {
     return isCopyThatFollows()
         ? views(true)
-        : starts().stream()
+        : starts(made.follow()).stream()
             .map(start -> Objects.requireNonNullElse(after(start, Entry::own), start))
             .toList();
   }
@@ -210,15 +224,55 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return log.stream().anyMatch(it -> it.action instanceof Action.Write && it.change > change);
   }
 
-  /** Whether a publish may not be refused: nothing happened, or it is a rebuild beside writes. */
+  /** Whether a publish may not be refused: the collection has had only writes that it can take. */
   boolean mustCarry() {
-    Table start = start();
-    Predicate<Entry> plainWrite =
-        entry ->
-            entry.action instanceof Action.Write write
-                && write.path() != Action.Path.PIPELINE
-                && write.lines().stream().allMatch(it -> it.isPlain() && start.hasFieldsOf(it));
-    return !overtaken && log.stream().allMatch(plainWrite.or(Entry::own));
+    return !mayBeStuck()
+        && !(origin.isOpaque() && (overtaken || !log.stream().allMatch(Entry::own)))
+        && log.stream().allMatch(entry -> entry.own || entry.isWrite());
+  }
+
+  /** Whether one of the collection's writes may be impossible to carry over. */
+  boolean mayBeStuck() {
+    return log.stream().anyMatch(this::mayNotCarry);
+  }
+
+  private boolean mayNotCarry(Entry entry) {
+    return !entry.own
+        && switch (entry.action) {
+          case Action.Write write -> write.lines().stream().anyMatch(this::mayHaveMetExpiry);
+          case Action.DeleteWhere delete ->
+              !isUnchangedCopyAt(entry) && !delete.filter().meansTheSame(origin, start());
+          default -> false;
+        };
+  }
+
+  /** Whether a line is at or below a revision that its id had before the last night. */
+  private boolean mayHaveMetExpiry(Line line) {
+    if (line.revision() == 0 || line.night() == 0) {
+      return false;
+    }
+    return line.revision() <= origin.revisionOf(line.id()).value()
+        || linesOf(line.id(), false)
+            .anyMatch(it -> it.night() < line.night() && it.revision() >= line.revision());
+  }
+
+  boolean mayMeetOwnRevision(Line line) {
+    return line.revision() != 0
+        && linesOf(line.id(), true)
+            .anyMatch(it -> it.night() < line.night() && it.revision() >= line.revision());
+  }
+
+  private Stream<Line> linesOf(String id, boolean own) {
+    return log.stream()
+        .filter(entry -> entry.own == own)
+        .flatMap(entry -> entry.lines.stream())
+        .filter(line -> line.id().equals(id));
+  }
+
+  /** Such a one takes just the rows that a delete by filter took. */
+  @SuppressWarnings("ReferenceEquality") // Two deletes may be equal.
+  private boolean isUnchangedCopyAt(Entry entry) {
+    return made.copy() && log.stream().takeWhile(each -> each != entry).noneMatch(Entry::own);
   }
 
   private boolean wasMerged(String file) {
@@ -259,16 +313,13 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    * The filter runs again. A row that it took on either side, and that is then gone on both, has
    * the higher revision.
    */
-  private Table refiltered(Table table, Line.Condition filter, Entry delete) {
+  private Table refiltered(Table table, Action.DeleteWhere filter, Entry delete) {
     List<Line> deletes = table.deletesOf(filter);
     Table left = table.after(deletes);
     Table collection = collectionAfter(delete);
     for (Line line : Stream.concat(deletes.stream(), delete.lines.stream()).toList()) {
-      Long revision = collection.revisions().get(line.id());
-      if (revision != null
-          && !left.rows().containsKey(line.id())
-          && !collection.rows().containsKey(line.id())) {
-        left = left.withRevision(line.id(), revision);
+      if (!left.rows().containsKey(line.id()) && !collection.rows().containsKey(line.id())) {
+        left = left.withRevision(line.id(), collection.revisionOf(line.id()));
       }
     }
     return left;
@@ -290,9 +341,12 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     boolean movesSource = entry.own || (isCopyThatFollows() && !hasOwnSourceOf(entry));
     return switch (entry.action) {
       case Action.Write write -> table.after(entry.lines).at(movesSource ? write.position() : null);
-      case Action.DeleteWhere(Line.Condition filter, Action.Position position) ->
-          (entry.own ? table.after(entry.lines) : refiltered(table, filter, entry))
-              .at(movesSource ? position : null);
+      case Action.DeleteWhere _ when mayNotCarry(entry) -> null;
+      case Action.DeleteWhere delete ->
+          (entry.own || isUnchangedCopyAt(entry)
+                  ? table.after(entry.lines)
+                  : refiltered(table, delete, entry))
+              .at(movesSource ? delete.position() : null);
       case Action.Merge merge -> table.after(merge);
       case Action.Swap swap ->
           table.after(swap) == null && wasMerged(swap.file()) ? table : table.after(swap);

@@ -7,6 +7,7 @@ public enum Feature {
   /** Lines with {@code _if}, and deletes by filter. */
   CONDITIONS,
   POSITIONS,
+  /** Adding fields, and drafts that drop one or change its type. */
   FIELDS,
   /** Rows with values in the fields that were added. */
   ADDED_VALUES,
@@ -28,5 +29,7 @@ public enum Feature {
   /** Giving up on a call, and fencing it. */
   FENCES,
   /** Sending an earlier call's idempotency key again, with the same body or another. */
-  KEYS
+  KEYS,
+  /** Days pass between rounds, so that deleted rows' revisions may expire. */
+  NIGHTS
 }

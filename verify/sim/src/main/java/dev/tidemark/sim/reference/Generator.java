@@ -42,7 +42,17 @@ final class Generator {
   /** Of an opaque collection and its drafts: the ids that each file was last seen to hold. */
   private final Map<String, Map<String, List<String>>> files = new HashMap<>();
 
+  /** The fields that the collection and each draft were last known to lack. */
+  private final Map<String, Set<String>> dropped = new HashMap<>();
+
+  /** A delete by filter would wait for ever in one of these that is blocked. */
+  private final Set<String> mayFollow = new TreeSet<>();
+
   private int number;
+  private int night;
+
+  /** Whether drafts are left open for a night that is to come. */
+  boolean beforeNight;
 
   Generator(long seed, Set<Feature> possible) {
     random = new SplittableRandom(seed);
@@ -58,12 +68,37 @@ final class Generator {
       features.removeAll(EnumSet.range(Feature.FIELDS, Feature.UPKEEP));
       features.removeAll(Set.of(Feature.PIPELINE, Feature.ROW_SHARES));
     }
+    if (has(Feature.NIGHTS) && !has(Feature.OPAQUE) && possible.contains(Feature.REVISIONS)) {
+      features.add(Feature.REVISIONS);
+    }
     shards = random.nextInt(1, 4);
   }
 
   Request request(String draft, Action action) {
     number++;
     return new Request(number, draft, action, number, false);
+  }
+
+  /** Days have passed, and taken the keys and the automatic checkpoints along. */
+  void nightPassed() {
+    night++;
+    keyed.clear();
+    checkpoints.retainAll(CHECKPOINTS);
+  }
+
+  /** Rows from a feed whose revisions have started again, or nothing. */
+  List<Action> lateWrites() {
+    if (!has(Feature.NIGHTS) || !has(Feature.REVISIONS) || chance(0.4)) {
+      return List.of();
+    }
+    int write = ++number;
+    Map<String, String> values = Map.of(Schema.BY, String.valueOf(write));
+    List<Line> lines =
+        IDS.stream()
+            .filter(_ -> chance(0.7))
+            .map(id -> new Line(write, Line.Kind.PUT, id, values, 1, null, night, false))
+            .toList();
+    return lines.isEmpty() ? List.of() : List.of(new Action.Write(lines, Action.Path.LOG, null));
   }
 
   /** The next call of one of the trial's users. */
@@ -85,8 +120,9 @@ final class Generator {
     offer(menu, 1, has(Feature.PIPELINE), () -> request(target(), Action.Rewrite.PIPELINE_COMPACT));
     offer(menu, 1, has(Feature.PIPELINE), () -> request(target(), Action.Rewrite.PIPELINE_SWAP));
     offer(menu, drafts.isEmpty() ? 5 : 1, has(Feature.DRAFTS), this::createDraft);
-    offer(menu, 3, !drafts.isEmpty(), this::publish);
-    offer(menu, 1, !drafts.isEmpty(), () -> request(pick(drafts), new Action.Drop()));
+    boolean mayEnd = !drafts.isEmpty() && !(beforeNight && has(Feature.NIGHTS));
+    offer(menu, 3, mayEnd, this::publish);
+    offer(menu, 1, mayEnd, () -> request(pick(drafts), new Action.Drop()));
     offer(menu, 2, has(Feature.CHECKPOINTS), this::checkpoint);
     offer(menu, 1, has(Feature.CHECKPOINTS) && !checkpoints.isEmpty(), this::rollback);
     offer(menu, 1, has(Feature.DROPS) && chance(0.5), () -> request(LIVE, new Action.Drop()));
@@ -121,8 +157,15 @@ final class Generator {
       return;
     } else if (request.action() instanceof Action.Create) {
       exists = true;
-    } else if (request.action() instanceof Action.CreateDraft) {
+    } else if (request.action() instanceof Action.CreateDraft made) {
       drafts.add(request.draft());
+      if (code == Reply.Code.DONE) {
+        dropped.put(request.draft(), dropped.getOrDefault(LIVE, Set.of()));
+        if (made.fields() != null) {
+          noteFields(request.draft(), made.fields());
+        }
+        mayFollow.removeIf(draft -> draft.equals(request.draft()) && !made.follow());
+      }
     } else if (code == Reply.Code.DONE) {
       learnDone(event, request);
     }
@@ -138,6 +181,7 @@ final class Generator {
         drafts.removeIf(draft -> request.isLive() || draft.equals(request.draft()));
       }
       case Action.Publish _, Action.Rollback _ -> {
+        dropped.put(LIVE, dropped.getOrDefault(request.draft(), Set.of()));
         drafts.remove(request.draft());
         checkpoints.add("before-" + event.change());
       }
@@ -154,8 +198,21 @@ final class Generator {
                   held.computeIfAbsent(row.getOrDefault(Schema.FILE, ""), _ -> new ArrayList<>())
                       .add(id));
       files.put(request.draft(), held);
+      if (answer.status() != null) {
+        noteFields(request.draft(), answer.status().fields());
+      }
       lastRead.put(request.draft(), answer.through());
     }
+  }
+
+  private void noteFields(String target, Map<String, String> fields) {
+    var lacking = new TreeSet<>(Schema.FIRST.keySet());
+    lacking.removeAll(fields.keySet());
+    dropped.put(target, lacking);
+  }
+
+  private boolean mayName(String field, String target) {
+    return !dropped.getOrDefault(target, Set.of()).contains(field) || chance(0.03);
   }
 
   private String target() {
@@ -168,10 +225,10 @@ final class Generator {
         has(Feature.OPAQUE) || (has(Feature.PIPELINE) && chance(0.2))
             ? Action.Path.PIPELINE
             : chance(0.2) ? Action.Path.STORE : Action.Path.LOG;
-    return request(target, new Action.Write(lines(), path, position(user)));
+    return request(target, new Action.Write(lines(target), path, position(user)));
   }
 
-  private List<Line> lines() {
+  private List<Line> lines(String target) {
     int write = number + 1;
     if (has(Feature.OPAQUE)) {
       Map<String, String> values = Map.of(Schema.FILE, "f" + write);
@@ -181,28 +238,37 @@ final class Generator {
     for (int count = between(1, 3); count > 0; count--) {
       ids.add(pick(IDS));
     }
-    return ids.stream().map(id -> line(write, id)).toList();
+    return ids.stream().map(id -> line(write, id, target)).toList();
   }
 
-  private Line line(int write, String id) {
+  private Line line(int write, String id, String target) {
     Line.Kind kind =
-        chance(0.15)
+        chance(has(Feature.NIGHTS) ? 0.3 : 0.15)
             ? Line.Kind.DELETE
             : has(Feature.PATCHES) && chance(0.4) ? Line.Kind.PATCH : Line.Kind.PUT;
     var values = new TreeMap<String, String>();
     if (kind != Line.Kind.DELETE) {
       values.put(Schema.BY, String.valueOf(write));
       var fields = new TreeSet<>(has(Feature.ADDED_VALUES) ? addedFields : Set.<String>of());
-      fields.addAll(List.of(Schema.TITLE, Schema.STOCK));
+      fields.add(Schema.TITLE);
+      // The simulator has neither, and its rows have no values for a dropped field to refuse.
+      if (has(Feature.CONDITIONS) || has(Feature.ADDED_VALUES)) {
+        fields.addAll(List.of(Schema.STOCK, Schema.DAY));
+      }
+      fields.removeIf(field -> !mayName(field, target));
       for (String field : fields) {
         if (chance(kind == Line.Kind.PUT && !addedFields.contains(field) ? 0.9 : 0.3)) {
           values.put(field, kind == Line.Kind.PATCH && chance(0.2) ? Line.REMOVE : value(field));
         }
       }
     }
-    long revision = has(Feature.REVISIONS) && chance(0.3) ? write / 4 + between(1, 8) : 0;
-    boolean conditional = has(Feature.CONDITIONS) && chance(0.25);
-    return new Line(write, kind, id, values, revision, conditional ? condition() : null);
+    boolean revised = has(Feature.REVISIONS) && chance(has(Feature.NIGHTS) ? 0.6 : 0.3);
+    long revision = revised ? (night > 0 && chance(0.4) ? 0 : write / 4) + between(1, 8) : 0;
+    Line.Condition condition = condition();
+    boolean conditional =
+        has(Feature.CONDITIONS) && chance(0.25) && mayName(condition.field(), target);
+    return new Line(
+        write, kind, id, values, revision, conditional ? condition : null, night, false);
   }
 
   private String value(String field) {
@@ -211,16 +277,22 @@ final class Generator {
       case Schema.STOCK -> String.valueOf(between(0, 3));
       case Schema.TITLE -> wood + " " + pick(Schema.THINGS);
       case Schema.NOTE -> wood;
+      case Schema.DAY -> pick(Schema.DAYS);
       default -> pick(List.of("red", "blue"));
     };
   }
 
   private Line.Condition condition() {
-    return new Line.Condition(between(1, 3));
+    return chance(0.5)
+        ? new Line.Condition(Schema.STOCK, pick(List.of("1", "1.5", "2", "3")))
+        : new Line.Condition(Schema.DAY, Schema.DAYS.getFirst());
   }
 
   private Request deleteWhere(int user) {
-    return request(target(), new Action.DeleteWhere(condition(), position(user)));
+    String target = target();
+    boolean mayBlock = mayFollow.contains(target) && (has(Feature.FIELDS) || has(Feature.NIGHTS));
+    return request(
+        mayBlock ? LIVE : target, new Action.DeleteWhere(condition(), position(user), night));
   }
 
   /** Each user has a source of its own, since a source has one write in flight. */
@@ -278,15 +350,23 @@ final class Generator {
     boolean follow = chance(0.5);
     boolean mayReshard = !has(Feature.OPAQUE) || !(copy || follow);
     Map<String, String> fields = null;
-    if (has(Feature.FIELDS) && chance(0.4)) {
+    if (has(Feature.FIELDS) && chance(0.6)) {
       fields = new TreeMap<>(Schema.FIRST);
       fields.put(Schema.STOCK, chance(0.7) ? "double" : "long");
+      fields.put(Schema.DAY, chance(0.5) ? "keyword" : "date");
       if (chance(0.5)) {
         fields.put(Schema.COLOUR, "keyword");
       }
+      if (chance(0.3)) {
+        fields.remove(chance(0.5) ? Schema.STOCK : Schema.DAY);
+      }
+    }
+    String name = pick(DRAFTS);
+    if (follow) {
+      mayFollow.add(name);
     }
     return request(
-        pick(DRAFTS),
+        name,
         new Action.CreateDraft(
             copy,
             follow,
@@ -330,7 +410,7 @@ final class Generator {
 
   private Action.Write another(Action.Write write) {
     Map<String, String> values = Map.of(Schema.BY, String.valueOf(number + 1));
-    var line = new Line(number + 1, Line.Kind.PUT, pick(IDS), values, 0, null);
+    var line = new Line(number + 1, Line.Kind.PUT, pick(IDS), values, 0, null, night, false);
     return new Action.Write(List.of(line), write.path(), null);
   }
 

@@ -154,6 +154,8 @@ final class Reference {
         yield kept == null ? only(NOT_FOUND) : List.of(done(saved.switched(kept, event)));
       }
       case Action.AwaitLost _ -> only(CONFLICT);
+      case Action.Read _ when !request.isLive() && draft().mayBeStuck() ->
+          List.of(unchanged(DONE), unchanged(CONFLICT));
       case Action.Read _, Action.Backup _, Action.Restore _, Action.CreateDraft _ -> only(DONE);
     };
   }
@@ -173,10 +175,22 @@ final class Reference {
         : only(CONFLICT);
   }
 
+  private Draft draft() {
+    return Objects.requireNonNull(saved.drafts().get(request.draft()));
+  }
+
   private List<Outcome> edit(Action.Edit edit, Table view) {
-    List<Line> lines = edit instanceof Action.Write write ? write.lines() : selected;
+    List<Line> sent = edit instanceof Action.Write write ? write.lines() : selected;
+    return Line.eitherWay(sent, view::mayForget).stream()
+        .flatMap(lines -> edit(edit, lines, view).stream())
+        .toList();
+  }
+
+  private List<Outcome> edit(Action.Edit edit, List<Line> lines, Table view) {
     var refusals = new ArrayList<Outcome>();
-    if (!lines.stream().allMatch(view::hasFieldsOf)) {
+    if (!lines.stream().allMatch(view::hasFieldsOf)
+        || (edit instanceof Action.DeleteWhere delete
+            && !view.fields().containsKey(delete.filter().field()))) {
       refusals.add(unchanged(BAD_REQUEST));
     }
     Action.Position position = edit.position();
@@ -217,12 +231,12 @@ final class Reference {
     }
     // Two bodies can ask for the same draft, and one body for two, since it may leave things out.
     boolean alike = old.made().copy() == create.copy() && old.made().follow() == create.follow();
-    boolean asNew = !old.overtaken() && old.log().stream().noneMatch(Entry::isWrite);
+    boolean asNew = old.log().stream().noneMatch(entry -> entry.isWrite() || entry.isSwitch());
     return alike && asNew ? List.of(unchanged(DONE), unchanged(CONFLICT)) : only(CONFLICT);
   }
 
   private List<Outcome> publish(Action.Publish publish) {
-    Draft draft = Objects.requireNonNull(saved.drafts().get(request.draft()));
+    Draft draft = draft();
     Long expected = publish.expectSaved();
     if (expected != null && draft.hasOwnWriteAfter(expected)) {
       return only(CONFLICT);

@@ -1,6 +1,5 @@
 package dev.tidemark.sim.reference;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,22 +30,20 @@ record Saved(
     return telling(changed, draft -> draft.with(entry));
   }
 
-  /**
-   * The same. A copy with no writes of its own may also take a delete by filter as the lines that
-   * it came to, and so spare a row that was written while its matches were sought.
-   */
+  /** The same, where the revision that a draft's own write left may have expired or not. */
   List<Saved> changedEitherWay(Table changed, Draft.Entry entry) {
-    var ways = new ArrayList<>(List.of(changed(changed, entry)));
-    if (entry.action() instanceof Action.DeleteWhere(Line.Condition filter, Action.Position at)
-        && table.deletesOf(filter).size() != entry.lines().stream().filter(Line::isPlain).count()) {
-      var write = new Action.Write(table.deletesOf(filter), Action.Path.LOG, at);
-      var asLines = new Draft.Entry(false, write, entry.lines(), 0);
-      drafts.forEach(
-          (name, draft) -> {
-            if (draft.made().copy() && draft.log().stream().noneMatch(Draft.Entry::own)) {
-              List.copyOf(ways).forEach(way -> ways.add(way.withDraft(name, draft.with(asLines))));
-            }
-          });
+    List<Saved> ways = List.of(changed(changed, entry));
+    for (var each : drafts.entrySet()) {
+      Draft draft = each.getValue();
+      List<List<Line>> choices = Line.eitherWay(entry.lines(), draft::mayMeetOwnRevision);
+      ways =
+          ways.stream()
+              .flatMap(
+                  way ->
+                      choices.stream()
+                          .map(lines -> new Draft.Entry(false, entry.action(), lines, 0))
+                          .map(taken -> way.withDraft(each.getKey(), draft.with(taken))))
+              .toList();
     }
     return ways;
   }

@@ -12,6 +12,11 @@ public final class Schema {
   /** The number of the call that wrote it, which tells every write from every other. */
   public static final String BY = "by";
 
+  /** A date or a keyword, under which a filter for a bare day passes other rows. */
+  public static final String DAY = "day";
+
+  static final List<String> DAYS = List.of("2025-05-01", "2025-05-01T10:00", "2025-05-02T10:00");
+
   public static final String COLOUR = "colour";
   public static final String NOTE = "note";
 
@@ -20,10 +25,11 @@ public final class Schema {
 
   public static final String INDEX = "index";
 
-  private static final List<String> ORDER = List.of(TITLE, STOCK, BY, COLOUR, NOTE);
+  private static final List<String> ORDER = List.of(TITLE, STOCK, BY, DAY, COLOUR, NOTE);
 
   /** The types of a new collection's fields. */
-  public static final Map<String, String> FIRST = Map.of(TITLE, "text", STOCK, "long", BY, "long");
+  public static final Map<String, String> FIRST =
+      Map.of(TITLE, "text", STOCK, "long", BY, "long", DAY, "date");
 
   public static final String DEFAULT_ANALYZER = "folded";
   static final String CASE_KEEPING_ANALYZER = "whitespace";

@@ -19,7 +19,7 @@ public record Table(
     Map<String, String> fields,
     Map<String, String> analyzers,
     Map<String, Row> rows,
-    Map<String, Long> revisions,
+    Map<String, Revision> revisions,
     Map<String, Long> sources) {
 
   /**
@@ -33,6 +33,24 @@ public record Table(
     }
   }
 
+  /**
+   * An id's last revision.
+   *
+   * @param keptThrough it may have expired after this many nights, since its row was gone for one
+   */
+  record Revision(long value, int keptThrough) {
+    static final Revision NONE = new Revision(0, 0);
+    static final int EVER = Integer.MAX_VALUE;
+
+    Revision after(Line line) {
+      if (line.revision() == 0 && (value == 0 || line.night() > keptThrough)) {
+        return this;
+      }
+      return new Revision(
+          Math.max(value, line.revision()), line.kind() == Line.Kind.DELETE ? line.night() : EVER);
+    }
+  }
+
   static Table empty(int shards, Map<String, String> fields) {
     return new Table(shards, Map.of(), Map.of(), Map.of(), Map.of(), Map.of()).withFields(fields);
   }
@@ -42,20 +60,41 @@ public record Table(
   }
 
   boolean hasFieldsOf(Line line) {
-    return isOpaque() || fields.keySet().containsAll(line.values().keySet());
+    return isOpaque()
+        || (fields.keySet().containsAll(line.values().keySet())
+            && (line.condition() == null || fields.containsKey(line.condition().field())));
+  }
+
+  Revision revisionOf(String id) {
+    return revisions.getOrDefault(id, Revision.NONE);
+  }
+
+  private boolean isStale(Line line) {
+    return line.revision() != 0 && line.revision() <= revisionOf(line.id()).value();
+  }
+
+  /** Whether the revision that stops a line may have expired. */
+  boolean mayForget(Line line) {
+    return isStale(line) && line.night() > revisionOf(line.id()).keptThrough();
+  }
+
+  private Table metBy(Line line) {
+    return line.forgets() && mayForget(line)
+        ? withRevisions(Maps.without(revisions, line.id()))
+        : this;
   }
 
   boolean ignores(Line line) {
     Row row = rows.get(line.id());
-    return (line.revision() != 0 && line.revision() <= revisions.getOrDefault(line.id(), 0L))
+    return isStale(line)
         || (line.kind() == Line.Kind.PATCH && row == null)
-        || (line.condition() != null && (row == null || !line.condition().passes(row)));
+        || (line.condition() != null && (row == null || !line.condition().passes(row, this)));
   }
 
   Table after(List<Line> lines) {
     Table table = this;
     for (Line line : lines) {
-      table = table.after(line);
+      table = table.metBy(line).after(line);
     }
     return table;
   }
@@ -68,22 +107,38 @@ public record Table(
     var outcome = new ArrayList<Line>();
     Table table = this;
     for (Line line : lines) {
-      if (!table.ignores(line)) {
-        outcome.add(line.withoutCondition());
-        long left = table.revisions.getOrDefault(line.id(), 0L);
-        if (line.kind() == Line.Kind.DELETE && line.revision() < left) {
-          outcome.add(new Line(line.write(), Line.Kind.DELETE, line.id(), Map.of(), left, null));
+      Table met = table.metBy(line);
+      table = met.after(line);
+      if (!met.ignores(line)) {
+        // Whatever revision a draft has from this table did not stop it here.
+        outcome.add(line.withoutCondition().forgetting(true));
+        Revision left = table.revisionOf(line.id());
+        if (line.kind() == Line.Kind.DELETE && line.revision() < left.value()) {
+          outcome.add(
+              new Line(
+                  line.write(),
+                  Line.Kind.DELETE,
+                  line.id(),
+                  Map.of(),
+                  left.value(),
+                  null,
+                  left.keptThrough(),
+                  false));
         }
       }
-      table = table.after(line);
     }
     return outcome;
   }
 
   private Table after(Line line) {
     if (ignores(line)) {
-      return this;
+      // It has shown that the row still has its revision, which it then keeps.
+      var kept = new Revision(revisionOf(line.id()).value(), Revision.EVER);
+      return isStale(line) && rows.containsKey(line.id())
+          ? withRevisions(Maps.with(revisions, line.id(), kept))
+          : this;
     }
+    Revision last = revisionOf(line.id()).after(line);
     Row old = line.kind() == Line.Kind.PATCH ? rows.get(line.id()) : null;
     Row base = old == null ? new Row(Map.of(), List.of()) : old;
     var row =
@@ -97,7 +152,7 @@ public record Table(
         line.kind() == Line.Kind.DELETE
             ? Maps.without(rows, line.id())
             : Maps.with(rows, line.id(), row),
-        line.revision() == 0 ? revisions : Maps.with(revisions, line.id(), line.revision()),
+        last.value() == 0 ? revisions : Maps.with(revisions, line.id(), last),
         sources);
   }
 
@@ -109,10 +164,14 @@ public record Table(
   }
 
   /** What a delete by filter comes to: a conditional delete for each row that matches now. */
-  List<Line> deletesOf(Line.Condition filter) {
+  List<Line> deletesOf(Action.DeleteWhere delete) {
+    Line.Condition filter = delete.filter();
     return rows.entrySet().stream()
-        .filter(row -> filter.passes(row.getValue()))
-        .map(row -> new Line(0, Line.Kind.DELETE, row.getKey(), Map.of(), 0, filter))
+        .filter(row -> filter.passes(row.getValue(), this))
+        .map(
+            row ->
+                new Line(
+                    0, Line.Kind.DELETE, row.getKey(), Map.of(), 0, filter, delete.night(), false))
         .toList();
   }
 
@@ -176,7 +235,7 @@ public record Table(
   }
 
   /** The revisions of the other's deleted rows, for ids that have no row or revision here. */
-  Map<String, Long> lackedTombstonesOf(Table other) {
+  Map<String, Revision> lackedTombstonesOf(Table other) {
     var tombstones = new TreeMap<>(other.revisions);
     tombstones.keySet().removeIf(id -> other.rows.containsKey(id) || rows.containsKey(id));
     tombstones.keySet().removeAll(revisions.keySet());
@@ -184,13 +243,17 @@ public record Table(
   }
 
   Table withTombstonesOf(Table other) {
-    Map<String, Long> all = Maps.overlaid(lackedTombstonesOf(other), revisions);
-    return new Table(shards, fields, analyzers, rows, all, sources);
+    return withRevisions(Maps.overlaid(lackedTombstonesOf(other), revisions));
   }
 
-  Table withRevision(String id, long least) {
-    long revision = Math.max(least, revisions.getOrDefault(id, 0L));
-    return new Table(shards, fields, analyzers, rows, Maps.with(revisions, id, revision), sources);
+  Table withRevision(String id, Revision least) {
+    return least.value() > revisionOf(id).value()
+        ? withRevisions(Maps.with(revisions, id, least))
+        : this;
+  }
+
+  private Table withRevisions(Map<String, Revision> all) {
+    return new Table(shards, fields, analyzers, rows, all, sources);
   }
 
   Table emptied() {

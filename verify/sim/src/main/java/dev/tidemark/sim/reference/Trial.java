@@ -67,6 +67,19 @@ public final class Trial {
 
   public synchronized void beginRound(int bursts) {
     burstsLeft = bursts;
+    generator.beforeNight = false;
+  }
+
+  /** One that ends with a compaction, which starts the day of deleted rows' revisions. */
+  public synchronized void beginRoundBeforeNight(int bursts) {
+    burstsLeft = bursts;
+    generator.beforeNight = true;
+  }
+
+  /** Notes that over a day has passed, between two rounds. */
+  public synchronized void nightPassed() {
+    generator.nightPassed();
+    generator.lateWrites().forEach(write -> alone.add(new Planned(LIVE, write)));
   }
 
   public synchronized boolean isRoundOver() {
@@ -98,10 +111,13 @@ public final class Trial {
 
   private void beginBurst() {
     callsLeft = BURST;
-    if (--burstsLeft == 0 || generator.chance(0.5)) {
+    if (--burstsLeft == 0 && generator.beforeNight && !isOpaque() && generator.chance(0.8)) {
+      alone.add(new Planned(LIVE, Action.Rewrite.COMPACT));
+    }
+    if (burstsLeft == 0 || generator.chance(0.5)) {
       alone.add(new Planned(LIVE, Read.READ_SETTLED));
     }
-    if (burstsLeft == 0) {
+    if (burstsLeft == 0 && !generator.beforeNight) {
       generator.draftNames().forEach(draft -> alone.add(new Planned(draft, Read.READ_SAVED)));
       for (String checkpoint : generator.checkpointNames()) {
         alone.add(new Planned(LIVE, new Action.Rollback(checkpoint)));

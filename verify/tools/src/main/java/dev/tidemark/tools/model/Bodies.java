@@ -4,6 +4,7 @@ import dev.tidemark.api.Json;
 import dev.tidemark.sim.reference.Action;
 import dev.tidemark.sim.reference.Line;
 import dev.tidemark.sim.reference.Schema;
+import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +58,12 @@ final class Bodies {
 
   static List<Map<String, Object>> filter(Line.Condition condition) {
     var filter = new LinkedHashMap<String, Object>();
-    filter.put("field", Schema.STOCK);
-    filter.put("gte", condition.least());
+    filter.put("field", condition.field());
+    if (condition.field().equals(Schema.STOCK)) {
+      filter.put("gte", new BigDecimal(condition.operand()));
+    } else {
+      filter.put("eq", condition.operand());
+    }
     return List.of(filter);
   }
 

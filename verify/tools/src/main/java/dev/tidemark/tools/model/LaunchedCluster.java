@@ -2,6 +2,7 @@ package dev.tidemark.tools.model;
 
 import dev.tidemark.local.ClusterFile;
 import dev.tidemark.local.Role;
+import dev.tidemark.sim.reference.Action;
 import dev.tidemark.wire.FaultPlan;
 import java.io.IOException;
 import java.net.URI;
@@ -12,7 +13,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * A cluster that a launcher's {@code up} runs. It is known only by its {@code cluster.json}, so the
@@ -21,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class LaunchedCluster implements AutoCloseable {
   private static final Duration START_LIMIT = Duration.ofMinutes(3);
   private static final Duration POLL = Duration.ofMillis(50);
+
+  private static final long NIGHT_EPOCHS = 25 * 60;
 
   private final List<String> launcher;
   private final Path dir;
@@ -71,7 +76,8 @@ final class LaunchedCluster implements AutoCloseable {
   }
 
   /** Kills the processes, starts them again and waits until they are ready. */
-  void restart(List<ClusterFile.Entry> victims) throws IOException, InterruptedException {
+  void restart(List<ClusterFile.Entry> victims, String... flags)
+      throws IOException, InterruptedException {
     for (ClusterFile.Entry victim : victims) {
       ProcessHandle process =
           ProcessHandle.of(restarted.getOrDefault(victim.id(), victim.pid()))
@@ -83,7 +89,8 @@ final class LaunchedCluster implements AutoCloseable {
     }
     for (ClusterFile.Entry victim : victims) {
       Path log = dir.resolve("logs").resolve(victim.id() + ".log");
-      restarted.put(victim.id(), start(victim.command(), log).pid());
+      List<String> command = Stream.concat(victim.command().stream(), Stream.of(flags)).toList();
+      restarted.put(victim.id(), start(command, log).pid());
     }
     Instant deadline = Instant.now().plus(START_LIMIT);
     for (ClusterFile.Entry victim : victims) {
@@ -94,6 +101,27 @@ final class LaunchedCluster implements AutoCloseable {
         Thread.sleep(POLL);
       }
     }
+  }
+
+  /** Has the coordinators count upload epochs of a millisecond, until over a day has passed. */
+  void passNight() throws IOException, InterruptedException {
+    var http = new Exchanges(urls(), START_LIMIT, _ -> {});
+    String clock = "/v1/collections/clock";
+    String body = Bodies.create(new Action.Create(1, false));
+    http.change("PUT", clock, body, Map.of("Idempotency-Key", UUID.randomUUID().toString()));
+    long dawn = epochOf(http.get(clock + "/build-rules")) + NIGHT_EPOCHS;
+    restart(processes(Role.COORDINATOR), "--epoch-ms=1");
+    while (epochOf(http.get(clock + "/build-rules")) < dawn) {
+      Thread.sleep(POLL);
+    }
+    restart(processes); // None is left with the rules or tokens of the day before.
+  }
+
+  private static long epochOf(Exchanges.Response rules) throws IOException {
+    if (!rules.ok()) {
+      throw new IOException("the cluster does not tell its upload epoch: " + rules.message());
+    }
+    return rules.body().path("upload_epoch").asLong();
   }
 
   void setFaults(ClusterFile.Entry process, FaultPlan plan) throws IOException {

@@ -22,12 +22,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Runs some trials side by side on real processes. They have a round on a new cluster, which is
- * backed up meanwhile, and a shorter one on the cluster that the backup is restored into.
+ * Runs some trials side by side on real processes. They have some rounds on a new cluster, with
+ * nights between them and a backup during the last, and a shorter one on the cluster that the
+ * backup is restored into.
  *
  * @param launcher the command that runs {@code tidemark}
  * @param dir where a run that fails leaves its clusters, and each failed trial's requests
@@ -37,6 +39,9 @@ public record ProcessRun(
     List<String> launcher, Path dir, Set<Feature> features, Duration patience) {
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+  /** The first may end a revision's day, and the second let a compaction mark it as expired. */
+  private static final int NIGHTS = 2;
 
   /** The launcher of this very build. */
   public static List<String> ownLauncher() {
@@ -57,12 +62,18 @@ public record ProcessRun(
     try (var first = new LaunchedCluster(launcher, home.resolve("first"), engine);
         var second = new LaunchedCluster(launcher, home.resolve("second"), engine)) {
       first.awaitReady();
-      rounds.run(first, Trial.FIRST_BURSTS, true);
+      int nights = features.contains(Feature.NIGHTS) ? NIGHTS : 0;
+      for (int night = 0; night < nights; night++) {
+        rounds.run(first, trial -> trial.beginRoundBeforeNight(1), false);
+        first.passNight();
+        drivers.forEach(driver -> driver.trial.nightPassed());
+      }
+      rounds.run(first, trial -> trial.beginRound(Trial.FIRST_BURSTS - nights / 2), true);
       first.close();
       second.awaitReady();
       second.transfer("restore", rounds.backup);
       drivers.forEach(driver -> driver.trial.restored());
-      rounds.run(second, Trial.LATER_BURSTS, false);
+      rounds.run(second, trial -> trial.beginRound(Trial.LATER_BURSTS), false);
     }
     var verdicts = new ArrayList<Verdict>();
     for (HttpDriver driver : drivers) {
@@ -99,11 +110,11 @@ public record ProcessRun(
       this.backup = backup;
     }
 
-    void run(LaunchedCluster cluster, int bursts, boolean backsUp)
+    void run(LaunchedCluster cluster, Consumer<Trial> begin, boolean backsUp)
         throws InterruptedException, ExecutionException {
       var tasks = new ArrayList<Callable<Boolean>>();
       for (HttpDriver driver : drivers) {
-        driver.trial.beginRound(bursts);
+        begin.accept(driver.trial);
         for (int each = 0; each < Trial.USERS; each++) {
           int user = each;
           tasks.add(task(() -> driver.act(user, cluster)));
@@ -121,7 +132,7 @@ public record ProcessRun(
               line -> troubles.add(LocalTime.now(ZoneOffset.UTC) + " " + line));
       tasks.add(task(() -> trouble.causeUntil(mostlyOver)));
       if (backsUp) {
-        int callsBefore = drivers.size() * random.nextInt(10, 30);
+        int callsBefore = calls() + drivers.size() * random.nextInt(10, 30);
         tasks.add(task(() -> backUp(cluster, callsBefore)));
       }
       try (ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -131,9 +142,13 @@ public record ProcessRun(
       }
     }
 
+    private int calls() {
+      return drivers.stream().mapToInt(driver -> driver.trial.calls()).sum();
+    }
+
     private void backUp(LaunchedCluster cluster, int callsBefore)
         throws IOException, InterruptedException {
-      while (drivers.stream().mapToInt(driver -> driver.trial.calls()).sum() < callsBefore
+      while (calls() < callsBefore
           && !drivers.stream().allMatch(driver -> driver.trial.isRoundOver())) {
         Thread.sleep(10);
       }

@@ -9,12 +9,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a collection or a draft: its status, and then all its rows and matches at one version. */
 record Reads(Exchanges http, String path, boolean opaque) {
   private static final int WAIT_MS = 2_000;
+
+  /** What a draft's status says of a write that it can never take. */
+  private static final Pattern STUCK =
+      Pattern.compile("does not fit the draft's fields|may or may not have expired");
+
   private static final List<Map<String, Object>> SEARCHES =
       List.of(
           Map.of("limit", 100),
@@ -28,6 +34,9 @@ record Reads(Exchanges http, String path, boolean opaque) {
       Response status = read == Read.READ_SERVED ? null : http.get(path);
       if (status != null && !status.ok()) {
         return HttpDriver.replyOf(status);
+      }
+      if (status != null && STUCK.matcher(status.body().path("waits").toString()).find()) {
+        return Reply.of(Reply.Code.CONFLICT, "it is blocked: " + status.body().path("waits"));
       }
       if (status != null && read == Read.READ_SETTLED && !isSettled(status.body())) {
         why = "it has not settled: " + status.body().path("waits");

@@ -19,7 +19,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,7 @@ public final class Trails {
 
   private final PlannerState planner;
   private final Runtimes runtimes;
-  private final Map<CollectionRuntime, Publishing> publishing = new HashMap<>();
+  private final Map<CollectionRuntime, Publishing> publishing = new LinkedHashMap<>();
 
   /** The drafts that may have something to carry. */
   private final Set<CollectionRuntime> behind = new LinkedHashSet<>();
@@ -170,7 +170,12 @@ public final class Trails {
   /** Carries over what is due. */
   void advance() {
     if (!publishing.isEmpty()) {
-      publishing.values().removeIf(each -> planner.now() - each.askedAt > Drafts.RESUMABLE_MS);
+      publishing.keySet().removeIf(draft -> draft.replicas().isDropped());
+      publishing.entrySet().stream()
+          .filter(each -> planner.now() - each.getValue().askedAt > Drafts.RESUMABLE_MS)
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(this::refused);
     }
     if (!behind.isEmpty()) {
       behind.removeIf(draft -> draft.replicas().isDropped() || carry(draft));
@@ -192,7 +197,13 @@ public final class Trails {
       publishing.put(draft, its);
     }
     its.askedAt = planner.now();
-    if (discards && cannotReadTombstones(draft)) {
+    if (discards
+        && Objects.requireNonNull(draft.state().draft()).mirrors()
+        && draft.jobs().conversions().isStuckAtAWrite()) {
+      // It has no trail to lift off, and its own later writes wait behind that one (RebuildTest).
+      draft.replicas().record(new CatalogRecord.Unfollowed(draft.name()));
+      draft.replicas().wake();
+    } else if (discards && cannotReadTombstones(draft)) {
       // A publish that discards is how a collection whose files are lost gets replaced.
       its.forgets = true;
       its.bulk = UNKNOWN;
@@ -226,10 +237,14 @@ public final class Trails {
     publishing.remove(draft);
   }
 
-  /** A publish has been refused for good, and leaves the draft's definition as it found it. */
+  /**
+   * A publish has been refused for good, or its caller has gone. It leaves the draft with its own
+   * definition, and not blocked by a write that it need not have.
+   */
   void refused(CollectionRuntime draft) {
     publishing.remove(draft);
-    if (hasDefinitionsOnTop(draft)) {
+    boolean follows = Objects.requireNonNull(draft.state().draft()).follows();
+    if (hasDefinitionsOnTop(draft) || (!follows && draft.jobs().conversions().isStuckAtAWrite())) {
       lift(draft);
     }
   }

@@ -244,6 +244,12 @@ public final class Conversions {
     return lastFailure().filter(FromPeer.JobEnded::failedForGood).isPresent();
   }
 
+  /** Whether it is one of the collection's later writes, which can never be given to the draft. */
+  public boolean isStuckAtAWrite() {
+    return lastFailure().filter(end -> end.failedForGood() && end.lost() == null).isPresent()
+        && oldest().map(Waiting.Seal::transfer).orElseThrow().kind() != Transfer.Kind.COPY;
+  }
+
   private Optional<FromPeer.JobEnded> lastFailure() {
     return oldest().map(seal -> failures.get(idOf(seal)));
   }
