@@ -11,7 +11,9 @@
 | Under `english`, the unfinished `runni` found nothing. | Only the stem `run` is indexed. The word is now finished with each ending that the stemmer takes off, and stemmed. Completions start from what was typed and not from its stem, so `bicy` finds `bicycle`, and `running` no longer finds `runway`. A lone stop word is completed too. | `anUnfinishedWordFindsItsStem` found nothing. |
 | Under `whitespace` and `standard`, `weights` changed which rows `text` matched. | With weights the words were counted by other code, as `folded` has them. `TextPlans` now chooses the rows either way, and weights only score them. | `weightsDoNotChangeWhatTextMatches` also found the row without `&`. |
 
-The last four tests were expected failures until then. The other tests of `PlainMissesTest` try the kinds, one of them with seeded words under six pairs of analyzers.
+A `query` had the last fault too: under `standard`, one character of a Chinese word passed for the word. It now needs all the pieces, and `aWordThatItsAnalyzerCutsUpNeedsAllItsPieces` failed before that.
+
+The table's last four tests were expected failures until then. The other tests of `PlainMissesTest` try the kinds, one of them with seeded words under six pairs of analyzers.
 
 All of these change the search and no term, so stored indexes gain them as they are. A third revision with `4x` as a part, and an `english` that indexes whole words, would have been shorter, but would have helped only after a rebuild.
 

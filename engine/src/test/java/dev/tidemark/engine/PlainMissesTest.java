@@ -140,6 +140,31 @@ class PlainMissesTest extends ShelfTest {
     }
   }
 
+  @Test
+  void aWordThatItsAnalyzerCutsUpNeedsAllItsPieces() {
+    shelf.seal(
+        rows(
+            "{'id':'phone','title':'智能手机壳'}",
+            "{'id':'glove','title':'手套 机'}",
+            "{'id':'watch','title':'手表'}"));
+    for (String typed : List.of("手机", "手机壳", "智能 手机")) {
+      assertThat(withAllWords(typed)).as(typed).isEqualTo(find(typed)).doesNotContain("watch");
+    }
+  }
+
+  @Test
+  void textFindsEachWordInAnyWeightedKeyword() {
+    shelf.seal(
+        rows(
+            "{'id':'a','title':'lamp','brand':['Elm Ltd','Acme 4 x 32']}",
+            "{'id':'b','title':'lamp','brand':'Elm'}",
+            "{'id':'c','brand':'Acme 4x'}"));
+    SearchRequest.Builder search =
+        SearchRequest.builder().weights(Map.of("title", 1.0, "brand", 2.0));
+    assertThat(ids(search.text("elm acme lamp"))).containsExactly("a");
+    assertThat(ids(search.text("acme 4x"))).containsExactly("a", "c");
+  }
+
   private List<String> withAllWords(String query) {
     return shelf.search(shelf.slice(), SearchRequest.builder().query(query).build()).hits().stream()
         .filter(hit -> hit.score() >= 2)

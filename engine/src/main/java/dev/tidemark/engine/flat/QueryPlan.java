@@ -71,7 +71,7 @@ final class QueryPlan {
       for (Wanted wanted : words.wanted(analyzer)) {
         Sought sought = wanted.sought();
         clauses.computeIfAbsent(sought, _ -> new ArrayList<>()).add(new InField(searched, wanted));
-        if (sought.role() == Role.WORD && !sought.synonym()) {
+        if (sought.role() == Role.WORD && wanted.closeness() == Closeness.EXACT) {
           needed |= sought.words();
           kept.merge(analyzer, sought.words(), (a, b) -> a | b);
           float rarity = wanted.terms().getFirst().rarity(Closeness.COMPLETION);

@@ -74,6 +74,7 @@ final class QueryWords {
     List<Token> tokens = tokensOf(analysis);
     checkExpansions(tokens.size());
     var wanted = new ArrayList<Wanted>();
+    long inPieces = strict ? 0 : addPieces(tokens, analysis, wanted);
     for (Token token : tokens) {
       if (token.role() == Role.PART) {
         if (!strict && token.end() - token.start() > 1) {
@@ -84,7 +85,10 @@ final class QueryWords {
             strict ? Reach.STRICT : token.role() == Role.WORD ? reachOf(token) : Reach.FORMS;
         boolean unfinished = !strict && token.end() == text.length();
         wanted.add(
-            one(token, wordsOf(token), variants(token, tokens, analysis, reach, unfinished)));
+            one(
+                token,
+                wordsOf(token) & ~inPieces,
+                variants(token, tokens, analysis, reach, unfinished)));
       }
     }
     if (!strict) {
@@ -97,6 +101,26 @@ final class QueryWords {
       addHalves(analysis, wanted);
     }
     return wanted;
+  }
+
+  /**
+   * Adds the words that an analyzer cuts up, and returns their bits. A row needs all the pieces, or
+   * under {@code standard} the first character of a Chinese word would pass for the word.
+   */
+  private long addPieces(List<Token> tokens, Analysis analysis, List<Wanted> wanted) {
+    long bits = 0;
+    for (int at = 0; at < words.size(); at++) {
+      Token word = words.get(at);
+      if (tokens.stream()
+              .filter(each -> each.role() == Role.WORD && word.spans(each) && !each.spans(word))
+              .count()
+          > 1) {
+        String typed = text.substring(word.start(), word.end());
+        add(phrase(at, at + 1, Role.WORD, typed, Closeness.EXACT, analysis), wanted);
+        bits |= 1L << at;
+      }
+    }
+    return bits;
   }
 
   /** A stop word that is all there is so far is the start of another: for, on the way to fork. */

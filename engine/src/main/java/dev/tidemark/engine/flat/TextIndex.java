@@ -8,7 +8,6 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -127,12 +126,15 @@ final class TextIndex implements IndexObject, Dictionary {
     if (longer.isEmpty()) {
       return exact;
     }
-    TextMatcher others = TextMatcher.marked(longer, row -> weight(1, length(row)));
-    if (exact == null) {
-      return others;
+    var parts = new ArrayList<TextMatcher>(2);
+    if (exact != null) {
+      exact.forEach(longer::clear);
+      parts.add(Objects.requireNonNull(rowsOf(term)));
     }
-    exact.forEach(longer::clear);
-    return TextMatcher.anyOf(List.of(Objects.requireNonNull(rowsOf(term)), others));
+    if (!longer.isEmpty()) {
+      parts.add(TextMatcher.marked(longer, row -> weight(1, length(row))));
+    }
+    return TextMatcher.anyOf(parts);
   }
 
   /** Asks for a term's slot, or once that is there for its bucket, which may be empty and last. */

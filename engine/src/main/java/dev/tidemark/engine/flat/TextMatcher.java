@@ -1,10 +1,14 @@
 package dev.tidemark.engine.flat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.RoaringDocIdSet;
 import org.jspecify.annotations.Nullable;
 
 /** Walks forward through the rows of one segment that match some terms. */
@@ -26,9 +30,18 @@ abstract sealed class TextMatcher implements RowSource {
     return parts.size() == 1 ? parts.getFirst() : new Any(parts.toArray(new TextMatcher[0]));
   }
 
-  /** These rows, each with the weight that a function gives it. */
+  /**
+   * These rows, each with the weight that a function gives it. It keeps them compressed, since a
+   * search may hold one for each of its words in each of its fields.
+   */
   static TextMatcher marked(BitSet rows, IntUnaryOperator weights) {
-    return new Marked(rows, weights);
+    var packed = new RoaringDocIdSet.Builder(Math.max(1, rows.length()));
+    rows.stream().forEach(packed::add);
+    try {
+      return new Marked(packed.build().iterator(), weights);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static TextMatcher without(TextMatcher wanted, TextMatcher unwanted) {
@@ -216,18 +229,21 @@ abstract sealed class TextMatcher implements RowSource {
   }
 
   private static final class Marked extends TextMatcher {
-    private final BitSet rows;
+    private final DocIdSetIterator rows;
     private final IntUnaryOperator weights;
 
-    Marked(BitSet rows, IntUnaryOperator weights) {
+    Marked(DocIdSetIterator rows, IntUnaryOperator weights) {
       this.rows = rows;
       this.weights = weights;
     }
 
     @Override
     int advance(int target) {
-      int row = rows.nextSetBit(target);
-      return row < 0 ? END : row;
+      try {
+        return rows.advance(target);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override
@@ -237,7 +253,7 @@ abstract sealed class TextMatcher implements RowSource {
 
     @Override
     long cost() {
-      return rows.cardinality();
+      return rows.cost();
     }
   }
 

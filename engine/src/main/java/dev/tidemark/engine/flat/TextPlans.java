@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,23 +71,25 @@ final class TextPlans {
 
   /**
    * The same for a search with weights, which names its fields. It goes by the same plans, so that
-   * weights change no match.
+   * weights change no match. All its keywords count as one last field.
    */
   @Nullable TextMatcher matcher(OpenSegment segment, List<Searched> fields, SearchContext context) {
-    String analyzers =
+    Map<Boolean, List<Searched>> byKind =
         fields.stream()
+            .collect(Collectors.partitioningBy(each -> each.field().type() == FieldType.TEXT));
+    List<Searched> texts = byKind.getOrDefault(true, List.of());
+    List<Searched> keywords = byKind.getOrDefault(false, List.of());
+    String analyzers =
+        Stream.concat(texts.stream(), keywords.stream().limit(1))
             .map(each -> segment.analyzerOf(each.field()))
             .collect(Collectors.joining(","));
     return open(
         planFor(analyzers),
         term -> {
           context.checkDeadline();
-          Searched searched = fields.get(term.field);
-          TextMatcher found =
-              rowsOf(term, context.wordsOf(segment, searched.field(), searched.place()));
-          return found == null || searched.field().type() == FieldType.TEXT
-              ? found
-              : rowsOfValues(found, segment.rows.column(searched.place()));
+          return term.field < texts.size()
+              ? rowsOf(term, segment.textOf(texts.get(term.field).field()))
+              : rowsInKeywords(term, segment, keywords, context);
         });
   }
 
@@ -97,15 +100,22 @@ final class TextPlans {
   }
 
   /** A keyword's index lists its values, each of which has rows of its own. */
-  private static TextMatcher rowsOfValues(TextMatcher values, Column column) {
+  private static @Nullable TextMatcher rowsInKeywords(
+      Term term, OpenSegment segment, List<Searched> keywords, SearchContext context) {
     var rows = new BitSet();
-    values.forEach(
-        value -> {
-          for (int at = column.start(value + 1); at < column.start(value + 2); at++) {
-            rows.set(column.listed(at));
-          }
-        });
-    return TextMatcher.marked(rows, _ -> 0);
+    for (Searched keyword : keywords) {
+      TextMatcher values = rowsOf(term, context.wordsOf(segment, keyword.field(), keyword.place()));
+      Column column = segment.rows.column(keyword.place());
+      if (values != null) {
+        values.forEach(
+            value -> {
+              for (int at = column.start(value + 1); at < column.start(value + 2); at++) {
+                rows.set(column.listed(at));
+              }
+            });
+      }
+    }
+    return rows.isEmpty() ? null : TextMatcher.marked(rows, _ -> 0);
   }
 
   /** Has the segments wait for their terms together. */
