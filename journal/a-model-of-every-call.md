@@ -81,4 +81,4 @@ A revision whose row was gone for a night may be forgotten by any later write th
 
 It is stricter in three ways. A publish beside only writes may be refused just for a filter that changes its meaning or a revision that may have expired, where any patch with a revision or condition used to excuse it. A copy with no writes of its own must delete just the collection's rows. A publish that discards has none of the collection's later definitions.
 
-Writing the rules for a blocked draft found [ROW-29](bugs/ROW-29.md). Then 260 seeds passed on real processes, but 150 others did not notice that [ROW-24](bugs/ROW-24.md)'s fix had been taken out. So drafts now stay open until the night, and a feed whose revisions have started again follows it. With that, 3 of 100 seeds gave wrong rows without the fix, and the first 60 of them passed with it.
+Writing the rules for a blocked draft found [ROW-29](bugs/ROW-29.md). Then 260 seeds passed on real processes, but 150 others did not notice that [ROW-24](bugs/ROW-24.md)'s fix had been taken out. So drafts now stay open until the night, and a feed whose revisions have started again follows it. With that, 3 of 100 seeds gave wrong rows without the fix, and the first 60 of them passed with it. So did 2,000 simulated seeds, which have no conditions or nights.

@@ -30,6 +30,6 @@
 
 Their log must replay as it did, so they kept [ROW-16](ROW-16.md), [ROW-19](ROW-19.md) and [ROW-22](ROW-22.md). The first planner of this release now lifts off all that was carried, and logs that the draft goes on by the new rules. A copy that follows has nothing to lift. If its trail has edits it is copied again, or, if it has writes of its own, marked for a 409 where it may have judged one otherwise. `OlderDrafts` has the rules.
 
-**Test.** `OlderDraftsTest`. Without the fix 6 of its 7 cases failed, one with 41 jobs where it wants 2.
+**Test.** `OlderDraftsTest`. Without the fix 6 of its 7 cases failed, one with 41 jobs where it wants 2. Four drafts that the released 0.4.0 began, one of each kind, were published with the right rows and revision after an upgrade. Neither fix for 0.3.0 was tried on that release's own programs.
 
 **Cost.** One more record in log format 4. 0.4.0 did not note when a draft began, so the newest file of its start stands for that, which makes the draft of an idle collection seem older than it is.
