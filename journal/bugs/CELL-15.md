@@ -1,4 +1,4 @@
-# A replaced cell that wakes with a break serves old rows at a higher version (open)
+# A replaced cell that woke with a break served old rows at a higher version
 
 **Found by** a model that tested the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A fenced cell may serve searches that carry a version, since its versions are below any restore's. A break raises them to the time of day before the fence has opened.
 
-**Open.** No fix has been built, for lack of time. The break cannot simply wait for the fence: a cell's report comes from its planner, which waits for the break. Shutting its nodes out until it is recognised would do, if `forget-cell` can still get through such a node.
+**Fix.** While a cell's catalog has a break that no other cell has seen, and its fence is closed, its planner's messages are dropped, but for the one that says who leads. The break itself cannot wait, since a cell's report comes from its planner. To shut the nodes out would have kept `forget-cell` from a first cell whose others are gone.
 
-**Test.** `RegistrarTest.aReplacedCellThatWakesWithABreakStaysBelowItsSuccessor` is expected to fail.
+**Test.** `CellFenceTest.noNodeHearsOfABreakBeforeTheCellIsRecognised` and `RegistrarTest.aCellKnowsThatItsBreakIsUnseenUntilItHasBeenInTouch`.
+
+**Cost.** After a power cut with a break, a cell's nodes load nothing until it has heard from another cell.

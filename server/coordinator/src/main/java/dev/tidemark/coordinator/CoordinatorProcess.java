@@ -386,8 +386,10 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void send(String peer, ToPeer message) {
-      tracer.sent(peer, message);
-      peers.send(peer, message);
+      if (fence.passes(message)) {
+        tracer.sent(peer, message);
+        peers.send(peer, message);
+      }
     }
 
     @Override

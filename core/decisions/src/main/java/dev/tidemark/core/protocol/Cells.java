@@ -108,6 +108,14 @@ public record Cells(
     return all.stream().filter(member -> member.name().equals(name)).findFirst();
   }
 
+  /** Whether this cell has had a break, and has not been in touch with another cell since. */
+  public boolean hasUnseenBreak() {
+    return self.isFirst()
+        ? all.stream().allMatch(cell -> cell.id().isFirst() || cell.awaited())
+        : !self.equals(self.beforeBreaks())
+            && all.stream().noneMatch(cell -> cell.id().equals(self));
+  }
+
   public boolean isSelf(String name) {
     return self.name().equals(name);
   }

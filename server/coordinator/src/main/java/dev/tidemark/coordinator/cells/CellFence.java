@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
@@ -129,6 +130,20 @@ public final class CellFence {
         || call instanceof Call.ForgetCell
         || call instanceof Call.WhichStore
         || call instanceof Call.Restamp;
+  }
+
+  /**
+   * Whether the planner's messages may go out. Nodes answer searches that carry a version without
+   * asking, which is safe in a replaced cell only while its versions are below its successor's. A
+   * break raises them to the time of day, so no node may hear of one before the fence is open.
+   */
+  public boolean passes(ToPeer message) {
+    Cells known = cells;
+    return known == null
+        || !known.hasUnseenBreak()
+        || message instanceof ToPeer.Leading
+        || isAlone()
+        || isCleared();
   }
 
   /** The names that two cells have. */

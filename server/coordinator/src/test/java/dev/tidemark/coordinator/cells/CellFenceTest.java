@@ -7,6 +7,8 @@ import dev.tidemark.coordinator.cells.CellFence.Testimony;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
@@ -141,5 +143,19 @@ class CellFenceTest {
 
     fence.learn(new Cells(CellId.FIRST, 2, List.of(self, new Cells.Member(east, List.of(), true))));
     assertThat(answers()).isTrue();
+  }
+
+  @Test
+  void noNodeHearsOfABreakBeforeTheCellIsRecognised() {
+    var command = new ToPeer.Open(Session.NONE, 1);
+    steadyMs += CellFence.SLEEP_MS;
+    assertThat(fence.passes(command)).as("after a plain sleep").isTrue();
+
+    fence.learn(new Cells(new CellId("east", 7, 0).afterBreak(), 1, List.of()));
+    assertThat(fence.passes(command)).isFalse();
+    assertThat(fence.passes(new ToPeer.Leading(1, WriteToken.FIRST, 60_000))).isTrue();
+
+    fence.recognised(fence.spell());
+    assertThat(fence.passes(command)).isTrue();
   }
 }

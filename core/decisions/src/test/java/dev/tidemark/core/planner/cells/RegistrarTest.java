@@ -11,7 +11,6 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -450,14 +449,14 @@ class RegistrarTest {
   }
 
   @Test
-  @KnownBug(id = "CELL-15", fails = "the version that a replaced cell serves")
-  void aReplacedCellThatWakesWithABreakStaysBelowItsSuccessor() {
-    east.join(first).create("shop", first.bind("shop", "east"));
-    Group successor = Group.cell("east", 8).restore(east.image()).join(first);
-    var read = new Call.Confirm(List.of("shop"));
+  void aCellKnowsThatItsBreakIsUnseenUntilItHasBeenInTouch() {
+    east.join(first);
+    Group later = east.forced(3 * BASE);
+    Group directory = first.forced(3 * BASE);
+    assertThat(List.of(east, first)).noneMatch(it -> it.membership.cells().hasUnseenBreak());
+    assertThat(List.of(later, directory)).allMatch(it -> it.membership.cells().hasUnseenBreak());
 
-    assertThat(east.forced(3 * BASE).cell.catalog().confirm(read).versions().getFirst())
-        .as("the version that a replaced cell serves")
-        .isLessThan(successor.cell.catalog().confirm(read).versions().getFirst());
+    later.join(directory);
+    assertThat(List.of(later, directory)).noneMatch(it -> it.membership.cells().hasUnseenBreak());
   }
 }
