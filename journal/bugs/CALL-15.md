@@ -8,6 +8,6 @@
 
 **Fix.** Every `DELETE` refuses any key, by one rule in `Endpoint`. So does a drain, which was the only other call that changed something without reading its body.
 
-**Test.** `HttpServerTest.aCallThatTakesNoKeysRefusesAny`.
+**Test.** `HttpServerTest.aCallThatTakesNoKeysRefusesAny`. Without the fix: `expected: 400 but was: 200`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `RowSource` reads nothing until it is asked. A write in the second or so before the command has started is still the manual's case of a write between the export and the import.
 
-**Test.** `CommandOutcomesTest.aReplacementKeepsWhatIsWrittenWhileItAwaitsAStreamsFirstRow`. Without the fix, no draft appears while the pipe is silent.
+**Test.** `CommandOutcomesTest.aReplacementKeepsWhatIsWrittenWhileItAwaitsAStreamsFirstRow`. With the fix taken out, no draft appeared while the pipe was silent: `Expected size: 1 but was: 0`.
 
 **Cost.** None.

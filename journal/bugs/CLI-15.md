@@ -8,6 +8,6 @@
 
 **Fix.** The launcher asks `locale` which encoding is really in force. Whatever the cause, a command also refuses an argument that has U+FFFD.
 
-**Test.** `CommandOutcomesTest.anArgumentThatWasNotDecodedIsRefused`, and a step of `deploy/check-release` for the launcher.
+**Test.** `CommandOutcomesTest.anArgumentThatWasNotDecodedIsRefused`, and a step of `deploy/check-release` for the launcher. With the check taken out, the command ran, and said `there is no collection outcome-none`.
 
 **Cost.** U+FFFD itself cannot be typed in an argument. `--request` can escape it.

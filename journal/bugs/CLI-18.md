@@ -8,6 +8,6 @@
 
 **Fix.** The outcome is worked out once, and no publish starts after it. A dry run reads a stream to its end.
 
-**Test.** `ReplacementTest` and `MisreadsTest.aDryRunChecksAllOfAStream`. With the fix taken out, the first printed `expected: "All rows were replaced, by change 5." but was: "Nothing was replaced."`.
+**Test.** `ReplacementTest` and `MisreadsTest.aDryRunChecksAllOfAStream`. With the fix taken out, the first printed `expected: "All rows were replaced, by change 5." but was: "Nothing was replaced."`, and the second `Expecting code to raise a throwable`.
 
 **Cost.** A dry run of an endless stream does not end.

@@ -8,6 +8,6 @@
 
 **Fix.** `_delete`, `_patch` and `_revision` belong to their line. In a patch so does every column but the product's usual ones. Where a product is one row, such a key on a later line alone is refused, since it deleted the whole product.
 
-**Test.** `MisreadsTest.aVariantsDeleteAndPatchAreItsOwn`.
+**Test.** `MisreadsTest.aVariantsDeleteAndPatchAreItsOwn`. Without the fix both variants were deletes.
 
 **Cost.** A patch must repeat a column of its own, such as a metafield, on each variant that is to get it.

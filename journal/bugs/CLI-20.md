@@ -8,6 +8,6 @@
 
 **Fix.** A flag with a key's exact name takes it out. A name that is only close does not, or `--ignore revision` would switch revisions off.
 
-**Test.** `MisreadsTest.aKeyThatIsLeftOutOrRenamedIsNotObeyed`.
+**Test.** `MisreadsTest.aKeyThatIsLeftOutOrRenamedIsNotObeyed`. Without the fix the line was `{"id":"a","_delete":true}`.
 
 **Cost.** None.

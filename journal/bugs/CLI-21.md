@@ -8,6 +8,6 @@
 
 **Fix.** Every element that has an id, and neither is nor holds a row, is judged as it passes. Beside the rows it is refused unless `--rows` is given, and elsewhere it is named in a remark.
 
-**Test.** `MisreadsTest.anElementWithAnIdBesideTheRowsIsRefused` and `oneElsewhereIsNamed`.
+**Test.** `MisreadsTest.anElementWithAnIdBesideTheRowsIsRefused` and `oneElsewhereIsNamed`. Without the fix nothing was refused or named.
 
 **Cost.** A feed with such an element beside its rows needs `--rows`.

@@ -13,6 +13,6 @@
 | `--null` missed a nested value. | Only a row's own strings were looked at. | All are. |
 | An array among wrapped rows was dropped. | Only objects were looked for. | It is refused, as at the top. |
 
-**Test.** The tests of `MisreadsTest` from `whatWouldNotBeSavedAsItWasWrittenIsRefused` to `aTextThatMeansNoValueDoesSoAtAnyDepth`.
+**Test.** The tests of `MisreadsTest` from `whatWouldNotBeSavedAsItWasWrittenIsRefused` to `aTextThatMeansNoValueDoesSoAtAnyDepth`. Each refusal was missing without the fix, and `n/a` was kept.
 
 **Cost.** A table with two header lines needs `--id`, unless the first begins with `#`. A feed whose `<title>` and `<g:title>` differ needs a flag.

@@ -8,6 +8,6 @@
 
 **Fix.** It also counts the other lines. The exit code stays 1, since the patches' ids may be spelled otherwise.
 
-**Test.** `CommandOutcomesTest.anImportWhosePatchesAllMissSaysWhatElseItSaved`.
+**Test.** `CommandOutcomesTest.anImportWhosePatchesAllMissSaysWhatElseItSaved`. Without the fix it printed only "No row was patched".
 
 **Cost.** None.

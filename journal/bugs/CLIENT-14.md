@@ -8,6 +8,6 @@
 
 **Fix.** A request that changes something is sent again only by the layer that counts. The other two clients have no such resend.
 
-**Test.** `ChecksWhatItHearsTest.aWriteWhoseConnectionBreaksCountsAsAnAttempt`.
+**Test.** `ChecksWhatItHearsTest.aWriteWhoseConnectionBreaksCountsAsAnAttempt`. Without the fix the call ended with the 401.
 
 **Cost.** A write on a connection that its node has just closed uses one of its two prompt retries.

@@ -8,6 +8,6 @@
 
 **Fix.** In JSON the two are the `subkind` of a `warning`. A subkind is text, so later ones break no reader. Metrics, alerts and the console keep the two names. No other closed list in status has grown.
 
-**Test.** `ProblemJsonTest`.
+**Test.** `ProblemJsonTest`. Without the fix, `"writes_failing"` matched no kind of 0.4.0.
 
 **Cost.** A script must read `subkind` to tell them from other warnings.

@@ -8,6 +8,6 @@
 
 **Fix.** The cluster is checked first. Any other reply has the name only if its request was read whole and named no stranger.
 
-**Test.** `ClusterNameTest.noOtherRefusalOfAStrangerHasANameToAdopt`.
+**Test.** `ClusterNameTest.noOtherRefusalOfAStrangerHasANameToAdopt`. Without the fix, a stranger's 400 had the name.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The fence has a thread of its own, and `close` waits up to a second for any that is owed.
 
-**Test.** `ChecksWhatItHearsTest.aCancelledWriteIsFencedThoughNoneFollows`.
+**Test.** `ChecksWhatItHearsTest.aCancelledWriteIsFencedThoughNoneFollows`. Without the fix: `[a fence came] Expecting value to be true but was false`.
 
 **Cost.** `close` can take a second after a call was given up.

@@ -8,6 +8,6 @@
 
 **Fix.** A restore records the first cluster that its rows came from, and nodes end their name with it. A 421 names its cluster only to a request of the same descent, so clients have no other to follow. The clients did not change.
 
-**Test.** `ClusterNameTest`, whose first case had asserted that a stranger is told the name.
+**Test.** `ClusterNameTest`, whose first case had asserted that a stranger is told the name. Without the fix, `[a name to follow]` was in the 421.
 
 **Cost.** A client does not follow a cluster that was filled again by import, and must be made anew. A copy that was restored for a test is still followed if it takes over most of a client's addresses, and no other answers.

@@ -2,7 +2,6 @@ package dev.tidemark.e2e;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,8 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
-import org.assertj.core.api.ThrowingConsumer;
-import org.awaitility.core.ConditionTimeoutException;
 
 /**
  * Shows a test that its writes lie in a paused process, and later that they have been dealt with.
@@ -20,19 +17,6 @@ import org.awaitility.core.ConditionTimeoutException;
 final class Backlog {
   /** Each {@link Revised} row is padded to this, so that it stands out from heartbeats. */
   static final int ROW_BYTES = 4_096;
-
-  /** Short, so that a process is not paused until its connections are given up. */
-  private static final Duration ARRIVAL = Duration.ofMillis(1_500);
-
-  private static final int MAX_ATTEMPTS = 20;
-
-  private static final class WentElsewhere extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
-    WentElsewhere(Throwable cause) {
-      super("the writes did not reach the paused process", cause);
-    }
-  }
 
   private Backlog() {}
 
@@ -63,37 +47,23 @@ final class Backlog {
   }
 
   /**
-   * Runs a test, and runs it again if its writes {@linkplain #fill went elsewhere}. Any other
-   * failure stands. The test gets a new suffix for its rows' ids each time.
+   * Sends writes, and waits until {@code count} more lie in a paused process. A node that has
+   * noticed the pause goes around it, so the {@code detours} are paused until then too.
    */
-  static void staged(LocalCluster cluster, ThrowingConsumer<String> test) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        test.accept("-" + attempt + "-");
-        return;
-      } catch (WentElsewhere e) {
-        if (attempt == MAX_ATTEMPTS) {
-          throw e;
-        }
-      }
-      cluster.processes().forEach(LocalProcess::resume);
-      Revised.awaitHealth(cluster);
-    }
-  }
-
-  /**
-   * Sends writes, and waits until {@code count} more lie in a paused process. They may never come,
-   * since a node that has noticed the pause goes around it.
-   */
-  static <T> T fill(LocalProcess paused, int count, Supplier<T> send) {
+  static <T> T fill(LocalProcess paused, List<LocalProcess> detours, int count, Supplier<T> send) {
     long wanted = writesIn(paused) + count;
-    T replies = send.get();
+    detours.forEach(LocalProcess::pause);
     try {
-      await().pollDelay(Duration.ZERO).atMost(ARRIVAL).until(() -> writesIn(paused) >= wanted);
-    } catch (ConditionTimeoutException e) {
-      throw new WentElsewhere(e);
+      T replies = send.get();
+      await()
+          .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(20))
+          .atMost(Eventually.LIMIT)
+          .until(() -> writesIn(paused) >= wanted);
+      return replies;
+    } finally {
+      detours.forEach(LocalProcess::resume);
     }
-    return replies;
   }
 
   /** The sum of a metric over some processes. */

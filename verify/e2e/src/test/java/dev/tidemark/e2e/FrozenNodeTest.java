@@ -33,7 +33,8 @@ import org.junit.jupiter.api.Test;
  * A write that waits in a frozen node is not saved again over later rows. Epochs are short, so the
  * freeze is too brief for a node's clock to give it away.
  *
- * <p>The collections are in the first cell, and {@code n1} is never frozen.
+ * <p>The collections are in the first cell, and {@code n1} is paused only while writes are led into
+ * another node.
  */
 class FrozenNodeTest {
   /**
@@ -81,26 +82,23 @@ class FrozenNodeTest {
 
   /** Cases share a freeze, and a row's id names its case. */
   @Test
-  void writesThatOutliveTheirKeysInAFrozenNode() {
-    Backlog.staged(cluster, this::inAFrozenNode);
-  }
-
-  private void inAFrozenNode(String run) throws IOException {
-    List<Revised> hedged = rows("hedged-on-waking" + run, http("n2"));
-    List<Revised> unread = rows("in-socket" + run, http("n2"));
-    List<Revised> forwarded = rows("forwarded-to-frozen-node" + run, http("cell2-n1"));
-    var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late" + run);
-    var slower = new Revised(COLLECTIONS.getFirst(), "headers-late" + run);
-    var piped = new Revised(COLLECTIONS.getFirst(), "pipelined" + run);
+  void writesThatOutliveTheirKeysInAFrozenNode() throws IOException {
+    List<Revised> hedged = rows("hedged-on-waking", http("n2"));
+    List<Revised> unread = rows("in-socket", http("n2"));
+    List<Revised> forwarded = rows("forwarded-to-frozen-node", http("cell2-n1"));
+    var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late");
+    var slower = new Revised(COLLECTIONS.getFirst(), "headers-late");
+    var piped = new Revised(COLLECTIONS.getFirst(), "pipelined");
     List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower, piped));
     long lastForRetries = epoch() + Catalog.OPEN_EPOCHS;
     long saved = saveTwins(all);
 
     cluster.process("w1").pause();
-    var hedgedReplies = send(hedged, "n2", "w1", hedged.size() / 2);
+    var hedgedReplies = send(hedged, "n2", "w1", hedged.size() / 2, "w2");
     cluster.process("n2").pause();
-    var forwardedReplies = send(forwarded, "cell2-n1", "n2", 1);
-    var replies = concat(hedgedReplies, forwardedReplies, send(unread, "n2", "n2", unread.size()));
+    var forwardedReplies = send(forwarded, "cell2-n1", "n2", 1, "n1");
+    var unreadReplies = send(unread, "n2", "n2", unread.size());
+    var replies = concat(hedgedReplies, forwardedReplies, unreadReplies);
     if (epoch() > lastForRetries) {
       // A retry this late may be a new change, and the node that is awake is about to hedge it.
       forwardedReplies.forEach(CompletableFuture::join);
@@ -113,38 +111,34 @@ class FrozenNodeTest {
           .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
     }
     assertAllAt(2, all, healthy);
+    assertRefused(unreadReplies);
   }
 
   @Test
   void writesThatOutliveTheirKeysInAFrozenNodeOfAnotherCell() {
-    Backlog.staged(cluster, this::inAnotherCell);
-  }
-
-  private void inAnotherCell(String run) {
-    List<Revised> hedged = rows("far-hedged-on-waking" + run, http("cell2-n1"));
-    List<Revised> unread = rows("far-in-socket" + run, http("cell2-n1"));
+    List<Revised> hedged = rows("far-hedged-on-waking", http("cell2-n1"));
+    List<Revised> unread = rows("far-in-socket", http("cell2-n1"));
     List<Revised> all = concat(hedged, unread);
     long saved = saveTwins(all);
 
     cluster.process("n2").pause();
-    var hedgedReplies = send(hedged, "cell2-n1", "n2", 1);
+    var hedgedReplies = send(hedged, "cell2-n1", "n2", 1, "n1");
     cluster.process("cell2-n1").pause();
-    outlive(
-        all,
-        saved,
-        "cell2-n1",
-        concat(hedgedReplies, send(unread, "cell2-n1", "cell2-n1", unread.size())));
+    var unreadReplies = send(unread, "cell2-n1", "cell2-n1", unread.size());
+    outlive(all, saved, "cell2-n1", concat(hedgedReplies, unreadReplies));
     assertAllAt(2, all, healthy);
+    assertRefused(unreadReplies);
+  }
+
+  /** A client's own connection outlasts any freeze, so these have reached the guard. */
+  private static void assertRefused(List<CompletableFuture<Http.Reply>> replies) {
+    assertThat(replies.stream().map(reply -> reply.join().status())).containsOnly(503);
   }
 
   /** The retry's stamp is still open when the epoch in which its twin was saved has closed. */
   @Test
   void aRetryThatIsSentLongAfterItsTwinWasSaved() {
-    Backlog.staged(cluster, this::longAfterItsTwin);
-  }
-
-  private void longAfterItsTwin(String run) {
-    List<Revised> rows = rows("late-retry" + run, http("n2"));
+    List<Revised> rows = rows("late-retry", http("n2"));
     long saved = saveTwins(rows);
 
     cluster.process("n2").pause();
@@ -178,9 +172,10 @@ class FrozenNodeTest {
 
   /** Sends revision 1 of each row, so that {@code count} more lie in a paused process. */
   private static List<CompletableFuture<Http.Reply>> send(
-      List<Revised> rows, String node, String paused, int count) {
+      List<Revised> rows, String node, String paused, int count, String... detours) {
     return Backlog.fill(
         cluster.process(paused),
+        Stream.of(detours).map(cluster::process).toList(),
         count,
         () -> Revised.startEach(rows, row -> row.write(http(node), 1)));
   }

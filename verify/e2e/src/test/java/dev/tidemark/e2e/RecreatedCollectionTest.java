@@ -9,6 +9,7 @@ import static dev.tidemark.e2e.Revised.save;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.Headers;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.LocalCluster;
@@ -58,12 +59,51 @@ class RecreatedCollectionTest {
 
   @Test
   void aSpareCopyInAPausedWorker() {
-    Backlog.staged(cluster, run -> aSpareCopyIn("w1", http("n2"), run));
+    aSpareCopyIn("w1", "w2", http("n2"));
   }
 
   @Test
   void aSpareCopyThatAnotherCellForwardedToAPausedNode() {
-    Backlog.staged(cluster, run -> aSpareCopyIn("n2", http("cell2-n1"), run));
+    aSpareCopyIn("n2", "n1", http("cell2-n1"));
+  }
+
+  /** Nobody calls these off or hangs up, so nothing but their token can stop them. */
+  @Test
+  void copiesWhoseProxyStillWaits() {
+    List<Revised> rows = rows("proxied", http("n2"));
+    String token =
+        write(rows.getFirst(), healthy, "none").json().requiredAt("/error/write_token").asString();
+    cluster.process("n2").pause();
+    var replies =
+        Backlog.fill(
+            cluster.process("n2"),
+            List.of(),
+            rows.size(),
+            () -> Revised.startEach(rows, row -> write(row, http("n2"), token)));
+    recreate(rows);
+    wakeAll();
+
+    assertThat(replies.stream().map(reply -> reply.join().status())).isSubsetOf(412, 503);
+    Revised.awaitHealth(cluster);
+    assertThat(rows)
+        .allSatisfy(row -> assertThat(write(row, healthy, token).status()).isEqualTo(412));
+    assertAllAt(2, rows, healthy);
+  }
+
+  private static Http.Reply write(Revised row, Http through, String token) {
+    return through.post(
+        path(row.collection()) + "/rows",
+        row.body(1),
+        Headers.IDEMPOTENCY_KEY,
+        row.key(1),
+        Headers.WRITE_TOKEN,
+        token);
+  }
+
+  private static void recreate(List<Revised> rows) {
+    COLLECTIONS.forEach(name -> healthy.call("DELETE", path(name), "").ok());
+    Revised.createCollections(healthy);
+    save(rows, healthy, 2);
   }
 
   /** So many that the node is still reading them when a worker has turned the first one back. */
@@ -148,12 +188,13 @@ class RecreatedCollectionTest {
   }
 
   /** Saves revision 1 around a paused process, so that a spare copy stays in it. */
-  private void aSpareCopyIn(String paused, Http through, String run) {
-    List<Revised> rows = rows("in-" + paused + run, through);
+  private void aSpareCopyIn(String paused, String detour, Http through) {
+    List<Revised> rows = rows("in-" + paused, through);
     double before = refusedWrites();
     cluster.process(paused).pause();
     Backlog.fill(
             cluster.process(paused),
+            List.of(cluster.process(detour)),
             1,
             () -> Revised.startEach(rows, row -> read(() -> row.write(through, 1))))
         .forEach(CompletableFuture::join);
@@ -170,9 +211,7 @@ class RecreatedCollectionTest {
   private void recreateAndWake(
       List<Revised> rows, String paused, long copies, DoubleSupplier refused) {
     assertThat(copies).as("spare copies in %s", paused).isPositive();
-    COLLECTIONS.forEach(name -> healthy.call("DELETE", path(name), "").ok());
-    Revised.createCollections(healthy);
-    save(rows, healthy, 2);
+    recreate(rows);
     wakeAll();
     Revised.awaitHealth(cluster);
     Eventually.holds(

@@ -24,6 +24,7 @@ final class FieldValues {
   private @Nullable String currency;
   private boolean toldOfMarkup;
   private boolean toldOfDigits;
+  private boolean toldOfPoint;
 
   FieldValues(Field field, ReadOptions options, Guesses guesses, Consumer<String> doubts) {
     this.field = field;
@@ -187,7 +188,16 @@ final class FieldValues {
 
   private @Nullable DecimalMark markBy(Conventions all, boolean needsProof) {
     DecimalMark mark = all.markOf(field.name());
-    return mark != null || needsProof || all.hasBothMarks(field.name()) ? mark : DecimalMark.POINT;
+    if (mark != null || needsProof || all.hasBothMarks(field.name())) {
+      return mark;
+    }
+    if (!toldOfPoint) {
+      toldOfPoint = true;
+      doubts.accept(
+          field.name()
+              + " has a point before three digits, read as a decimal point. If it groups thousands, pass --decimal comma.");
+    }
+    return DecimalMark.POINT;
   }
 
   private Misfit notWhole(String text) {

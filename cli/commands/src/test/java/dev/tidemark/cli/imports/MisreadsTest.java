@@ -395,6 +395,42 @@ class MisreadsTest extends FilesTest {
     assertThat(doubts).singleElement().asString().contains("Price (€)", "another currency");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,price~a,1~b,2~c,2.5~d,1e3~",
+        "id,code~a,7~b,8~c,007~d,x~",
+        "id,code~a,007~b,x~c,7~d,8~",
+        "id,price~a,$1.50~b,$2~c,$3~d,4~",
+        "id;price~a;12,50~b;1~c;1.250~d;2~",
+        "id\tprice~a\t12,50~b\t1~c\t1.250~d\t2~",
+        "id\tprice~a\t1.250~b\t1~c\t12,50~d\t2~",
+        "id,added~a,31/12/2025~b,1/1/2025~c,1/2/2025~d,3/4/2025~",
+        "id,title,stock~a,Oak table,~b,Elm chair,~c,Ash bed,3~d,Fir box,4~",
+        "id,title,tags~a,Oak table,x~b,Elm chair,y~c,Ash bed,x|y~d,Fir box,~"
+      })
+  void aFileAPipeAndTwoHalvesGiveTheSameRowsOrSayWhyNot(String table) throws IOException {
+    List<String> lines = List.of(table.split("~", -1));
+    String text = table.replace('~', '\n');
+    List<String> whole = read(text);
+    assertThat(pipe(text)).isEqualTo(whole);
+
+    var said = List.copyOf(doubts);
+    var halves = new ArrayList<String>();
+    try (RowSource first = open(String.join("\n", lines.subList(0, 3)))) {
+      CollectionSpec spec = specOf(first);
+      halves.addAll(rowsOf(first, spec));
+      halves.addAll(
+          readInto(spec.fields(), String.join("\n", lines.get(0), lines.get(3), lines.get(4))));
+    } catch (ImportException refusal) {
+      assertThat(refusal).hasMessageContaining("line");
+      return;
+    }
+    if (said.containsAll(doubts)) {
+      assertThat(halves).isEqualTo(whole);
+    }
+  }
+
   /** As they are sent. */
   private List<String> lines(String file, String... flags) throws IOException {
     var lines = new ArrayList<String>();
