@@ -495,4 +495,20 @@ class BackupTest {
         .as("the second restore's version")
         .isGreaterThan(seen);
   }
+
+  @Test
+  @KnownBug(id = "STORE-19", fails = "a restore into the place that was left")
+  void thePlaceThatANewClustersStoreWasMovedFromIsRefused() throws IOException {
+    take(shop);
+    Shop fresh = cluster("moved");
+    try (ObjectStore left = ObjectStore.open(dir.resolve("left").toString())) {
+      left.mark(new StoreId(fresh.group(), 1));
+
+      assertThat(
+              catchThrowable(
+                  () -> Recovery.restore(fresh, left, backup, false, () -> NOON, _ -> {})))
+          .as("a restore into the place that was left")
+          .isNotNull();
+    }
+  }
 }

@@ -30,6 +30,9 @@ final class StoreStamp {
   private static final long ASK_MS = 5_000;
   private static final int ATTEMPTS = 5;
 
+  /** Nodes that cannot read their store have no say, and others are asked in their place. */
+  private static final int DRAWS = 3;
+
   private final Tenancy store;
   private final Wire wire;
   private final CatalogClient catalog;
@@ -90,6 +93,10 @@ final class StoreStamp {
     store.addStamp(wire.cluster(), proposed);
     List<String> readers = before.latest().readers();
     int lead = readers.isEmpty() ? 1 : vote(readers, proposed);
+    for (int draw = 1; lead == 0 && draw < DRAWS; draw++) {
+      List<String> others = catalog.call(new Call.Restamp(0, 0)).readers();
+      lead = others.isEmpty() ? 0 : vote(others, proposed);
+    }
     long latest = catalog.call(new Call.Restamp(old, lead > 0 ? proposed : old)).stamp();
     store.removeStamps(wire.cluster(), latest == proposed ? before.stamps() : List.of(proposed));
     if (latest == old) {

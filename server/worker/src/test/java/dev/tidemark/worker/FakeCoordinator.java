@@ -83,6 +83,9 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   /** The directory that its node reads, or null for whichever the worker has. */
   volatile Path nodesStore;
 
+  /** How many more times the node that is asked has no store. */
+  final AtomicLong abstentions = new AtomicLong();
+
   private volatile List<CollectionSummary> summaries = List.of();
   private volatile Map<String, List<StoredObject>> inUse = Map.of();
 
@@ -95,6 +98,9 @@ final class FakeCoordinator implements PeerServer.Events, AutoCloseable {
   }
 
   private boolean reads(long asked) {
+    if (abstentions.getAndDecrement() > 0) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the store failed");
+    }
     Path read = nodesStore;
     return read == null || Files.exists(read.resolve(Tenancy.stampKey(GROUP, asked)));
   }

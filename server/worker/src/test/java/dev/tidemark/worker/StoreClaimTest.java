@@ -186,4 +186,13 @@ class StoreClaimTest extends WorkerFixture {
 
     await().untilAsserted(() -> assertThat(coordinator.mark).hasValue(mark));
   }
+
+  @Test
+  void nodesWithoutAStoreHoldUpNoUpload() throws Exception {
+    restart("");
+    coordinator.abstentions.set(2);
+
+    seal(rows(10, 20));
+    assertThat(coordinator.saved).hasSize(2);
+  }
 }

@@ -26,6 +26,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
 final class Calls {
   /** How many query nodes are asked whether they read the store that a worker writes. */
   private static final int READERS = 5;
+
+  private final SplittableRandom draws = new SplittableRandom(0);
 
   /** How many messages and answers may wait for the log. */
   private static final int MAX_HELD = 50_000;
@@ -232,7 +235,8 @@ final class Calls {
     long stamp = planner.catalog().provenance().stamp();
     List<NodeState> live = planner.nodes().stream().filter(NodeState::isLive).toList();
     var readers = new ArrayList<>(live.isEmpty() ? planner.nodes() : live);
-    Collections.rotate(readers, (int) stamp); // So that each has its turn.
+    // Drawn anew each time, or a few nodes without a store would be asked for ever.
+    Collections.shuffle(readers, draws);
     return new Call.Stamp(
         stamp, readers.stream().limit(READERS).map(node -> node.info().address()).toList());
   }

@@ -11,6 +11,7 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -458,5 +459,18 @@ class RegistrarTest {
 
     later.join(directory);
     assertThat(List.of(later, directory)).noneMatch(it -> it.membership.cells().hasUnseenBreak());
+  }
+
+  @Test
+  @KnownBug(id = "CELL-16", fails = "an old first cell that has come back")
+  void aCellDoesNotLeaveAnOldFirstCellThatHasComeBackAndServes() {
+    east.join(first);
+    first.create("home", first.bind("home", "first"));
+    Group restored = Group.alone().restore(first.image());
+    east.join(first);
+
+    assertThat(catchThrowable(() -> east.join(restored)) != null || !first.serves("home"))
+        .as("an old first cell that has come back is kept, or serves no more")
+        .isTrue();
   }
 }
