@@ -65,11 +65,11 @@ public final class Breaks {
   public static Catalog forced(CatalogImage live, long base, int format) {
     Catalog catalog;
     if (format < 4) {
-      catalog = new Catalog(Restore.into(live, live, base));
+      catalog = new Catalog(Restore.again(live, base));
     } else {
       long above = above(Restore.highest(live), base);
       var fork = new Provenance.Fork(live.position(), above, base, Restore.isNew(live));
-      catalog = new Catalog(Restore.into(live, live, above).with(live.provenance().forked(fork)));
+      catalog = new Catalog(Restore.again(live, above).with(live.provenance().forked(fork)));
       catalog.revisions().resume(live, above);
       catalog.directory().awaitOthers();
       catalog.directory().remain(CellDirectory.idOf(live));

@@ -1,10 +1,15 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.Version;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a backup keeps of the catalog, and how it becomes a catalog again.
@@ -29,13 +34,15 @@ public final class Restore {
 
   /**
    * A collection's rows alone: current, the waiting changes that cannot be made again, and
-   * checkpoints. All else can be planned again.
+   * checkpoints. All else can be planned again, but for where its copies were split.
    */
   public static CollectionState essence(CollectionState state) {
 
     return new CollectionState(
         state.spec(),
-        Placement.NONE,
+        state.draft() == null
+            ? serving(state.placement().asked(state.spec().copies()))
+            : Placement.NONE,
         0,
         state.current(),
         null,
@@ -66,6 +73,43 @@ public final class Restore {
 
   /** The backup's collections on the live catalog's nodes. There must be no {@link #obstacle}. */
   public static CatalogImage into(CatalogImage live, CatalogImage backup, long base) {
+    return into(live, backup, base, heirs(live, backup));
+  }
+
+  /** A catalog with its own collections under new numbers, which are all placed afresh. */
+  static CatalogImage again(CatalogImage live, long base) {
+    return into(live, live, base, Map.of());
+  }
+
+  /**
+   * The live node that takes each old one's copies, if there are just as many. Segments were cut
+   * where the copies were split. Split elsewhere, a full cluster's rows did not fit one of its own
+   * size ({@code FullRestoreTest}).
+   */
+  private static Map<String, String> heirs(CatalogImage live, CatalogImage backup) {
+    List<String> old =
+        backup.collections().stream()
+            .flatMap(state -> essence(state).placement().entries().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    List<String> nodes =
+        live.nodes().stream()
+            .filter(node -> !node.draining())
+            .map(node -> node.info().id())
+            .sorted()
+            .toList();
+    return old.size() != nodes.size()
+        ? Map.of()
+        : IntStream.range(0, old.size()).boxed().collect(Collectors.toMap(old::get, nodes::get));
+  }
+
+  private static Placement serving(List<Copy> copies) {
+    return new Placement(copies, List.of(), List.of(), List.of());
+  }
+
+  private static CatalogImage into(
+      CatalogImage live, CatalogImage backup, long base, Map<String, String> heirs) {
     return new CatalogImage(
         live.position() + 1,
         base,
@@ -75,7 +119,7 @@ public final class Restore {
         base,
         live.nodes(),
         backup.collections().stream()
-            .map(state -> renumbered(essence(state), base, base - backup.uploadEpoch()))
+            .map(state -> renumbered(essence(state), base, base - backup.uploadEpoch(), heirs))
             .toList(),
         backup.receipts(),
         CellDirectory.restored(live, backup, base),
@@ -84,12 +128,19 @@ public final class Restore {
         live.provenance().restoredFrom(backup.provenance()));
   }
 
-  private static CollectionState renumbered(CollectionState state, long base, long skippedEpochs) {
+  private static CollectionState renumbered(
+      CollectionState state, long base, long skippedEpochs, Map<String, String> heirs) {
     Version old = state.current();
     List<Long> views = Collections.nCopies(state.spec().shards(), base);
     return new CollectionState(
         state.spec().withLost(new CollectionSpec.Gap(state.counters().change(), base)),
-        state.placement(),
+        serving(
+            state.placement().serving().stream()
+                .flatMap(
+                    copy ->
+                        Stream.ofNullable(heirs.get(copy.node()))
+                            .map(heir -> new Copy(heir, copy.shards())))
+                .toList()),
         base,
         new Version(base, old.through(), views, old.pieces()),
         null,
