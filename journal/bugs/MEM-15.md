@@ -1,11 +1,13 @@
-# A full cluster's backup does not fit a cluster of the same size
+# A full cluster's backup did not fit a cluster of the same size
 
-**Open.** **Found by** a model that tested the operator's tools.
+**Found by** a model that tested the operator's tools.
 
-**How it shows.** Three nodes of 12 MiB are filled with five collections of one copy, and their backup is restored into three more. Two minutes later some shards have no copy, and their collections are `blocked` by memory, while one node holds 8.2 MiB. Nothing is lost, and more memory ends it. It was seen again after the fixes of [MEM-7](MEM-7.md) and [MEM-8](MEM-8.md).
+**How it showed.** Three nodes of 12 MiB were filled with five collections of one copy, and their backup was restored into three more. Two minutes later some shards had no copy, and their collections were `blocked` by memory, while one node held 8.2 MiB.
 
-**Cause.** By reading: a restore drops the placement, so collections are split at other shards than before. A segment that spans the split is charged whole to both nodes, and there is no room to cut it.
+**Cause.** A restore dropped the placement, so collections were packed anew and split at other shards. A segment that spans the split is charged whole to both nodes, and there was no room to cut it.
 
-No fix has been tried, for lack of time. A restore could keep where each copy was split.
+**Fix.** A backup keeps the copies that were asked for. If the new cluster has as many nodes as held those, each takes one old node's, in the order of their names. Placement goes on from there as after any change of budgets or machines. A forced group, and a backup of 0.4.0, are placed afresh as before, so old logs replay the same.
 
-**Test.** It has none yet.
+**Test.** `FullRestoreTest`. Without the fix a collection stayed blocked in all five shapes that were tried.
+
+**Cost.** A backup's catalog is a little larger. The fix is of the packing that is known to fit, and not of packing in general: a full cluster's rows may still not fit another number of nodes with as much memory in all.
