@@ -47,8 +47,22 @@ public final class Json {
                       .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
           .build();
 
-  /** Reads replies, passing over keys that a later release may add. */
-  public static final JsonMapper REPLIES = common(new JsonFactory()).build();
+  /**
+   * Reads replies, passing over keys that a later release may add. An engine's result may be any
+   * JSON, so the limits that guard against a request do not apply.
+   */
+  public static final JsonMapper REPLIES =
+      common(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxNameLength(Integer.MAX_VALUE)
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .maxNumberLength(Integer.MAX_VALUE)
+                          .maxNestingDepth(Integer.MAX_VALUE)
+                          .build())
+                  .build())
+          .build();
 
   private Json() {}
 

@@ -49,6 +49,17 @@ class SupervisedEngineTest {
   }
 
   @Test
+  void aResultMayBeAnyJson() throws Exception {
+    String result =
+        "{\"%s\":%s%s%s}"
+            .formatted("k".repeat(60_000), "[".repeat(600), "7".repeat(1_200), "]".repeat(600));
+    String reply = "echo '{\"jsonrpc\":\"2.0\",\"id\":'$id',\"result\":" + result + "}'; continue";
+    try (var engine = start("", reply, log::add, Duration.ofSeconds(10))) {
+      assertThat(engine.merge(MERGE).get()).hasToString(result);
+    }
+  }
+
+  @Test
   void anEngineWhoseChildHoldsItsOutputIsStartedAgainWithoutIt() throws Exception {
     try (var engine = start("sleep 100 & echo child $! >&2", "", log::add)) {
       ProcessHandle child = named("child");

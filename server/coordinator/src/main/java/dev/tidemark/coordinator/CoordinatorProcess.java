@@ -13,6 +13,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.coordinator.log.ReplicatedLog;
+import dev.tidemark.coordinator.log.files.Opening;
 import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.catalog.Batch;
@@ -65,7 +66,9 @@ public final class CoordinatorProcess implements AutoCloseable {
   /** The highest base of the clashes that this cell has been part of. */
   private final AtomicLong clashBase = new AtomicLong();
 
+  private final OldDiskCheck oldDisk = new OldDiskCheck();
   private volatile boolean failed;
+  private final DataDirectory directory;
   private final Tracer tracer;
   private final Wire wire;
   private final Roster roster;
@@ -89,8 +92,7 @@ public final class CoordinatorProcess implements AutoCloseable {
       try {
         tracer = parts.own(new Tracer(config.id()));
         List<String> ids = config.members().stream().map(Member::id).toList();
-        DataDirectory directory =
-            parts.own(new DataDirectory(config.directory(), config.id(), ids));
+        directory = parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
         mark = new MarkFile(directory.mark(), replica::storeMark);
         int threads =
@@ -200,6 +202,15 @@ public final class CoordinatorProcess implements AutoCloseable {
     return log.status();
   }
 
+  /** The node may have forgotten by the next start, so the directory is marked. */
+  private void stopAsOld(String evidence) {
+    try {
+      fail(Opening.markOld(directory, evidence));
+    } catch (IOException e) {
+      fail(e);
+    }
+  }
+
   private void fail(Throwable cause) {
     failed = true;
     LOG.error("The coordinator is stopping: {}", cause.getMessage(), cause);
@@ -253,7 +264,13 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public void received(String peer, FromPeer message) {
-      inbox.received(peer, message);
+      Optional<String> loss =
+          roster.isAlone() ? oldDisk.lossShownBy(peer, message) : Optional.empty();
+      if (loss.isPresent()) {
+        stopAsOld(loss.get());
+      } else if (!failed) {
+        inbox.received(peer, message);
+      }
     }
 
     @Override
@@ -349,7 +366,9 @@ public final class CoordinatorProcess implements AutoCloseable {
 
     @Override
     public CatalogImage committed() {
-      return replica.image();
+      CatalogImage image = replica.image();
+      oldDisk.planning(image);
+      return image;
     }
 
     @Override

@@ -64,6 +64,11 @@ public final class DataDirectory implements Closeable {
     return root.resolve("diverged");
   }
 
+  /** Left by a lone member whose nodes knew more than its log. It says what they knew. */
+  public Path old() {
+    return root.resolve("old");
+  }
+
   /** Where a snapshot is written before it is whole. */
   public Path snapshotDraft() {
     return root.resolve("snapshot.draft");

@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.wire.DurableFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -54,6 +55,21 @@ public final class Opening {
     return new Opening(directory, folder, roster).open();
   }
 
+  /** Keeps a lone member's directory from opening, and returns what to tell the operator. */
+  public static IOException markOld(DataDirectory directory, String evidence) throws IOException {
+    String loss = "it is an old copy, since " + evidence;
+    DurableFiles.replace(directory.old(), out -> out.write(loss.getBytes(StandardCharsets.UTF_8)));
+    return refusal(directory, loss);
+  }
+
+  private static IOException refusal(DataDirectory directory, String loss) {
+    return new IOException(
+        ("the log in %s is damaged: %s. Put the files back as they last were, or restore a backup"
+                + " into a new cluster. To go on without the changes that are lost, or from an"
+                + " older copy, create the file %s and start again")
+            .formatted(directory.log(), loss, directory.acceptLoss()));
+  }
+
   private AppliedMark open() throws IOException {
     OptionalLong applied = AppliedMark.read(directory.applied());
     boolean diverged = Files.exists(directory.diverged());
@@ -66,7 +82,9 @@ public final class Opening {
     if (loss.isPresent()) {
       admit(loss.get());
     }
-    boolean breaks = alone && (loss.isPresent() || survey.isInDoubt());
+    // An older copy of the directory shows no damage, and only its operator may know of it.
+    boolean accepted = Files.exists(directory.acceptLoss());
+    boolean breaks = alone && (loss.isPresent() || survey.isInDoubt() || accepted);
     if (breaks) {
       LOG.warn("The log is cut after entry {}, and all numbers jump", survey.end().index());
       var _ = roster.forceNow();
@@ -83,6 +101,7 @@ public final class Opening {
     var mark =
         AppliedMark.create(directory.applied(), alone ? end : Math.min(end, applied.orElse(-1)));
     Files.deleteIfExists(directory.diverged());
+    Files.deleteIfExists(directory.old());
     Files.deleteIfExists(directory.acceptLoss());
     DurableFiles.sync(directory.root());
     return mark;
@@ -90,6 +109,9 @@ public final class Opening {
 
   private Optional<String> loss(Survey survey, OptionalLong applied) throws IOException {
     Optional<String> entries = lostEntries(survey, applied);
+    if (entries.isEmpty() && Files.exists(directory.old())) {
+      entries = Optional.of(Files.readString(directory.old()));
+    }
     // Only the mark shows that there was a roster. Earlier releases could leave a log without one.
     if (!alone || applied.isEmpty() || Files.exists(directory.roster())) {
       return entries;
@@ -122,15 +144,14 @@ public final class Opening {
   }
 
   private void admit(String loss) throws IOException {
-    String damage = "the log in %s is damaged: %s".formatted(directory.log(), loss);
     if (!alone) {
-      LOG.warn("This member will catch up from the others, as {}", damage);
+      LOG.warn(
+          "This member will catch up from the others, as the log in {} is damaged: {}",
+          directory.log(),
+          loss);
       roster.markBlank();
     } else if (!Files.exists(directory.acceptLoss())) {
-      throw new IOException(
-          ("%s. Put the files back, or restore a backup into a new cluster. To go on without the"
-                  + " changes that are lost, create the file %s and start again")
-              .formatted(damage, directory.acceptLoss()));
+      throw refusal(directory, loss);
     }
   }
 
