@@ -302,7 +302,7 @@ b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
 
 Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. `JobTest`'s shared store waits for the worker's mark. Their assertions are the same.
 
-Nobody else has checked these either. `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409. `RecreatedCollectionTest` and `FrozenNodeTest` no longer try their set-up 20 times: the other worker or node is paused until the writes have arrived, so they cannot go round. A copy between two processes may still be called off before it meets the guard, so each class now also requires the refusal of copies that lie in a client's connection, which nothing calls off. `ClusterNameTest` and the clients' tests of a pinned read asserted what [CLIENT-20](bugs/CLIENT-20.md) and [CLIENT-17](bugs/CLIENT-17.md) have changed.
+Nobody else has checked these either. `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409. `RecreatedCollectionTest` and `FrozenNodeTest` no longer try their set-up 20 times: the other worker or node is paused until the writes have arrived, so they cannot go round. A copy between two processes may still be called off before it meets the guard, so each class now also requires the refusal of copies that lie in a client's connection, which nothing calls off. With the checks of a token's subject and age taken out, a case of each class failed. `ClusterNameTest` and the clients' tests of a pinned read asserted what [CLIENT-20](bugs/CLIENT-20.md) and [CLIENT-17](bugs/CLIENT-17.md) have changed.
 
 Of drafts, also unchecked: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
 
