@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides whether a round of polls counts for the {@link RejoinGuard}. One thread uses it. */
 final class Admission {
@@ -36,8 +37,12 @@ final class Admission {
       List<Member> missing = round.missing().stream().map(roster::seat).toList();
       return Optional.of("until it hears from " + missing + ", with the same list of members");
     }
+    // One that is absent need not be heard, not even by itself. With another cluster's directory
+    // it would then take part, and could win an election and serve nothing (OldDiskTest).
     Map<Long, List<String>> groups =
-        round.heard().stream()
+        Stream.concat(
+                round.heard().stream(), Stream.ofNullable(round.answers().get(roster.self().id())))
+            .distinct()
             .filter(status -> status.group() != Roster.NO_GROUP)
             .collect(groupingBy(MemberStatus::group, mapping(s -> s.member().id(), toList())));
     if (groups.size() > 1) {

@@ -19,9 +19,17 @@ public sealed interface GroupRequest {
    *
    * @param givenUp the seats whose disks an operator accepts to do without
    * @param forcedAtMs as in {@link Roster#forcedAtMs}
+   * @param applied the last entry that the sender has applied, if it leads
    */
-  record Poll(long group, List<Member> roster, Set<String> givenUp, long forcedAtMs)
-      implements GroupRequest {}
+  record Poll(long group, List<Member> roster, Set<String> givenUp, long forcedAtMs, long applied)
+      implements GroupRequest {
+    public static final long NOT_LEADING = -1;
+
+    /** An operator's. */
+    static Poll of(long group, List<Member> roster, Set<String> givenUp) {
+      return new Poll(group, roster, givenUp, 0, NOT_LEADING);
+    }
+  }
 
   /** A heartbeat for reads, which the member refuses unless it may follow a leader of that term. */
   record Confirm(Member from, long term) implements GroupRequest {}

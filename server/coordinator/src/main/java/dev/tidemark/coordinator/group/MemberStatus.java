@@ -6,6 +6,7 @@ import java.util.Set;
 /**
  * What a member says of itself when polled, whether or not the gate is holding it.
  *
+ * @param behind whether it has long lacked entries that the leader has applied
  * @param blank whether it began on an empty or damaged directory and has yet to catch up
  * @param absent the members that are {@link Attendance absent} in its committed log, and that no
  *     later entry calls back
@@ -19,6 +20,7 @@ public record MemberStatus(
     LogEnd logEnd,
     RejoinGuard.Stage stage,
     boolean leading,
+    boolean behind,
     boolean blank,
     Set<String> absent,
     Set<String> givenUp,

@@ -47,7 +47,7 @@ public final class Poller {
   /** Asks {@code addresses} at once, and returns the status of those that answer, by id. */
   public static Map<String, MemberStatus> poll(
       Network network, List<String> addresses, List<Member> roster) {
-    return poll(network, addresses, new GroupRequest.Poll(Roster.NO_GROUP, roster, Set.of(), 0));
+    return poll(network, addresses, GroupRequest.Poll.of(Roster.NO_GROUP, roster, Set.of()));
   }
 
   static Map<String, MemberStatus> poll(
@@ -68,14 +68,23 @@ public final class Poller {
 
   /** Gives the others what the roster holds, and returns their answers. For any thread. */
   public Map<String, MemberStatus> tellOthers() {
+    return tellOthers(GroupRequest.Poll.NOT_LEADING);
+  }
+
+  private Map<String, MemberStatus> tellOthers(long applied) {
     var request =
-        new GroupRequest.Poll(roster.group(), roster.members(), Set.of(), roster.forcedAtMs());
+        new GroupRequest.Poll(
+            roster.group(), roster.members(), Set.of(), roster.forcedAtMs(), applied);
     return poll(network, Member.addresses(roster.others()), request);
   }
 
-  /** Runs one round, and blocks until every member has answered or timed out. */
-  public void round() throws IOException {
-    Map<String, MemberStatus> answers = tellOthers();
+  /**
+   * Runs one round, and blocks until every member has answered or timed out.
+   *
+   * @param applied as in {@link GroupRequest.Poll#applied}
+   */
+  public void round(long applied) throws IOException {
+    Map<String, MemberStatus> answers = tellOthers(applied);
     for (MemberStatus answer : answers.values()) {
       roster.merge(answer.group(), answer.roster());
       roster.forced(answer.group(), answer.forcedAtMs());
@@ -104,10 +113,10 @@ public final class Poller {
     return committed.next(latest, missedRounds);
   }
 
-  /** Whether the member answered the last round and had passed its gate. */
+  /** Whether the member answered the last round, had passed its gate, and was keeping up. */
   public boolean isUp(String id) {
     MemberStatus status = latest.answers().get(id);
-    return status != null && status.caughtUp();
+    return status != null && status.caughtUp() && !status.behind();
   }
 
   /** Where this member is in its start, in words for an operator. */

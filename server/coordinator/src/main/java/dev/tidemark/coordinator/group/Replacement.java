@@ -58,8 +58,7 @@ public final class Replacement {
       checkNothingIsLost(old, round);
     }
     List<Member> members = List.copyOf(seats.values());
-    var news =
-        new GroupRequest.Poll(Roster.NO_GROUP, members, force ? Set.of(old.id()) : Set.of(), 0);
+    var news = GroupRequest.Poll.of(Roster.NO_GROUP, members, force ? Set.of(old.id()) : Set.of());
     Set<String> told = Poller.poll(network, survivors, news).keySet();
     if (told.isEmpty()) {
       throw new TidemarkException(

@@ -269,10 +269,14 @@ final class ReplicaMachine extends BaseStateMachine {
     return paused;
   }
 
-  /** If Ratis got as far as to pause this machine, it will never resume it. */
-  void installFailed(IOException cause) {
-    if (paused) {
-      listener.failed(new IOException("could not save the leader's snapshot", cause));
+  /**
+   * If Ratis got as far as to pause this machine, it will never resume it. Before that, it fails
+   * alike for a chunk that is out of turn and for a full disk, so the disk is tried by itself.
+   */
+  void installFailed(IOException cause, int chunkBytes) {
+    if (paused || !snapshots.takesArrivalOf(chunkBytes)) {
+      listener.failed(
+          new IOException("could not save the leader's snapshot: " + cause.getMessage(), cause));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.log;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.tidemark.coordinator.disk.DataDirectory;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Attendance;
@@ -68,6 +70,7 @@ public final class ReplicatedLog implements Closeable {
   private final ClientId client = ClientId.randomId();
   private final ReplicaMachine machine;
   private final AttendanceLog attendance;
+  private final Arrears arrears;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Receiver receiver;
@@ -112,6 +115,7 @@ public final class ReplicatedLog implements Closeable {
         new ReplicaMachine(
             replica, folder, mark, directory.snapshotDraft(), snapshotEvery, faults, news);
     attendance = new AttendanceLog(machine);
+    arrears = new Arrears(machine::appliedIndex, () -> NANOSECONDS.toMillis(System.nanoTime()));
     auditor = new Auditor(news, machine.digests(), roster, apart);
     transport =
         new Transport(
@@ -158,6 +162,13 @@ public final class ReplicatedLog implements Closeable {
   long electedTerm() {
     long term = division.getInfo().getCurrentTerm();
     return division.getInfo().isLeaderReady() && machine.appliedTerm() == term ? term : 0;
+  }
+
+  /** The index that this member, if it leads, now holds every member to. That includes itself. */
+  long pace() {
+    long index = electedTerm() > 0 ? machine.appliedIndex() : GroupRequest.Poll.NOT_LEADING;
+    arrears.heard(index);
+    return index;
   }
 
   /**
@@ -233,6 +244,9 @@ public final class ReplicatedLog implements Closeable {
   }
 
   private byte[] answer(GroupRequest.Poll poll) throws IOException {
+    if (poll.group() == roster.group()) {
+      arrears.heard(poll.applied());
+    }
     roster.merge(poll.group(), poll.roster());
     roster.forced(poll.group(), poll.forcedAtMs());
     roster.giveUp(poll.givenUp());
@@ -253,6 +267,7 @@ public final class ReplicatedLog implements Closeable {
         end,
         stage,
         leadingTerm() > 0,
+        arrears.isBehind(),
         blank,
         attendance.surelyAbsent(),
         roster.givenUp(),
@@ -261,12 +276,13 @@ public final class ReplicatedLog implements Closeable {
   }
 
   /**
-   * Whether another member may now be restarted: this one has passed the gate, knows of a leader,
-   * has been found to agree with a majority, and can vouch for the absences that the other's gate
-   * will ask about.
+   * Whether another member may now be restarted: this one has passed the gate, keeps up, knows of a
+   * leader, has been found to agree with a majority, and can vouch for the absences that the
+   * other's gate will ask about.
    */
   public boolean isReady() {
     return gate.isOpen()
+        && !arrears.isBehind()
         && !roster.isBlank()
         && auditor.isAgreed()
         && division.getInfo().getLeaderId() != null
@@ -275,7 +291,16 @@ public final class ReplicatedLog implements Closeable {
 
   /** What is wrong with this member's disk or history, in words for an operator. */
   public Optional<String> warning() {
-    return auditor.dispute().or(watcher::warning);
+    return auditor.dispute().or(this::whyBehind).or(watcher::warning);
+  }
+
+  private Optional<String> whyBehind() {
+    return arrears.isBehind()
+        ? Optional.of(
+            ("its log is over %d s behind the leader's, so it cannot stand in for another member."
+                    + " If that lasts, check its disk and its link")
+                .formatted(Arrears.ALLOWED_MS / 1_000))
+        : Optional.empty();
   }
 
   public Poller poller() {

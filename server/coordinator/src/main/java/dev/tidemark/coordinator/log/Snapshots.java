@@ -119,6 +119,18 @@ final class Snapshots implements StateMachineStorage {
     FileUtils.deleteFully(storage().getTmpDir());
   }
 
+  /** Whether so many more bytes can be written where snapshots arrive. */
+  boolean takesArrivalOf(int bytes) {
+    try {
+      Path trial = Files.createDirectories(storage().getTmpDir().toPath()).resolve("trial");
+      DurableFiles.replace(trial, out -> out.write(new byte[bytes]));
+      Files.delete(trial);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Checks a snapshot from the leader before Ratis is given its last chunk, and swaps it in. */
   void verifyArrival(SnapshotChunkProto last) throws IOException {
     for (FileChunkProto chunk : last.getFileChunksList()) {

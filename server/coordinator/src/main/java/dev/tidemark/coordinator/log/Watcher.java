@@ -83,7 +83,7 @@ final class Watcher {
     }
     giveWayIfDiskHangs();
     if (needsPolls()) {
-      poller.round();
+      poller.round(member.pace());
     }
     gate.reached(member.logEnd(division.getRaftLog().getFlushIndex()));
     if (gate.isOpen()) {

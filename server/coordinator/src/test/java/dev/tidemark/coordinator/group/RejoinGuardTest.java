@@ -19,6 +19,7 @@ class RejoinGuardTest {
         RejoinGuard.Stage.HELD,
         false,
         false,
+        false,
         Set.of(),
         Set.of(),
         0,

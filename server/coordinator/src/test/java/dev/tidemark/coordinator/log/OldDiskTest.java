@@ -89,8 +89,9 @@ class OldDiskTest {
     }
   }
 
-  @Test
-  void aDiskFromAnEarlierClusterIsHeldHoweverLongItsLog() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskFromAnEarlierClusterIsHeldHoweverLongItsLog(boolean absent) throws IOException {
     try (var earlier = new TestGroup(dir, 3, 1_000).startAll()) {
       earlier.write(20);
       earlier.assertNothingLost();
@@ -103,6 +104,9 @@ class OldDiskTest {
     try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
       group.write(2, "new");
       group.stop("c1");
+      if (absent) {
+        group.awaitAbsent("c1");
+      }
       group.rollBack("c1");
       group.start("c1");
       TestGroup.until(

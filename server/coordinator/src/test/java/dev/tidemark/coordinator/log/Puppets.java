@@ -97,13 +97,21 @@ final class Puppets {
   }
 
   CompletableFuture<byte[]> install(String from, LogEnd at, byte[] snapshot) {
+    return chunk(from, at, UUID.randomUUID(), 0, snapshot, true);
+  }
+
+  /** One of a transfer's chunks, which are all of one size. */
+  CompletableFuture<byte[]> chunk(
+      String from, LogEnd at, UUID transfer, int number, byte[] bytes, boolean last) {
     var file =
         FileChunkProto.newBuilder()
             .setFilename(
                 "sm/" + SimpleStateMachineStorage.getSnapshotFileName(at.term(), at.index()))
-            .setData(ByteString.copyFrom(snapshot))
-            .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(snapshot)))
-            .setDone(true);
+            .setData(ByteString.copyFrom(bytes))
+            .setChunkIndex(number)
+            .setOffset((long) number * bytes.length)
+            .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(bytes)))
+            .setDone(last);
     return send(
         from,
         GroupRequest.Kind.SNAPSHOT,
@@ -112,11 +120,12 @@ final class Puppets {
             .setLeaderTerm(at.term())
             .setSnapshotChunk(
                 InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
-                    .setRequestId(UUID.randomUUID().toString())
+                    .setRequestId(transfer.toString())
+                    .setRequestIndex(number)
                     .setTermIndex(proto(at))
                     .addFileChunks(file)
-                    .setTotalSize(snapshot.length)
-                    .setDone(true))
+                    .setTotalSize((number + (last ? 1L : 2L)) * bytes.length)
+                    .setDone(last))
             .build());
   }
 
