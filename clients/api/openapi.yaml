@@ -1714,7 +1714,7 @@ components:
           enum:
             [cell_down, no_worker, no_room, over_quota, blocked, backlog, coordinator_down,
              node_down, warning, copy_missing, lagging, slow_freshness]
-        subkind: {type: string, description: "Of a warning: `writes_failing` or `writes_unanswered`. Later releases may add others."}
+        subkind: {type: string, description: "Of a warning: `writes_failing`, `writes_unanswered` or `jobs_failing`. Later releases may add others."}
         subject: {type: string, description: "The collection, process or cell that it is about, or empty."}
         message: {type: string}
         remedy: {type: string, description: What would help.}

@@ -194,3 +194,63 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TidemarkSearchesRefused"}', value: 1}]
+
+  - name: a blocked draft
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="blocked"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_blocked{job="tidemark",instance="n1",cause="memory"}'
+        values: 0+0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkDraftBlocked"}', value: 1}]
+
+  - name: a blocked collection
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="blocked"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_blocked{job="tidemark",instance="n1",cause="memory"}'
+        values: 1+0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkPromotionBlocked"}', value: 1}]
+
+  - name: a job that keeps failing
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="jobs_failing"}'
+        values: 1+0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkJobsFailing"}', value: 1}]
+
+  - name: a failed sweep
+    interval: 1m
+    input_series:
+      - series: 'up{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_leader_reachable{job="tidemark",instance="n1"}'
+        values: 1+0x20
+      - series: 'tidemark_cluster_problems{job="tidemark",instance="n1",kind="warning"}'
+        values: 1+0x20
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="TidemarkWarning"}', value: 1}]

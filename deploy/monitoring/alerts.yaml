@@ -83,6 +83,23 @@ groups:
         annotations:
           summary: "Collections are blocked by {{ $labels.cause }}."
           description: tidemark status lists them, and tidemark explain says what would help.
+      - alert: TidemarkDraftBlocked
+        # The problems count collections and drafts, and tidemark_cluster_blocked only collections.
+        expr: >-
+          max by (job) (tidemark_cluster_problems{kind="blocked"})
+          > sum by (job) (max by (job, cause) (tidemark_cluster_blocked))
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A draft is blocked.
+          description: tidemark status names it, and tidemark explain says what would help.
+      - alert: TidemarkJobsFailing
+        expr: max by (job) (tidemark_cluster_problems{kind="jobs_failing"}) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Compactions or index builds keep failing.
+          description: tidemark status names the collection, the worker and the error.
 
       - alert: TidemarkLagging
         expr: max by (job) (tidemark_cluster_lag_seconds) > 120
@@ -148,7 +165,7 @@ groups:
           description: Add a node before growth is blocked.
 
       - alert: TidemarkWarning
-        expr: max by (job) (tidemark_cluster_warnings) > 0
+        expr: max by (job) (tidemark_cluster_problems{kind="warning"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -9,7 +9,7 @@ const SHOWN = 2;
 /**
  * The most serious first, as the cluster orders them.
  *
- * @type {Record<Problem["kind"] | "writes_failing" | "writes_unanswered", { label: string, tone: string, ofCollection?: true }>}
+ * @type {Record<Problem["kind"] | "writes_failing" | "writes_unanswered" | "jobs_failing", { label: string, tone: string, ofCollection?: true }>}
  */
 export const KINDS = {
   cell_down: { label: "cell down", tone: "trouble" },
@@ -22,6 +22,7 @@ export const KINDS = {
   writes_unanswered: { label: "writes unanswered", tone: "warning", ofCollection: true },
   coordinator_down: { label: "coordinator down", tone: "trouble" },
   node_down: { label: "node down", tone: "trouble" },
+  jobs_failing: { label: "jobs failing", tone: "warning", ofCollection: true },
   warning: { label: "warning", tone: "warning" },
   copy_missing: { label: "copy missing", tone: "warning", ofCollection: true },
   lagging: { label: "lagging", tone: "warning", ofCollection: true },

@@ -19,8 +19,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,13 +49,27 @@ final class Scrub {
   /** The next round may be another worker's. */
   private static final long WARNING_MS = 15 * 60_000;
 
+  private static final int MAX_QUOTED = 5;
+
   private final CatalogClient catalog;
   private final ObjectStore store;
   private final Wire wire;
-  private volatile @Nullable Finding finding;
+  private final NavigableMap<About, Finding> findings =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparing(About::kind).thenComparing(About::collection));
 
   /** The object that was read last. Only one round runs at a time. */
   private volatile @Nullable StoredObject cursor;
+
+  /** The most serious first. */
+  private enum Kind {
+    LOST,
+    UNREADABLE,
+    UNCHECKED
+  }
+
+  /** A finding takes the place only of an earlier one about the same. */
+  private record About(Kind kind, String collection) {}
 
   private record Finding(String warning, long atMs) {}
 
@@ -65,6 +81,8 @@ final class Scrub {
 
   /** What the store must have for each collection and draft. */
   Map<String, List<StoredObject>> objectsInUse() throws IOException {
+    // Each round tries every collection again.
+    findings.keySet().removeIf(about -> about.kind() == Kind.UNCHECKED);
     var objects = new HashMap<String, List<StoredObject>>();
     for (String collection : catalog.collections()) {
       forOne(collection, () -> objects.putAll(catalog.objectsInUse(collection)));
@@ -101,6 +119,7 @@ final class Scrub {
     }
     if (!unreadable.isEmpty()) {
       report(
+          new About(Kind.UNREADABLE, ""),
           "the store cannot read %d files, such as %s; mend them, or delete those whose objects the nodes have put back under restored/"
               .formatted(unreadable.size(), Collections.min(unreadable)));
     }
@@ -154,7 +173,9 @@ final class Scrub {
       }
       if (e.code() != ErrorCode.NOT_FOUND) {
         var _ = catalog.collections(); // It ends the round if no coordinator answers at all.
-        report("the files of %s could not be checked: %s".formatted(collection, e.getMessage()));
+        report(
+            new About(Kind.UNCHECKED, collection),
+            "the files of %s could not be checked: %s".formatted(collection, e.getMessage()));
       }
     }
   }
@@ -169,6 +190,7 @@ final class Scrub {
       return;
     }
     report(
+        new About(Kind.LOST, collection),
         "the store had lost %d objects of %s, such as %s; its nodes were asked to put them back"
             .formatted(lost.size(), collection, lost.getFirst().id()));
     for (NodeInfo node : catalog.call(new Call.Locate(collection)).entries()) {
@@ -176,22 +198,19 @@ final class Scrub {
     }
   }
 
-  private void report(String warning) {
+  private void report(About about, String warning) {
     LOG.warn("Scrub: {}", warning);
-    finding = new Finding(warning, wire.nowMs());
-  }
-
-  /** Reports a round that could not be finished. */
-  void failed(IOException cause) {
-    if (!Thread.currentThread().isInterrupted()) {
-      report("the last sweep of the store failed: " + cause.getMessage());
-    }
+    findings.put(about, new Finding(warning, wire.nowMs()));
   }
 
   /** A store that loses files needs looking into, even if they were put back. */
   Optional<String> warning() {
-    return Optional.ofNullable(finding)
-        .filter(last -> wire.nowMs() - last.atMs() < WARNING_MS)
-        .map(Finding::warning);
+    findings.values().removeIf(each -> wire.nowMs() - each.atMs() >= WARNING_MS);
+    int more = findings.size() - MAX_QUOTED;
+    return findings.values().stream()
+        .limit(MAX_QUOTED)
+        .map(Finding::warning)
+        .reduce((some, next) -> some + ". Also, " + next)
+        .map(text -> more > 0 ? "%s. Its log has %d more".formatted(text, more) : text);
   }
 }

@@ -34,15 +34,6 @@ final class Sweep {
   }
 
   void run(long uploadFloor) throws IOException {
-    try {
-      sweep(uploadFloor);
-    } catch (IOException e) {
-      scrub.failed(e);
-      throw e;
-    }
-  }
-
-  private void sweep(long uploadFloor) throws IOException {
     // Taken first, so that every file in it is older than the listing.
     Map<String, List<StoredObject>> inUse = scrub.objectsInUse();
     var listed = new HashSet<String>();

@@ -50,6 +50,7 @@ class ScrubRoundsTest extends WorkerFixture {
                     .containsExactlyInAnyOrder(objects.get(0), objects.get(1)));
     assertThat(storedFiles()).doesNotContain("1/1-abandoned");
     awaitWarning("cannot read 1 files, such as 1/9-f0");
+    awaitWarning("the store had lost 2 objects");
   }
 
   @Test

@@ -87,7 +87,7 @@ public final class Planner {
     sessions = new Sessions(state, runtimes, workers, io::send);
     allocator = new Allocator(state, runtimes, ledgers, new Adviser(io));
     jobs = new Jobs(state, workers, new Adviser(io));
-    statuses = new Statuses(state, ledgers, allocator, sessions, workers);
+    statuses = new Statuses(state, ledgers, allocator, sessions, workers, jobs);
     listings = new Listings(state, runtimes, statuses, io);
     lifecycle = new Lifecycle(state, runtimes, ledgers, allocator, sessions, statuses, listings);
 

@@ -7,9 +7,11 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.status.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +49,87 @@ class JobsTest {
     worker.end(worker.running.getFirst(), "broken");
     assertThat(worker.compactions(800)).isEmpty();
     assertThat(worker.compactions(600)).hasSize(1);
+  }
+
+  private List<Problem> problems() {
+    return rig.call(new Call.Cluster()).health().problems();
+  }
+
+  /** Lets time pass, and fails every compaction that comes. */
+  private void failCompactions(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      worker.compactions(1_000);
+      List.copyOf(worker.running).stream()
+          .filter(work -> work.job() instanceof Job.Compact)
+          .forEach(work -> worker.end(work, "No space left on device"));
+    }
+  }
+
+  @Test
+  void aJobThatKeepsFailingIsAProblemUntilItSucceeds() {
+    ordered("shop");
+    failCompactions(5);
+    assertThat(problems()).isEmpty();
+    failCompactions(10);
+    assertThat(problems())
+        .singleElement()
+        .matches(it -> it.kind() == Problem.Kind.JOBS_FAILING && it.subject().equals("shop"))
+        .matches(it -> it.message().endsWith("on worker w: No space left on device"));
+    assertThat(rig.status("shop").waits().toString()).doesNotContain("more workers");
+
+    worker.compactions(120_000);
+    assertThat(problems()).as("while a long try runs").hasSize(1);
+    worker.finish();
+    assertThat(problems()).isEmpty();
+  }
+
+  @Test
+  void aJobThatKeepsGettingLostIsAProblem() {
+    ordered("shop");
+    worker.hears = false;
+    worker.compactions(20_000);
+    assertThat(problems()).extracting(Problem::kind).containsExactly(Problem.Kind.JOBS_FAILING);
+  }
+
+  @Test
+  void smallJobsThatSucceedDoNotHideALargeOneThatFails() {
+    rig.create("shop", 2, 1);
+    for (int shard = 0; shard < 2; shard++) {
+      Content large = rig.content("shop", ShardSet.of(shard), 1_000, 50 * MB);
+      rig.call(rig.submit("shop", new Change.Seal(List.of(large))));
+    }
+    rig.call(new Call.CompactAll("shop"));
+    int succeeded = 0;
+    for (int round = 0; round < 30; round++) {
+      IntStream.range(0, 10).forEach(_ -> rig.write("shop", 1_000));
+      worker.compactions(1_100);
+      for (ToPeer.Work work : List.copyOf(worker.running)) {
+        if (work.job() instanceof Job.Compact job
+            && job.inputs().stream().anyMatch(piece -> piece.content().rows().length() > 10 * MB)) {
+          worker.end(work, "No space left on device");
+        }
+      }
+      succeeded += worker.finish() > 0 ? 1 : 0;
+    }
+    assertThat(succeeded).isGreaterThan(10);
+    assertThat(problems()).extracting(Problem::kind).contains(Problem.Kind.JOBS_FAILING);
+  }
+
+  @Test
+  void aFailedSweepIsAProblemUntilTheNextSucceeds() {
+    rig.create("shop", 1, 1);
+    worker.end(nextSweep(), "the store is away");
+    assertThat(problems()).singleElement().matches(it -> it.message().endsWith("is away"));
+    worker.end(nextSweep(), null);
+    assertThat(problems()).isEmpty();
+  }
+
+  private ToPeer.Work nextSweep() {
+    while (worker.running.isEmpty()) {
+      worker.work(1_000, Job.class);
+    }
+    assertThat(worker.running).singleElement().matches(work -> work.job() instanceof Job.Sweep);
+    return worker.running.getFirst();
   }
 
   @Test

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record Problem(Kind kind, String subject, String message, String remedy) {
 
   private static final double SLOW_MS = 1_000;
-  private static final List<Kind> SUBKINDS = List.of(Kind.WRITES_FAILING, Kind.WRITES_UNANSWERED);
+  private static final List<Kind> SUBKINDS =
+      List.of(Kind.WRITES_FAILING, Kind.WRITES_UNANSWERED, Kind.JOBS_FAILING);
 
   /** The most serious first. */
   public enum Kind {
@@ -36,6 +37,8 @@ public record Problem(Kind kind, String subject, String message, String remedy) 
     WRITES_UNANSWERED,
     COORDINATOR_DOWN,
     NODE_DOWN,
+    /** Workers keep failing to compact a collection, or to build its indexes or summary. */
+    JOBS_FAILING,
     /** A process says so of itself, as when its store fails. */
     WARNING,
     COPY_MISSING,

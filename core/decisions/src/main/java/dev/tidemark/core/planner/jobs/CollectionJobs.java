@@ -15,6 +15,7 @@ import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class CollectionJobs {
   private final Conversions conversions;
   private final Workers workers;
   private final List<Job> running = new ArrayList<>();
+  private final Setbacks setbacks = new Setbacks();
   private @Nullable String failure;
   private long retryAt;
 
@@ -112,8 +114,14 @@ public final class CollectionJobs {
 
   /** {@code told} is null if the job was lost. */
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
-  void ended(Job job, FromPeer.@Nullable JobEnded told) {
+  void ended(Job job, String worker, FromPeer.@Nullable JobEnded told) {
     FromPeer.JobEnded news = told == null || wasOvertaken(told) ? null : told;
+    String why = told == null ? "the worker stopped, or never got it" : told.failure();
+    if (why == null) {
+      setbacks.succeeded(job);
+    } else if (told == null || news != null) {
+      setbacks.failed(job, worker, why, running, collection.now());
+    }
     running.removeIf(each -> each == job);
     conversions.ended(job, news);
     compaction.jobEnded();
@@ -160,6 +168,11 @@ public final class CollectionJobs {
 
   public List<Job> running() {
     return Collections.unmodifiableList(running);
+  }
+
+  /** The work that keeps failing, if any. */
+  public Optional<Setbacks.Setback> setback() {
+    return setbacks.lasting(running, collection.now());
   }
 
   /** Why the last job failed, if it did. */

@@ -7,12 +7,14 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.status.Problem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -49,6 +51,7 @@ public final class Jobs {
 
   private final Deque<String> undeleted = new ArrayDeque<>();
   private Job.@Nullable Sweep sweep;
+  private Optional<Problem> failedSweep = Optional.empty();
   private long lastJob;
 
   public Jobs(PlannerState planner, Workers workers, Adviser adviser) {
@@ -92,13 +95,28 @@ public final class Jobs {
     planner.uploads().end(id);
     CollectionJobs owner = job.owner();
     if (owner != null) {
-      owner.ended(job.job(), news);
+      owner.ended(job.job(), worker.id, news);
       review(owner);
     } else if (!done && job.job() instanceof Job.Delete delete) {
       undeleted.addAll(delete.files());
     } else if (news == null && sweep == null && job.job() instanceof Job.Sweep lost) {
       sweep = lost;
+    } else if (news != null && job.job() instanceof Job.Sweep) {
+      failedSweep = Optional.ofNullable(news.failure()).map(why -> sweepProblem(worker.id, why));
     }
+  }
+
+  private static Problem sweepProblem(String worker, String why) {
+    return new Problem(
+        Problem.Kind.WARNING,
+        worker,
+        "the last sweep of the store failed, on worker %s: %s".formatted(worker, why),
+        "mend what it names; this ends with the next sweep that succeeds");
+  }
+
+  /** Kept here, since the next sweep may be another worker's. */
+  public Optional<Problem> failedSweep() {
+    return failedSweep;
   }
 
   /** Has the collection surveyed if it has changed, and queues it for the jobs that it has. */

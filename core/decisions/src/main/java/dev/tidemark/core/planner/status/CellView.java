@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,7 +27,12 @@ import java.util.stream.Stream;
  */
 public record CellView(Totals totals, List<CollectionView> collections) {
   /** What is not about one collection. */
-  public record Totals(long term, List<Node> nodes, int workers, Freshness freshness) {}
+  public record Totals(
+      long term,
+      List<Node> nodes,
+      int workers,
+      Freshness freshness,
+      Optional<Problem> failedSweep) {}
 
   /** One query node, as it last reported. */
   public record Node(
@@ -123,6 +129,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
               "no worker is running, so writes fail and nothing is compacted",
               "start a worker"));
     }
+    totals.failedSweep().ifPresent(found);
     for (Node node : totals.nodes()) {
       if (!node.live()) {
         String id = node.info().id();
@@ -135,11 +142,15 @@ public record CellView(Totals totals, List<CollectionView> collections) {
       }
     }
     withoutDrafts().forEach(collection -> collection.problems().forEach(found));
-    // A draft may lag or have one copy, but its owner is stuck if it is blocked or refuses writes.
+    // A draft may lag or have one copy, but its owner must hear if it is stuck or refuses writes.
     collections.stream()
         .filter(CollectionView::isDraft)
         .flatMap(draft -> draft.problems().stream())
-        .filter(each -> each.kind() == Problem.Kind.BLOCKED || each.kind().refusesWrites())
+        .filter(
+            each ->
+                each.kind() == Problem.Kind.BLOCKED
+                    || each.kind() == Problem.Kind.JOBS_FAILING
+                    || each.kind().refusesWrites())
         .forEach(found);
     return found.build();
   }

@@ -25,6 +25,11 @@ record CollectionProblems(PlannerState planner, CollectionRuntime runtime) {
       found.add(
           problem(Problem.Kind.BLOCKED, "is blocked: " + blocked.message(), blocked.remedy()));
     }
+    runtime
+        .jobs()
+        .setback()
+        .map(it -> problem(Problem.Kind.JOBS_FAILING, "is held up: " + it.describe(), it.remedy()))
+        .ifPresent(found::add);
     missingCopy().ifPresent(found::add);
     long lagMs = runtime.replicas().lagMs();
     if (blocked == null && lagMs > LAGGING_MS) {

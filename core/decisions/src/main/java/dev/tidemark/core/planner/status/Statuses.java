@@ -1,6 +1,7 @@
 package dev.tidemark.core.planner.status;
 
 import dev.tidemark.core.catalog.Placement;
+import dev.tidemark.core.planner.jobs.Jobs;
 import dev.tidemark.core.planner.jobs.Workers;
 import dev.tidemark.core.planner.memory.Ledgers;
 import dev.tidemark.core.planner.placement.Allocator;
@@ -34,6 +35,7 @@ public final class Statuses {
   private final Allocator allocator;
   private final Sessions sessions;
   private final Workers workers;
+  private final Jobs jobs;
 
   private Freshness freshness = Freshness.NONE;
 
@@ -42,13 +44,15 @@ public final class Statuses {
       Ledgers ledgers,
       Allocator allocator,
       Sessions sessions,
-      Workers workers) {
+      Workers workers,
+      Jobs jobs) {
     this.planner = planner;
 
     this.ledgers = ledgers;
     this.allocator = allocator;
     this.sessions = sessions;
     this.workers = workers;
+    this.jobs = jobs;
   }
 
   public void served(long waitedMs) {
@@ -150,6 +154,7 @@ public final class Statuses {
               node.heat(),
               node.isWarming()));
     }
-    return new CellView.Totals(planner.catalog().term(), nodes, workers.ids().size(), freshness);
+    return new CellView.Totals(
+        planner.catalog().term(), nodes, workers.ids().size(), freshness, jobs.failedSweep());
   }
 }

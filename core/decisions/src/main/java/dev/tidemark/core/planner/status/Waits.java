@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
+import dev.tidemark.core.planner.jobs.Setbacks;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Shortage;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
@@ -22,6 +23,7 @@ import dev.tidemark.model.Version;
 import dev.tidemark.model.status.Wait;
 import dev.tidemark.model.status.Wait.Cause;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -238,6 +240,17 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
 
   private void jobs() {
     CollectionJobs jobs = runtime.jobs();
+    Optional<Setbacks.Setback> setback = jobs.setback();
+    setback.ifPresent(
+        it ->
+            findings.add(
+                jobs.hasWork() ? Weight.PASSING : Weight.NOTE,
+                Cause.BUILDING,
+                it.describe(),
+                it.remedy(),
+                Place.NOWHERE,
+                0,
+                runtime.replicas().now() - it.firstAt()));
     if (!jobs.hasWork()) {
       if (!runtime.compaction().isSurveyed()) {
         findings.add(
@@ -248,7 +261,13 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
       }
       return;
     }
-    if (hasWorkers) {
+    if (!hasWorkers) {
+      findings.add(
+          Weight.BLOCKING,
+          Cause.NO_WORKER,
+          "segments need compacting or indexing, and no worker is running",
+          "start a worker");
+    } else if (setback.isEmpty()) {
       String failure = jobs.failure() == null ? "" : "; the last job failed: " + jobs.failure();
       findings.add(
           Weight.PASSING,
@@ -256,12 +275,6 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
           "workers are compacting segments or building indexes (%d jobs running)%s"
               .formatted(jobs.running().size(), failure),
           "more workers would finish sooner");
-    } else {
-      findings.add(
-          Weight.BLOCKING,
-          Cause.NO_WORKER,
-          "segments need compacting or indexing, and no worker is running",
-          "start a worker");
     }
   }
 }
