@@ -26,6 +26,7 @@ Every tester was a model that had written none of the code that it tested. Each 
 
 | lead | verdict |
 | --- | --- |
+| A blocked draft leaves `tidemark_cluster_blocked` at 0. | So it does, by reading, and no alert saw the draft. Fixed by `TidemarkDraftBlocked`, a ticket. The gauge, which pages, still counts collections only. |
 | A key with a trailing space escapes its fence. | Fixed: CALL-10 |
 | A 400 from a draft's layout check is not fenced. | Fixed: CALL-11 |
 | A pin's marks file has no checksum. | Fixed: CALL-12 |
