@@ -369,3 +369,57 @@ Each of these was read by another model, which did not write it.
 | --- | --- |
 | The script for [MEM-1](bugs/MEM-1.md) was replaced by one with words that grow less. | Accepted, since the original's remaining rows take 85.6 MiB on nodes of 64. Steep growth is now covered by `GrowingRewriteTest.meanwhileTheNodesCanBeEmptied`. |
 | `CompactionTest` expects `blocked` for a pipeline's compaction that can never fit (e9d34980). | Accepted. |
+
+### The later changes
+
+A model that wrote none of them read the changes that the top of this section lists, and every other
+changed or removed line of a test, model, checker or Spin file after 8e9991ad. Verdicts come from
+reading, and nothing was run.
+
+| looser | what no longer fails | the smallest edit that restores it |
+| --- | --- | --- |
+| `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` has 85 batches of the old kind, not 90. The built-in engine does halve seals, so the new case is the more lifelike. | The original, which still stops at its 88th batch. Nothing asserts that this refusal is right. | Keep 90 as an expected failure, or assert that the refused batch lacks room. |
+| `SwitchesTest`'s test of ROW-18 writes to the collection before the refusal. | Definitions that stay when no write came after them, which was the original case. | Run it with and without that write. |
+| `Backlog` waits three minutes for writes to arrive, not 1.5 s. The retries are gone, and clients' copies must be refused, which is stricter. | A set-up of `FrozenNodeTest` so slow that connections are given up. Its hedged and forwarded copies then never meet the guard. | Fail after a few seconds. |
+| `OwnEngineTest` takes each node's first answer only after a seal has settled. | A wrong sum while an engine loads a damaged file again. | Wait for the seal after taking the answers. |
+| `TrailEditTest` lost its empty draft of 0.4.0 that follows and widens a field. | Such a draft that keeps what 0.4.0 misjudged. `OlderDraftsTest`'s empty drafts do neither. | Add that case. |
+| `StrandedWritesTest` has its write behind a publish. | The loss of one behind a rollback, as in `LeftBy030Test`. One rule serves both today. | Add that case. |
+| `NodeProcessTest` waits for a large object's files too. | A large object that is served before it is on disk. | Wait only for small ones. |
+| The model sends no delete by filter to a following draft in a seed with fields or nights. | That call's mistakes, in most seeds, and its wait for ever in a blocked draft. | Spare only drafts that changed a field or have seen a night. |
+| `OldCopyTest` stands in for the script of [LOG-21](bugs/LOG-21.md), whose write now meets a coordinator that has stopped. To stop is right, and to refuse a second start is stricter. | A write that is acknowledged before the stop, and wrong rows or a repeated version after `accept-loss`. It compares only change numbers. | Write during each start, and search at the end. |
+
+| looser, by design | verdict |
+| --- | --- |
+| ROW-24's test wants a refusal, not the row. | No row is lost, but **the publish that it asked for still fails**, and the manual now says so. |
+| STORE-7's test wants a refusal, and higher numbers once the clock is right. | No number is used twice. The original assertion stays, as an expected failure, where no note is shared. |
+| CELL-9's test lets the cell report twice after the directory has filled. | A name may now be refused until the next sweep. The check of versions is stricter. |
+| The model lets a repeated draft get 200 after a call that wrote nothing. | It follows the reference of the API, and is stricter after a publish or rollback. |
+| The model lets a revision expire, and a draft be blocked or refused for that or for a changed field. | Only in new kinds of history. It would also excuse a draft that stays blocked without following, and a refusal for a stale write to a row that was never deleted. |
+
+| as strict, or stricter | verdict |
+| --- | --- |
+| The set-up of `CoordinatorTlsTest`, `LargeCatalogTest`, `JobTest` and `OpeningTest`. | As strict. No assertion changed, and `OpeningTest` leaves out only events that are not syncs. |
+| The tests of LOG-15 and 18, ROW-12, 19 and 26, MEM-3, 4, 6, 8 and 9, STORE-6 and 15, CLI-9, GUARD-8, FIND-2 and FIND-5 are no longer expected to fail. | Each keeps its workload, limits and assertion, and several have more. |
+| CELL-8's test, `GhostCellTest` and `RegistrarTest`'s helpers. | Stricter: both commands must be refused. The ghost's checks are the same. |
+| CALL-9's lost reply is the Java client's. | Stricter: the old loop broke the manual's rule, and the caller must now be told that the outcome is unknown. |
+| STORE-10's pipeline is tested at the worker. | As strict: its seal is saved, with the same rows and the wanted index. |
+| The model's rules for keys, for what a publish must carry and for an unchanged copy. | Stricter. |
+| `QueryModel`, `QueryAgainstModelTest`, `PartsTest` and `FrozenAnalyzersTest`. | As strict, and now under a summary too. The model changed together with the engine, so `SameRowsSameMatchesTest` is the independent check. |
+| `memory.pml`. | Stricter: its plain run is the old model, and it has a second run and three more rules. |
+| `RecreatedCollectionTest`, and `OwnEngineTest`'s engine that hangs. | Stricter: held copies must be refused, and the other engine must answer. |
+| `BarrierTest`, `LedgerTest`, `HttpServerTest`, `ClusterNameTest`, `SecurityTest`, `StoredFormatsTest` and the clients' pinned reads. | Each follows a changed rule, and is as exact. |
+| The script of [LOG-23](bugs/LOG-23.md) damages another byte, or takes another cluster's roster. | As strict: its checks are the same, and the second is the original trigger. |
+| `S3Test`, `UpgradeTest`, `OldDiskTest`, `DirectoryStoreTest`, `StoreClaimTest` and the fixtures. | Added cases, and new signatures. |
+
+These promises of the manual are weaker than they were:
+
+| page | now |
+| --- | --- |
+| [Drafts](../docs/drafts.md) | A publish gets 409 for a write that may have met an expired revision, which also blocks a following draft, and after 100,000 deletes by filter. |
+| [Failures](../docs/failures.md), [coordinators](../docs/coordinators.md) | A lone coordinator refuses a damaged directory, or one that a node shows to be old. It was to refuse whenever it had lost a saved change. |
+| [Memory](../docs/memory.md) | Deletes with a revision or condition stop at 97%, not 98%. Deletes go on only as fast as compaction, in small batches, and cannot help a node over 98%. Splits can fill a very small node, and may cost second copies. |
+| [Search](../docs/search.md) | Answers may depend on segments while an analyzer changes, and scores in format 2. A write can change another row's score. `toothpaste` finds `tooth paste` only under 10 rows, and two typos spare the first letter. |
+| [The HTTP interface](../docs/api.md) | Not every reply names its cluster. A token can expire early, and a fenced key gets 409 without one. After a drop, a key is new only for writes, publishes and rollbacks. |
+| [Clients](../docs/clients.md) | A client moves only to a cluster that was restored from its own. |
+| [Cells](../docs/cells.md), [backup](../docs/backup.md), [storage](../docs/storage.md) | A silent cell or cluster is replaced only with `--assume-stopped`. The other cells must join a restored first cell before the old one starts. A lone coordinator needs the store to restart. |
+| [Performance](../docs/performance.md) | A `query` that loosens takes up to four times the CPU. |
