@@ -274,7 +274,12 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       events.log(Kind.CLOSE, slice);
       Throwable cause = Failures.unwrap(failure);
       boolean full = cause instanceof TidemarkException why && why.code() == ErrorCode.NO_ROOM;
-      keeper.openFailed(slice, null, String.valueOf(cause.getMessage()), full ? patchBytes : 0);
+      String detail = String.valueOf(cause.getMessage());
+      if (cause instanceof RefusedObjectException) {
+        keeper.openRefused(slice, detail);
+      } else {
+        keeper.openFailed(slice, null, detail, full ? patchBytes : 0);
+      }
     }
   }
 

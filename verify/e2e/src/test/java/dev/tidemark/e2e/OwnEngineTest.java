@@ -284,14 +284,15 @@ class OwnEngineTest {
     client.admin().drop("nested");
   }
 
-  @Test
-  void aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"no number", "" + SumEngine.FAILS_AN_OPEN, "" + SumEngine.CRASHES_A_LOAD})
+  void aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs(String text) throws IOException {
     create("refuses");
     seal("refuses", segment("refuses", 0, 1));
     Eventually.settled(client, "refuses");
     Piece piece = pieces("refuses").getFirst();
     var inputs = List.of(new Change.Input(piece.id(), piece.shards()));
-    StoredObject bad = upload("refuses", Files.writeString(dir.resolve("bad"), "no number\n"));
+    StoredObject bad = upload("refuses", Files.writeString(dir.resolve("bad"), text));
     var output = new Content(ShardSet.of(0), 0, 0, bad, List.of());
     submit("refuses", new Change.Compact(inputs, List.of(output), false));
 
@@ -301,6 +302,7 @@ class OwnEngineTest {
     Eventually.settled(client, "refuses");
     assertThat(sum("refuses", 0)).isEqualTo(2);
     client.admin().drop("refuses");
+    awaitEngines();
   }
 
   /** A node answers with its neighbour's engine too, so only a seal shows that both are back. */

@@ -36,6 +36,11 @@ public final class SumEngine {
     KEEPS_FREED_OBJECT
   }
 
+  /** Files with these sums are bad. */
+  static final long FAILS_AN_OPEN = 666_666_666_001L;
+
+  static final long CRASHES_A_LOAD = 666_666_666_002L;
+
   private static final JsonMapper JSON = new JsonMapper();
 
   private final Flaw flaw;
@@ -85,6 +90,9 @@ public final class SumEngine {
         try (Stream<String> lines = Files.lines(file)) {
           sums.put(object, lines.filter(each -> !each.isBlank()).mapToLong(Long::parseLong).sum());
         }
+        if (sums.get(object) == CRASHES_A_LOAD) {
+          Runtime.getRuntime().halt(8);
+        }
         if (flaw == Flaw.KEEPS_FILE_OPEN) {
           leaked.add(FileChannel.open(file));
         }
@@ -92,6 +100,9 @@ public final class SumEngine {
       case "open" -> {
         objectsOf(call.get("segments"))
             .forEach(each -> Objects.requireNonNull(sums.get(each), each));
+        if (objectsOf(call.get("segments")).anyMatch(each -> sums.get(each) == FAILS_AN_OPEN)) {
+          throw new IllegalStateException("a bad file");
+        }
         views.put(view, call.get("segments"));
       }
       case "search" -> {

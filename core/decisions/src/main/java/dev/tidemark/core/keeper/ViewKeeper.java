@@ -15,6 +15,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Memory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -264,6 +265,21 @@ public final class ViewKeeper<S> {
             : new ReplicaReport.Trouble(blamed, culprit != null, detail, patchBytes),
         nowMs);
     slice.owner.collection.reachedMilestone();
+  }
+
+  /** A running engine would not open a slice. The last object that is new in it is blamed. */
+  public void openRefused(PinnedSnapshot<S> slice, String detail) {
+    var fresh = new ArrayList<>(slice.objects());
+    if (slice.base != null) {
+      fresh.removeAll(new HashSet<>(slice.base.objects()));
+    }
+    if (fresh.isEmpty()) {
+      openFailed(slice, null, detail);
+    } else {
+      slice.owner.openFailed(
+          slice, new ReplicaReport.Trouble(fresh.getLast(), false, detail, 0, true), nowMs);
+      slice.owner.collection.reachedMilestone();
+    }
   }
 
   /** Says which engines cannot serve what they have open, and why. Their replicas are troubled. */

@@ -33,6 +33,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -54,6 +57,10 @@ public final class ProcessEngine implements ServingEngine {
   private final SupervisedEngine engine;
   private final SearchWindow window;
   private final Suspects suspects;
+
+  /** A load that is suspect has it to itself. */
+  private final ReadWriteLock loading = new ReentrantReadWriteLock(true);
+
   private final Map<String, StoredObject> given = new ConcurrentHashMap<>();
   private final AtomicLong views = new AtomicLong();
   private final Map<Long, Integer> searches = new ConcurrentHashMap<>();
@@ -82,21 +89,41 @@ public final class ProcessEngine implements ServingEngine {
           }
         };
     var load = new EngineCall.Load(nameOf(object), path, object.charge(), settingsOf(spec));
-    CompletableFuture<?> loaded = engine.load(load, mender);
+    var query = new Suspects.Query(spec.id(), List.of(), new RawJson(Json.write(load.object())));
+    Lock turn = isSuspectLoad(query) ? loading.writeLock() : loading.readLock();
+    turn.lock();
     try {
-      await(loaded);
-    } catch (IOException e) {
-      boolean refused =
-          loaded.isCompletedExceptionally()
-              && EngineException.kindOf(loaded.exceptionNow()) != EngineException.Kind.ENDED;
-      throw refused ? new RefusedObjectException(String.valueOf(e.getMessage())) : e;
+      boolean alone = turn.equals(loading.writeLock());
+      await(refusable(noted(query, alone, engine.load(load, mender))));
+    } finally {
+      turn.unlock();
     }
     given.put(nameOf(object), object);
     return new Held(() -> release(object), Home.ENGINE, null, null);
   }
 
+  /** A file may end the engine just as a query may, and is then taken for refused. */
+  private boolean isSuspectLoad(Suspects.Query load) throws RefusedObjectException {
+    try {
+      return suspects.isSuspect(load);
+    } catch (TidemarkException banned) {
+      throw new RefusedObjectException("it has ended the engine " + name + " twice in a row");
+    }
+  }
+
+  /** Tells a running engine's refusal from its end. */
+  private <T> CompletableFuture<T> refusable(CompletableFuture<T> call) {
+    return call.exceptionallyCompose(
+        failure ->
+            EngineException.kindOf(failure) == EngineException.Kind.ENDED
+                ? named(call, ErrorCode.UNAVAILABLE)
+                : CompletableFuture.failedFuture(
+                    new RefusedObjectException(
+                        "the engine " + name + " says: " + Failures.unwrap(failure).getMessage())));
+  }
+
   private void release(StoredObject object) throws IOException {
-    await(engine.free(nameOf(object)));
+    await(named(engine.free(nameOf(object)), ErrorCode.UNAVAILABLE));
     given.remove(nameOf(object));
   }
 
@@ -122,9 +149,7 @@ public final class ProcessEngine implements ServingEngine {
     String view = snapshot.spec().name() + "#" + views.incrementAndGet();
     List<EngineCall.Segment> segments =
         snapshot.pieces().stream().map(ProcessEngine::segment).toList();
-    return named(
-            engine.open(new EngineCall.Open(view, settingsOf(snapshot.spec()), segments)),
-            ErrorCode.UNAVAILABLE)
+    return refusable(engine.open(new EngineCall.Open(view, settingsOf(snapshot.spec()), segments)))
         .thenApply(_ -> new Opened<>(new View.Named(view), List.of()));
   }
 
@@ -164,17 +189,19 @@ public final class ProcessEngine implements ServingEngine {
 
   private CompletableFuture<RawJson> judged(
       Suspects.Query query, boolean alone, CompletableFuture<RawJson> call) {
-    return named(
-        call.whenComplete(
-            (_, failure) -> {
-              if (failure == null
-                  || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
-                suspects.answered(query);
-              } else if (EngineException.wasOpenAtTheEnd(failure)) {
-                suspects.wasOpenAtTheEnd(query, alone);
-              }
-            }),
-        ErrorCode.BAD_REQUEST);
+    return named(noted(query, alone, call), ErrorCode.BAD_REQUEST);
+  }
+
+  private <T> CompletableFuture<T> noted(
+      Suspects.Query query, boolean alone, CompletableFuture<T> call) {
+    return call.whenComplete(
+        (_, failure) -> {
+          if (failure == null || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
+            suspects.answered(query);
+          } else if (EngineException.wasOpenAtTheEnd(failure)) {
+            suspects.wasOpenAtTheEnd(query, alone);
+          }
+        });
   }
 
   @Override
@@ -225,9 +252,11 @@ public final class ProcessEngine implements ServingEngine {
 
   private void await(CompletableFuture<?> call) throws IOException {
     try {
-      named(call, ErrorCode.UNAVAILABLE).get();
+      call.get();
     } catch (ExecutionException e) {
-      throw new IOException(Failures.unwrap(e).getMessage(), e);
+      throw Failures.unwrap(e) instanceof RefusedObjectException refused
+          ? refused
+          : new IOException(Failures.unwrap(e).getMessage(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IOException("the node is stopping", e);

@@ -2,7 +2,7 @@ package dev.tidemark.node.load;
 
 import java.io.IOException;
 
-/** A running engine was given a whole file, and would not load it. */
+/** A running engine was given whole files, and would not load or open them. */
 public final class RefusedObjectException extends IOException {
   private static final long serialVersionUID = 1;
 

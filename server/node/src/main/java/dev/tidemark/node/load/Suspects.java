@@ -20,7 +20,10 @@ final class Suspects {
   private static final long LONGEST_BAN_MS = 24 * 3_600_000L;
   private static final int MAX_KNOWN = 4_096;
 
-  /** Names a call by what it asks, whatever the version. A merge has no shards. */
+  /**
+   * Names a call by what it asks, whatever the version. A merge has no shards, and a load asks for
+   * its name.
+   */
   record Query(long collection, List<Integer> shards, int length, int hash) {
     Query(long collection, List<Integer> shards, RawJson query) {
       this(collection, shards, query.bytes().length, query.hashCode());
