@@ -313,7 +313,6 @@ class OwnEngineTest {
 
   /** The first answer of each node. */
   private List<Long> sumsOnceEnginesAreBack(String collection) throws IOException {
-    awaitEngines();
     var sums = new ArrayList<Long>();
     for (LocalProcess node : cluster.nodes()) {
       Eventually.holds(
@@ -324,6 +323,7 @@ class OwnEngineTest {
             sums.add(Json.REPLIES.readTree(reply.body()).get("result").asLong());
           });
     }
+    awaitEngines();
     return sums;
   }
 
