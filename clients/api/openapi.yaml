@@ -556,6 +556,7 @@ paths:
       operationId: discard_draft
       tags: [Drafts]
       summary: Discard a draft
+      description: One with other shards, fields or indexes needs an admin token.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -575,7 +576,8 @@ paths:
       description: >-
         Replaces all rows and the definition, and leaves a checkpoint of them for a day. What the
         collection acknowledged after the draft began is carried over. It answers 409 if that
-        cannot be done or a condition fails, and `no_room` if the nodes cannot load it.
+        cannot be done or a condition fails, and `no_room` if the nodes cannot load it. A draft with
+        other shards, fields or indexes needs an admin token.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
