@@ -162,6 +162,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A new operator's trial](new-user-trial.md): a model installs it from the manual alone.
 - [A review of the layout](layout-review.md) †: a model reads the code.
 - [The independent checks of 0.5.0](independent-check-0.5.0.md): what testers found in 0.4.0 and in its fixes, and the leads.
+- [The manual's exceptions and disagreements](exceptions-and-disagreements.md): which of 0.4.0's are gone, stand or are open.
 
 ## Measurements
 
