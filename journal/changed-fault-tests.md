@@ -379,12 +379,12 @@ reading, and nothing was run.
 | looser | what no longer fails | the smallest edit that restores it |
 | --- | --- | --- |
 | `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` has 85 batches of the old kind, not 90. The built-in engine does halve seals, so the new case is the more lifelike. | The original, which still stops at its 88th batch. Nothing asserts that this refusal is right. | Keep 90 as an expected failure, or assert that the refused batch lacks room. |
-| `SwitchesTest`'s test of ROW-18 writes to the collection before the refusal. | Definitions that stay when no write came after them, which was the original case. | Run it with and without that write. |
+| `SwitchesTest`'s test of ROW-18 writes to the collection before the refusal. | Definitions that stay when no write came after them, which was the original case. | **Restored:** it runs with and without that write, and passes. |
 | `Backlog` waits three minutes for writes to arrive, not 1.5 s. The retries are gone, and clients' copies must be refused, which is stricter. | A set-up of `FrozenNodeTest` so slow that connections are given up. Its hedged and forwarded copies then never meet the guard. | Fail after a few seconds. |
 | `OwnEngineTest` takes each node's first answer only after a seal has settled. | A wrong sum while an engine loads a damaged file again. | Wait for the seal after taking the answers. |
-| `TrailEditTest` lost its empty draft of 0.4.0 that follows and widens a field. | Such a draft that keeps what 0.4.0 misjudged. `OlderDraftsTest`'s empty drafts do neither. | Add that case. |
-| `StrandedWritesTest` has its write behind a publish. | The loss of one behind a rollback, as in `LeftBy030Test`. One rule serves both today. | Add that case. |
-| `NodeProcessTest` waits for a large object's files too. | A large object that is served before it is on disk. | Wait only for small ones. |
+| `TrailEditTest` lost its empty draft of 0.4.0 that follows and widens a field. | Such a draft that keeps what 0.4.0 misjudged. `OlderDraftsTest`'s empty drafts do neither. | **Restored** in `OlderDraftsTest`. The delete is carried again by the collection's type, and the case fails if the upgrade leaves on what 0.4.0 carried. |
+| `StrandedWritesTest` has its write behind a publish. | The loss of one behind a rollback, as in `LeftBy030Test`. One rule serves both today. | **Restored:** that case is added, and passes. |
+| `NodeProcessTest` waits for a large object's files too. | A large object that is served before it is on disk. | **Restored:** it waits only for small ones, and passes. |
 | The model sends no delete by filter to a following draft in a seed with fields or nights. | That call's mistakes, in most seeds, and its wait for ever in a blocked draft. | Spare only drafts that changed a field or have seen a night. |
 | `OldCopyTest` stands in for the script of [LOG-21](bugs/LOG-21.md), whose write now meets a coordinator that has stopped. To stop is right, and to refuse a second start is stricter. | A write that is acknowledged before the stop, and wrong rows or a repeated version after `accept-loss`. It compares only change numbers. | Write during each start, and search at the end. |
 

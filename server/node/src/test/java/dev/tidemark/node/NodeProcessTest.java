@@ -210,6 +210,9 @@ class NodeProcessTest {
     rig.start("n1", "n2");
     Version version = large ? rig.sealLarge(0, 10) : rig.seal(0, 10);
     rig.serve(List.of(WHOLE));
+    if (large) {
+      assertThat(cached("n1")).as("a large object is on disk before it is served").hasSize(2);
+    }
     await().untilAsserted(() -> assertThat(cached("n1")).hasSize(2));
     rig.store.delete(List.of("1/1-v2"));
     var moved = new Copy("n2", WHOLE.shards());

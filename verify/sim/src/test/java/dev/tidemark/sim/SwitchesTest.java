@@ -22,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A switch overwrites only what it saw, and is saved only when it can be served. {@link History}
@@ -270,10 +269,13 @@ class SwitchesTest {
 
   /** The draft is compacted, written and redefined after the refusal, or not. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void discardingLeavesOutTheDefinitionsThatARefusedPublishCarried(boolean goesOn) {
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void discardingLeavesOutTheDefinitionsThatARefusedPublishCarried(
+      boolean written, boolean goesOn) {
     CollectionSpec own = redefineBesideADraft(false);
-    put(SHOP, 0, 1);
+    if (written) {
+      put(SHOP, 0, 1);
+    }
     steering.refusalOf(steering.publishing(DRAFT, 0.9));
     if (goesOn) {
       Field size = Field.of("size", FieldType.LONG);

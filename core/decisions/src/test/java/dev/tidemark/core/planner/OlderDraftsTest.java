@@ -75,6 +75,23 @@ class OlderDraftsTest {
         .containsExactly(Transfer.Kind.TOMBSTONES, Transfer.Kind.REPLAYED);
   }
 
+  /** It ran the delete by its own type, under which the filter may pass other rows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyOneThatFollowsAndWidensAFieldIsCarriedAgain(boolean triedBefore) {
+    old.log(new CatalogRecord.Dropped("shop"));
+    old.log(new CatalogRecord.Created(spec("shop", 1, FieldType.LONG)));
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DOUBLE), false, true));
+    deleteByFilter(1);
+    old.log(new CatalogRecord.Carried(DRAFT, triedBefore, false));
+    Rig rig = old.upgrade();
+
+    assertThat(jobsOfPublish(rig)).containsExactly(Transfer.Kind.REPLAYED);
+    Transfer replay = rig.state(DRAFT).sealsBehindNext().getLast().transfer();
+    assertThat(replay.spec().fields()).containsExactly(Field.of("day", FieldType.LONG));
+    assertThat(obstacle(rig)).isEmpty();
+  }
+
   @Test
   void aCopyTakesTheOutcomeOfEachDeleteAndNotItsLines() {
     old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.DATE), true, false));

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** 0.3.0 saved writes behind a publish or rollback that was blocked. */
 class StrandedWritesTest {
@@ -25,16 +25,23 @@ class StrandedWritesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void theWayOutKeepsThem(int blockedShards) {
+  @CsvSource({"false, 1", "false, 2", "true, 1"})
+  void theWayOutKeepsThem(boolean behindRollback, int blockedShards) {
     var old = new OlderCatalog(2);
     old.log(new CatalogRecord.Created(spec("shop", 1)));
     Content kept = old.save("shop", 0);
     old.log(new CatalogRecord.Checkpointed("shop", "good", Checkpoint.NEVER));
-    old.log(new CatalogRecord.Drafted(spec("shop/x", blockedShards), false, false));
-    old.save("shop/x", 0);
-    old.log(
-        new CatalogRecord.Published("shop", "shop/x", false), new CatalogRecord.Dropped("shop/x"));
+    if (behindRollback) {
+      old.save("shop", 0);
+      old.log(new CatalogRecord.Checkpointed("shop", "lost", Checkpoint.NEVER));
+      old.log(new CatalogRecord.RolledBack("shop", "lost"));
+    } else {
+      old.log(new CatalogRecord.Drafted(spec("shop/x", blockedShards), false, false));
+      old.save("shop/x", 0);
+      old.log(
+          new CatalogRecord.Published("shop", "shop/x", false),
+          new CatalogRecord.Dropped("shop/x"));
+    }
     Content stranded = old.save("shop", 0);
     // So the collection's next version cannot be loaded, while a new draft's can.
     IntStream.range(0, 50).forEach(_ -> old.log(new CatalogRecord.VersionsSkipped()));
