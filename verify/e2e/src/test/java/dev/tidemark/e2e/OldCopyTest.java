@@ -1,5 +1,8 @@
 package dev.tidemark.e2e;
 
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -34,6 +37,7 @@ class OldCopyTest {
   private final TidemarkClient client =
       TidemarkClient.builder(List.of("http://127.0.0.1:" + nodePort)).build();
   private long lost;
+  private long lostVersion;
 
   @TempDir Path dir;
 
@@ -62,6 +66,7 @@ class OldCopyTest {
     for (int n = 1; n <= 3; n++) {
       lost = write(n);
     }
+    lostVersion = client.search("shop", SearchRequest.builder().minChange(lost).build()).version();
     kill("coordinator");
   }
 
@@ -81,7 +86,11 @@ class OldCopyTest {
 
     Files.createFile(dir.resolve("copy/accept-loss"));
     startCoordinator("copy");
-    assertThat(write(4)).isGreaterThan(lost);
+    long change = write(4);
+    assertThat(change).isGreaterThan(lost);
+    SearchResponse found = client.search("shop", SearchRequest.builder().minChange(change).build());
+    assertThat(found.hits()).extracting(Hit::id).containsExactlyInAnyOrder("p0", "p4");
+    assertThat(found.version()).isGreaterThan(lostVersion);
   }
 
   @Test
