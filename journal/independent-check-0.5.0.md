@@ -20,7 +20,26 @@ Every tester was a model that had written none of the code that it tested. Each 
 | the store, backups and cells | GUARD-9, CELL-11 | STORE-14 to 16, GUARD-10 | 939 writes across an upgrade, a restore and a clash of names |
 | patches, publishes and engines | ROW-23, ROW-25, and ROW-26 in part | ROW-24, ENGINE-8 | 15,166 writes, 133 publishes and 9,661 answers in two histories under faults |
 
-**Every group of fixes was broken by its tester,** within half an hour, though each fix had a test that had failed without it. Most of what the fixes caused were the kinds of bug that they were curing: a thing kept without being charged, a guess from a name, work weighed by its stored size. The fixes for these finds have had no tester yet, nor have those of status and the console.
+**Every group of fixes was broken by its tester,** within half an hour, though each fix had a test that had failed without it. Most of what the fixes caused were the kinds of bug that they were curing: a thing kept without being charged, a guess from a name, work weighed by its stored size.
+
+## Of `8e9991ad`, with every bug of rank 1 fixed
+
+| part | finds | what held |
+| --- | --- | --- |
+| recorded histories under faults | ROW-27, ROW-28, MEM-16, GUARD-11 | 57,715 writes and 49,602 answers, with groups of one, three and five. 431 publishes and 139 rollbacks against an exact model. |
+| clients and connectors | CALL-14, CALL-15, CLIENT-13 to 18, CLI-19 to 23, ENGINE-9 to 12 | 57,768 calls by the clients of both releases, under 52 faults. 373 histories of an own engine, and 200 of pipelines. |
+| the operator's tools | CELL-12 to 15, LOG-19, LOG-21 to 23, STORE-17, MEM-15, SHOW-5 to 7 | Upgrades under load from all three releases, killed backups and restores on S3, and four kinds of full disk |
+
+Earlier fixes had caused CALL-14, CLIENT-13, CLIENT-15 and CELL-14.
+
+## Of the fixes after that
+
+| fixes | finds that a fix had caused | finds that a fix had missed | what held |
+| --- | --- | --- | --- |
+| the store, cells and engines | STORE-18 | CELL-16, STORE-19, ENGINE-13, ENGINE-14 | Four scenarios, once each. The log's fixes were only read. |
+| calls, drafts, memory and searches | ROW-31, ROW-32 | MEM-17 | 1,900 writes under faults, 684 drafts against a model, and about 1,850 queries across layouts |
+
+No tester has seen the fixes for these finds, nor those of status, the clients, the importer, LOG-21 to 23, MEM-6 to 8, MEM-15 and MEM-16.
 
 ## Leads
 
@@ -59,13 +78,16 @@ Every tester was a model that had written none of the code that it tested. Each 
 These came up in the checks, and have not been tried:
 
 - In one run of the model of every call, on an overloaded machine and a build with fixes taken out, a node that had just been restarted ended with no word in its log.
-- If the other cell dies during a clash of names, `drop --cell` cannot end the clash. A backup that was taken during one may not restore.
-- A restore that fails on a damaged backup has already shut the old cluster out of the store.
-- 0.4.0's Python client hangs up on each slow attempt, and each is now fenced. With a store that took 10 s, a write took 26 s. A slower store may fail it for good.
-- A cancelled write of the Java client may skip its immediate fence. A client whose only address passes to another cluster follows it there.
 - 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
 - Attendance entries have no fence.
+- A hang-up's fence is not sent again across a failover. A retry that gets 429 from the planner may leave a hung-up attempt to be saved under its token.
+- A pinned cursor may get a false 410 just after an election.
+- Patches of rows that still wait behind next may be underestimated.
+- One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
+- An opaque collection's settings pass through a `double`, so `1e400` reaches its engine as a string. A merge on another node may fail if its parts pass 32 MiB.
+- A full backup volume may fail `restore` after the old cluster has been evicted.
+- Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence.
 
 ## What 0.4.0 left stuck
 

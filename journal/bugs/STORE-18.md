@@ -6,7 +6,7 @@
 
 **Cause.** The stamp chose which five nodes were asked about the next one, and a failed turn left it as it was.
 
-**Fix.** The nodes are drawn anew each time, and a worker draws up to three times if those that it asked decide nothing.
+**Fix.** The nodes are spread over the list and move on with each call, and a worker asks up to three times if they decide nothing. The first fix drew them by lot, which `ArchitectureTest` forbids in the core.
 
 **Test.** `StoreClaimTest.nodesWithoutAStoreHoldUpNoUpload` covers the worker's part.
 

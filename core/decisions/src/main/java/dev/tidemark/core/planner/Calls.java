@@ -26,8 +26,8 @@ import dev.tidemark.model.status.CollectionStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Answers calls. Every answer, even a refusal, waits until this planner is known still to lead. */
@@ -35,7 +35,7 @@ final class Calls {
   /** How many query nodes are asked whether they read the store that a worker writes. */
   private static final int READERS = 5;
 
-  private final SplittableRandom draws = new SplittableRandom(0);
+  private int restamps;
 
   /** How many messages and answers may wait for the log. */
   private static final int MAX_HELD = 50_000;
@@ -234,11 +234,15 @@ final class Calls {
     }
     long stamp = planner.catalog().provenance().stamp();
     List<NodeState> live = planner.nodes().stream().filter(NodeState::isLive).toList();
-    var readers = new ArrayList<>(live.isEmpty() ? planner.nodes() : live);
-    // Drawn anew each time, or a few nodes without a store would be asked for ever.
-    Collections.shuffle(readers, draws);
+    var nodes = new ArrayList<>(live.isEmpty() ? planner.nodes() : live);
+    // Others each time, and far apart, or a rack without a store would be asked for ever.
+    Collections.rotate(nodes, restamps++);
+    int asked = Math.min(READERS, nodes.size());
     return new Call.Stamp(
-        stamp, readers.stream().limit(READERS).map(node -> node.info().address()).toList());
+        stamp,
+        IntStream.range(0, asked)
+            .mapToObj(i -> nodes.get(i * nodes.size() / asked).info().address())
+            .toList());
   }
 
   private static Version version(CollectionState state, Call.GetVersion call) {
