@@ -308,7 +308,8 @@ Of drafts, also unchecked: the test of [ROW-24](bugs/ROW-24.md) asked for the ro
 
 With the fixes of memory, and not yet checked by anybody else:
 
-- `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` was an expected failure with 90 batches. The model engine cuts a large seal by shard, which made each batch seven times its rows, and the built-in engine halves it. As it stood, the test got to its 88th batch, which needed 7% of nodes that were 88% full. It now has 90 batches of halved seals, and 85 of the old kind.
+- `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` was an expected failure with 90 batches. The model engine cuts a large seal by shard, which made each batch seven times its rows, and the built-in engine halves it. As it stood, the test got to its 88th batch, which needed 7% of nodes that were 88% full. It was then given 90 batches of halved seals, and only 85 of the old kind, which hid that failure. The original 90 are back as `evenWithSealsThatAreCutByShard`, a slow test that is [expected to fail](bugs/MEM-7.md), and only in its last five batches.
+- The planner's `Rig` and the simulator's `SimEngine` now give their segments row sizes, as the built-in engine does. Without them a segment counts as one of 0.4.0, at its worst. `WriteAdmissionTest` has a case of those. `FullRestoreTest` asserts the same as before, and now prints what is blocked.
 - The keeper's `BarrierTest` expects one more report of waste, for a segment's first hidden row. `LedgerTest` lists the two new lines.
 
 Also unchecked, for CELL-8, STORE-6 and STORE-7:
@@ -378,7 +379,7 @@ reading, and nothing was run.
 
 | looser | what no longer fails | the smallest edit that restores it |
 | --- | --- | --- |
-| `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` has 85 batches of the old kind, not 90. The built-in engine does halve seals, so the new case is the more lifelike. | The original, which still stops at its 88th batch. Nothing asserts that this refusal is right. | Keep 90 as an expected failure, or assert that the refused batch lacks room. |
+| `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` has 85 batches of the old kind, not 90. The built-in engine does halve seals, so the new case is the more lifelike. | The original, which still stops at its 88th batch. Nothing asserts that this refusal is right. | **Restored:** all 90 are an expected failure again, since the cluster has the room. |
 | `SwitchesTest`'s test of ROW-18 writes to the collection before the refusal. | Definitions that stay when no write came after them, which was the original case. | **Restored:** it runs with and without that write, and passes. |
 | `Backlog` waits three minutes for writes to arrive, not 1.5 s. The retries are gone, and clients' copies must be refused, which is stricter. | A set-up of `FrozenNodeTest` so slow that connections are given up. Its hedged and forwarded copies then never meet the guard. | Fail after a few seconds. |
 | `OwnEngineTest` takes each node's first answer only after a seal has settled. | A wrong sum while an engine loads a damaged file again. | Wait for the seal after taking the answers. |

@@ -10,4 +10,6 @@
 
 **Test.** `FullRestoreTest`. Without the fix a collection stayed blocked in all five shapes that were tried.
 
-**Cost.** A backup's catalog is a little larger. The fix is of the packing that is known to fit, and not of packing in general: a full cluster's rows may still not fit another number of nodes with as much memory in all.
+**Cost.** A backup's catalog is a little larger.
+
+**Still open.** The fix is of the packing that is known to fit, and not of packing in general. Two tests of `FullRestoreTest` are expected to fail, each with collections that are still `blocked` after two minutes. In `evenIfThatIsSmall` the new cluster has the three nodes of 12 MB and a fourth of 1 MB, so the old packing would fit. With a fourth of 12 MB, nothing stays blocked. In `alsoFromABackupWithoutItsPlacement` it has the same three, and the backup lacks its placement, as one of 0.4.0 does. No better packing was tried.

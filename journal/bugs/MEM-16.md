@@ -8,6 +8,11 @@
 
 **Fix.** Outdated indexes count ten times in a patch's room, and that room is kept twice. What a node lacked is forgotten when the index settings change, so it tries again.
 
-**Test.** `WriteAdmissionTest.besideARebuildAPatchNeedsRoomForLargerIndexes`. The second half of the fix has no test of its own.
+**Test.** `WriteAdmissionTest.besideARebuildAPatchNeedsRoomForLargerIndexes`. The second half of the fix has `PatchBeforeRebuildTest.itIsServedOnceTheAnalyzerIsSetBack`, whose patch still waits without it.
 
-**Cost.** During a rebuild a full node takes smaller batches of patches. One that was saved just before the settings changed can still lack room, until they are set back.
+**Cost.** During a rebuild a full node takes smaller batches of patches.
+
+**Still open.** Two kinds of saved patch can still lack room, and hold up their collection's later writes. Each has a test that is expected to fail, with the collection `blocked` by memory after a minute. Both use the planner alone, with a node that says what the rows take. Neither was run on real processes, and no fix was built.
+
+- One that was saved just before the settings changed was weighed by the old ones, and is built with the new. It waits for room, or until they are set back (`PatchBeforeRebuildTest.itIsServed`).
+- One that 0.4.0 saved was weighed [too lightly](ROW-11.md), and needs room for all its rows beside the old ones (`UnbuiltPatchesTest.itIsServedWithoutMoreRoom`).

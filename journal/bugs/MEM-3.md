@@ -10,4 +10,6 @@
 
 **Tests.** `MemoryTest.deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode` failed with `LOCKED_OUT: shop refused`. Beside it, a feed that always sends revisions empties a full node, and so do the deletes of rows that are as small as they are.
 
-**Cost.** A feed with revisions has 1% of a full node for its deletes, not 2%. The catalog knows no ids, so once tombstones have filled that, even its deletes of real rows are refused. The refusal says to delete by a filter or without revisions. A delete with an `_if` counts as one with a revision, since a segment's entry does not tell them apart.
+**Cost.** A feed with revisions has 1% of a full node for its deletes, not 2%. A delete with an `_if` counts as one with a revision, since a segment's entry does not tell them apart.
+
+**Still open.** The catalog knows no ids, so once tombstones have filled that 1%, even the feed's deletes of real rows are refused, although they would free memory. The refusal says to delete by a filter or without revisions. `MemoryTest.evenIfThoseCarryRevisionsToo` is expected to fail: 1,600 bytes of such deletes were refused for a minute, at 97%. Asking the nodes which ids exist was weighed, and not built.

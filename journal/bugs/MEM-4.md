@@ -11,3 +11,5 @@
 **Tests.** `MemoryTest.exceptTheDeletesThatWouldMakeThatRoom` failed with `LOCKED_OUT: other refused`. The cases after it have many small seals, an only copy without room, deletes behind the seal that waits, and that seal's own rows deleted, which had been [taken out](../changed-fault-tests.md).
 
 **Cost.** A node in debt needs 1% more room before it serves what it owes.
+
+**Still open.** A smaller budget can leave a node's only copies at over 98%. They are served, but no compaction is sure to fit, so every delete is refused, and status advises more room or a drop. `MemoryTest.aNodeThatItsCopiesFillPastTheLastLineCanBeEmptied` is expected to fail: at 99%, deletes of a tenth of the rows were refused for a minute. No fix was built. One would have to stop serving a shard while it is compacted.

@@ -17,6 +17,8 @@
 
 Those batches need 7% of a node, as the model cuts them by shard. Halved as by the real engine, they fill the nodes to 92 to 94%. Joining up to twice the usual size was rejected by reasoning: the slot would grow at once, and the gain come only with many segments.
 
-**Test.** `MemoryTest.manyShardsOnSmallBudgetsCanFillThem`, which [was changed](../changed-fault-tests.md#for-050). Without `Scraps` both its cases get `LOCKED_OUT`, at 84% and 88% of memory.
+**Test.** `MemoryTest.manyShardsOnSmallBudgetsCanFillThem`, which [was changed](../changed-fault-tests.md#for-050) to halve its seals, and the first 85 batches of `evenWithSealsThatAreCutByShard`. Without `Scraps` both get `LOCKED_OUT`, at 84% and 88% of memory.
 
 **Cost.** A full node rewrites its small segments a few times more. On budgets over about 60 MB, full segments are too large to be taken.
+
+**Still open.** `evenWithSealsThatAreCutByShard` is the original workload of 90 batches, and is expected to fail in its last five. A batch of 400 KB is refused for a minute with the cluster 88% full, because one node lacks 324 KB. That refusal cannot be called right: all 90 batches' rows are 75% of the memory, and even as it is cut, this batch would take the cluster only to about 94%. The built-in engine does not cut seals so, but a pipeline may.

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three small nodes are filled until they refuse writes, and restored into three of their size. */
 class FullRestoreTest extends Script {
@@ -34,15 +38,14 @@ class FullRestoreTest extends Script {
     settle();
   }
 
-  private void restore() {
-    CatalogImage backup = sim.log.catalog.image();
+  private void restore(CatalogImage backup) {
     sim.servers().forEach(SimProcess::crash);
     run(60 * SECOND);
     sim.restored = true;
     sim.nodes.forEach(node -> node.disk.clear());
     long base = Restore.base(1_800_000_000_000L);
     var fresh = new Catalog();
-    backup.nodes().forEach(node -> fresh.replay(new CatalogRecord.NodeSet(node)));
+    sim.log.catalog.nodes().forEach(node -> fresh.replay(new CatalogRecord.NodeSet(node)));
     sim.log.catalog = new Catalog(Restore.into(fresh.image(), backup, base));
     sim.servers().forEach(SimProcess::start);
   }
@@ -51,9 +54,51 @@ class FullRestoreTest extends Script {
   @CsvSource({"1, 25", "2, 25"})
   void everyCollectionIsServedAgain(int copies, int batch) {
     fill(copies, batch);
-    restore();
-    run(120 * SECOND);
+    restore(sim.log.catalog.image());
 
-    assertThat(NAMES).as("blocked").noneMatch(name -> status(name).blocked() != null);
+    assertNothingStaysBlocked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void alsoWithAFourthNode(int copies) {
+    restoreWithAFourthNode(copies, 12 * MB);
+  }
+
+  /** The first three could take the copies as they were, and leave the fourth empty. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @KnownBug(id = "MEM-15", fails = "blocked after the restore.*cause=MEMORY")
+  void evenIfThatIsSmall(int copies) {
+    restoreWithAFourthNode(copies, MB);
+  }
+
+  private void restoreWithAFourthNode(int copies, long budgetBytes) {
+    fill(copies, 25);
+    CatalogImage backup = sim.log.catalog.image();
+    sim.addNode(budgetBytes);
+    until(SECOND, "its registration", () -> sim.log.catalog.nodes().size() == 4);
+    restore(backup);
+
+    assertNothingStaysBlocked();
+  }
+
+  /** A backup of 0.4.0 does not say where the copies were. */
+  @Test
+  @KnownBug(id = "MEM-15", fails = "blocked after the restore.*cause=MEMORY")
+  void alsoFromABackupWithoutItsPlacement() {
+    fill(1, 25);
+    var backup = new Catalog(sim.log.catalog.image());
+    NAMES.forEach(name -> backup.replay(new CatalogRecord.Placed(name, Placement.NONE)));
+    restore(backup.image());
+
+    assertNothingStaysBlocked();
+  }
+
+  private void assertNothingStaysBlocked() {
+    run(120 * SECOND);
+    assertThat(NAMES.stream().map(name -> status(name).blocked()))
+        .as("blocked after the restore")
+        .containsOnlyNulls();
   }
 }

@@ -1,10 +1,12 @@
 package dev.tidemark.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.core.entry.Read;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -450,8 +453,8 @@ class MemoryTest extends Script {
     assertThat(holderOf(0).memory().bytes()).isLessThan(6 * MB);
   }
 
-  @Test
-  void deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode() {
+  /** Fills a node with rows, and then with deletes that carry revisions and find no row. */
+  private void fillWithTombstones() {
     fillToTheBrim();
     int absent = 1_000_000;
     for (int count = 1_024; count > 0; ) {
@@ -461,23 +464,71 @@ class MemoryTest extends Script {
       run(5 * SECOND);
       count /= write.refusal == null ? 1 : 2;
     }
+  }
+
+  @Test
+  void deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode() {
+    fillWithTombstones();
 
     new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 1_000), 2_000, true);
   }
 
-  /** A seal that is cut by shard takes seven times its rows, and so needs 7% of each node. */
-  @ParameterizedTest
-  @CsvSource({"true, 90", "false, 85"})
-  void manyShardsOnSmallBudgetsCanFillThem(boolean halvesSeals, int batches) {
+  @Test
+  @KnownBug(id = "MEM-3", fails = "deletes of real rows.*LOCKED_OUT.*without _revision")
+  void evenIfThoseCarryRevisionsToo() {
+    fillWithTombstones();
+
+    assertThatCode(() -> deleteShuffled(SHOP, 1_000, 2, true))
+        .as("deletes of real rows")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug(id = "MEM-4", fails = "LOCKED_OUT: shop refused.*or drop a collection")
+  void aNodeThatItsCopiesFillPastTheLastLineCanBeEmptied() {
+    cluster(1, GB);
+    collection(SHOP, 100, 1, MB);
+    SimNode node = holderOf(0);
+    long bytes = node.memory().bytes();
+    node.restartWith(bytes * 100 / 99);
+    run(20 * SECOND);
+    assertThat(node.memory().bytes()).isEqualTo(bytes);
+
+    new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 10), MB, true);
+    settle();
+  }
+
+  private void spreadOverManyShards(boolean halvesSeals) {
     cluster(3, 16 * MB);
     sim.engine.sizesVary = true;
     sim.engine.halvesSeals = halvesSeals;
     collection(SHOP, 256, 1, 0);
+  }
+
+  private void saveBatches(int from, int to) {
     var writer = new PatientWriter(sim);
-    for (int batch = 0; batch < batches; batch++) {
-      int from = 200 * batch;
-      writer.save(SHOP, () -> IntStream.range(from, from + 200), 2_000);
+    for (int batch = from; batch < to; batch++) {
+      int first = 200 * batch;
+      writer.save(SHOP, () -> IntStream.range(first, first + 200), 2_000);
     }
+  }
+
+  @Test
+  void manyShardsOnSmallBudgetsCanFillThem() {
+    spreadOverManyShards(true);
+    saveBatches(0, 90);
+  }
+
+  /** Such a seal takes seven times its rows. Only the last five batches are expected to fail. */
+  @Test
+  @Tag("slow")
+  @KnownBug(id = "MEM-7", fails = "the last five batches.*LOCKED_OUT: shop refused")
+  void evenWithSealsThatAreCutByShard() {
+    spreadOverManyShards(false);
+    saveBatches(0, 85);
+    assertThatCode(() -> saveBatches(85, 90))
+        .as("the last five batches")
+        .doesNotThrowAnyException();
   }
 
   @Test

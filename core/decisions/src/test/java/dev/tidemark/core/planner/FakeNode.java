@@ -8,6 +8,7 @@ import dev.tidemark.core.protocol.Route;
 import dev.tidemark.core.protocol.Session;
 import dev.tidemark.core.protocol.SliceId;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.Memory;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 final class FakeNode {
   final String id;
   final Map<String, Assignment> assigned = new HashMap<>();
+  final Map<String, CollectionSpec> specs = new HashMap<>();
   final Map<String, Pin> admitting = new HashMap<>();
   final Map<String, Route> routes = new HashMap<>();
   final Map<String, List<Pin>> pins = new HashMap<>();
@@ -71,6 +73,9 @@ final class FakeNode {
       for (Assignment each : command.assignments()) {
         changed.add(each.collection());
         assigned.put(each.collection(), each);
+        if (each.spec() != null) {
+          specs.put(each.collection(), each.spec());
+        }
         if (!each.entry()) {
           admitting.remove(each.collection());
         } else if (each.offer() != null) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,18 @@ class UnbuiltPatchesTest {
     rig.pass(3_000);
 
     assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
+  /** Release 0.4.0 saved such patches. The rows would fit, were they stored a segment at a time. */
+  @Test
+  @KnownBug(id = "MEM-16", fails = "a saved patch.*MEMORY")
+  void itIsServedWithoutMoreRoom() {
+    for (int second = 0; second < 60; second++) {
+      worker.compactions(1_000);
+      worker.finish();
+    }
+
+    assertThat(rig.status("shop").blocked()).as("a saved patch").isNull();
   }
 
   @Test
