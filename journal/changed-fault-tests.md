@@ -299,6 +299,7 @@ A model that wrote none of them read these. Verdicts come from reading.
 
 A model that wrote none of them read every changed or removed line of a test, model or checker from
 b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
+The changes that the next paragraphs call unchecked [have since been read](#the-later-changes).
 
 Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. `JobTest`'s shared store waits for the worker's mark. Their assertions are the same.
 
@@ -424,3 +425,22 @@ These promises of the manual are weaker than they were:
 | [Clients](../docs/clients.md) | A client moves only to a cluster that was restored from its own. |
 | [Cells](../docs/cells.md), [backup](../docs/backup.md), [storage](../docs/storage.md) | A silent cell or cluster is replaced only with `--assume-stopped`. The other cells must join a restored first cell before the old one starts. A lone coordinator needs the store to restart. |
 | [Performance](../docs/performance.md) | A `query` that loosens takes up to four times the CPU. |
+
+The same model read the edits that answered its verdicts, and the last changes.
+
+| change | verdict |
+| --- | --- |
+| The restored cases of `MemoryTest`, `SwitchesTest`, `OlderDraftsTest`, `StrandedWritesTest` and `NodeProcessTest`, and the order of `OwnEngineTest`'s wait. | As strict as the originals. |
+| `FrozenNodeTest` counts a freeze only if its copies were still held, and tries up to ten. | Stricter. Every try's assertions stand. |
+| The model spares only following drafts that have other fields or have seen a night. | As strict. A delete by filter that waits for ever in a blocked draft is still untested. |
+| `OldCopyTest` checks rows and version after `accept-loss`. | **Still looser** than the script by a write that is acknowledged before the stop. |
+| `GhostCellTest` and three scripts replace a paused cell with `--assume-stopped`. | **Slightly looser**, which corrects the verdict above. The request to fence waits in the ghost's socket, so only `CellFenceTest` shows that sleep alone closes its fence. Cutting that link first would restore it. |
+| `RebuildTest`'s blocked following copy is expected to fail, and the model allows its discarding publish a 409. | **Looser**, as half of ROW-29's fix was undone. Remove `mustDiscard` when it is fixed. The model is stricter in allowing no skipped write. |
+| `FloodTest`'s large pages are no longer expected to fail. | The test is the same, on one node. But on two, [the manual](../docs/performance.md) has 654 and 720 MiB against 650 after the fix, so **it does not show that MEM-9 is gone**. |
+| CELL-16's test gave way to `FirstCellTest`. STORE-19's checks the message. `FullRestoreTest` has more cases. | Stricter. What is left of CELL-16 is an expected failure. |
+
+More promises became weaker. A blocked following copy cannot be published even with
+`--discard-changes`, and a draft also ends at 32 MiB of waiting small writes. A deleted row's revision
+is said to take memory for four days, not one. A restart of a majority needs absent members too, and a
+pin can end with a restart of its copies. The README no longer says that no client sees data go
+backwards after a restore or an accepted loss, or that a whole replacement rolls through full nodes.
