@@ -1,12 +1,12 @@
 package dev.tidemark.e2e;
 
-import dev.tidemark.api.Hit;
-import dev.tidemark.api.SearchRequest;
-import dev.tidemark.api.SearchResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidemark.api.CreateRequest;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.SearchRequest;
+import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.known.KnownBug;
