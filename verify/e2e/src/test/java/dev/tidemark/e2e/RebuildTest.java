@@ -13,6 +13,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -295,25 +296,50 @@ class RebuildTest {
   }
 
   /** The refusal names {@code discard_changes} as the way out. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLineThatDoesNotFitLeavesTheDraftsOwnWritesWithinReach(boolean follow) {
-    client.write(NAME, puts(1, "a"));
-    DraftRequest copy =
-        DraftRequest.CURRENT.withFields(List.of(PRICE, Field.of("code", FieldType.LONG)));
-    admin.createDraft(NAME, "next", follow ? copy.following() : copy);
-    client.write(NAME, new Batch().put("odd", Map.of("price", 1, "code", "x1")));
+  @Test
+  void aLineThatDoesNotFitLeavesTheDraftsOwnWritesWithinReach() {
+    beginBesideALineThatDoesNotFit(DraftRequest.CURRENT);
     client.write(DRAFT, puts(2, "own", "gone").put("gone", price(3)));
     assertThatThrownBy(() -> admin.publish(NAME, "next", ANY_SHARE))
         .hasMessageContaining("discard_changes");
-    if (follow) {
-      client.write(DRAFT, new Batch().delete("gone"));
-    } else {
-      client.delete(DRAFT, List.of(Filter.eq("price", 3)));
-    }
+    client.delete(DRAFT, List.of(Filter.eq("price", 3)));
 
     admin.publish(NAME, "next", ANY_SHARE.discardingChanges());
     assertThat(prices()).isEqualTo(Map.of("a", 1L, "own", 2L));
+  }
+
+  @Test
+  @KnownBug(id = "ROW-29", fails = "cannot be carried over")
+  void itLeavesThoseOfAFollowingCopyWithinReach() {
+    beginBesideALineThatDoesNotFit(DraftRequest.CURRENT.following());
+    client.write(DRAFT, puts(2, "own"));
+
+    admin.publish(NAME, "next", ANY_SHARE.discardingChanges());
+    assertThat(prices()).isEqualTo(Map.of("a", 1L, "own", 2L));
+    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 1L));
+  }
+
+  @Test
+  void aBlockedCopyIsNotPublishedWithAHoleInItsFeed() {
+    beginBesideALineThatDoesNotFit(DraftRequest.CURRENT.following());
+    client.write(DRAFT, puts(2, "own"));
+    client.write(NAME, puts(3, "later"), SourcePosition.parse("feed=3"));
+
+    for (PublishRequest request : List.of(ANY_SHARE.discardingChanges(), ANY_SHARE)) {
+      assertThatThrownBy(() -> admin.publish(NAME, "next", request))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+          .hasMessageEndingWith("make the draft again");
+    }
+    assertThat(prices()).containsOnlyKeys("a", "odd", "later");
+    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 3L));
+  }
+
+  private void beginBesideALineThatDoesNotFit(DraftRequest copy) {
+    client.write(NAME, puts(1, "a"), SourcePosition.parse("feed=1"));
+    admin.createDraft(
+        NAME, "next", copy.withFields(List.of(PRICE, Field.of("code", FieldType.LONG))));
+    Batch odd = new Batch().put("odd", Map.of("price", 1, "code", "x1"));
+    client.write(NAME, odd, SourcePosition.parse("feed=2"));
   }
 
   @Test

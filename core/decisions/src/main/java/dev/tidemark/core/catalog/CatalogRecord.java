@@ -175,9 +175,6 @@ public sealed interface CatalogRecord {
    */
   record Upgraded(String collection, long began) implements OfTrail {}
 
-  /** A copy stops following, and does without the writes that it has yet to convert. */
-  record Unfollowed(String collection) implements OfTrail {}
-
   /** A draft's collection has acknowledged something that cannot be carried over. */
   record Missed(String collection, String what) implements OfTrail {}
 

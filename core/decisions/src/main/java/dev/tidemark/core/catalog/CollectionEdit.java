@@ -223,18 +223,6 @@ final class CollectionEdit {
             new Transfer(kind, source, shards, spec.shards(), after)));
   }
 
-  /** The seals keep their numbers, for those who wait for one. */
-  void unfollow() {
-    waiting.replaceAll(
-        change ->
-            change instanceof Waiting.Seal seal
-                    && seal.needsConverting()
-                    && Objects.requireNonNull(seal.transfer()).kind() != Transfer.Kind.COPY
-                ? new Waiting.Seal(seal.number(), List.of())
-                : change);
-    draft = draft().afterOverrun();
-  }
-
   /** Has a worker find anew what the newest seal, a delete by filter, matches. */
   void refilter() {
     var seal = (Waiting.Seal) waiting.removeLast();

@@ -37,7 +37,6 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       case CatalogRecord.Refiltered _ -> edit.refilter();
       case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec(), true));
       case CatalogRecord.Upgraded upgraded -> set(trail().upgraded(upgraded.began()));
-      case CatalogRecord.Unfollowed _ -> edit.unfollow();
       case CatalogRecord.Missed missed -> set(trail().missing(missed.what()));
     }
   }

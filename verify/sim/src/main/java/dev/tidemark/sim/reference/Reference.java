@@ -255,7 +255,7 @@ final class Reference {
     }
     if (counts.stream().anyMatch(count -> count < fewest)
         || expected != null
-        || !(publish.discardChanges() || draft.mustCarry())) {
+        || !(publish.discardChanges() ? draft.mustDiscard() : draft.mustCarry())) {
       outcomes.add(unchanged(CONFLICT));
     }
     return outcomes;

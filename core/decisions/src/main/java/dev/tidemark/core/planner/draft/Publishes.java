@@ -119,9 +119,15 @@ final class Publishes {
           "the draft is not ready to be published: "
               + Objects.requireNonNullElse(failure, "its status says what it waits for"));
     }
-    throw Objects.requireNonNull(oldest.transfer()).kind() == Transfer.Kind.COPY
-        ? new TidemarkException(ErrorCode.CONFLICT, "the draft cannot be published: " + failure)
-        : PublishChecks.wouldLose("the collection's changes cannot be carried over: " + failure);
+    if (Objects.requireNonNull(oldest.transfer()).kind() == Transfer.Kind.COPY) {
+      throw new TidemarkException(ErrorCode.CONFLICT, "the draft cannot be published: " + failure);
+    }
+    String why = "the collection's changes cannot be carried over: " + failure;
+    // A following copy has later writes and their positions behind that one. Without it, they
+    // would be a state that the collection never had (RebuildTest).
+    throw Objects.requireNonNull(draft.state().draft()).mirrors()
+        ? new TidemarkException(ErrorCode.CONFLICT, why + "; make the draft again")
+        : PublishChecks.wouldLose(why);
   }
 
   private static boolean awaitsCounts(PublishChecks checks, long holdMs) {

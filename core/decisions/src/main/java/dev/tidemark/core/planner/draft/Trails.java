@@ -197,13 +197,7 @@ public final class Trails {
       publishing.put(draft, its);
     }
     its.askedAt = planner.now();
-    if (discards
-        && Objects.requireNonNull(draft.state().draft()).mirrors()
-        && draft.jobs().conversions().isStuckAtAWrite()) {
-      // It has no trail to lift off, and its own later writes wait behind that one (RebuildTest).
-      draft.replicas().record(new CatalogRecord.Unfollowed(draft.name()));
-      draft.replicas().wake();
-    } else if (discards && cannotReadTombstones(draft)) {
+    if (discards && cannotReadTombstones(draft)) {
       // A publish that discards is how a collection whose files are lost gets replaced.
       its.forgets = true;
       its.bulk = UNKNOWN;
