@@ -445,6 +445,14 @@ class MemoryTest extends Script {
     assertThat(holderOf(0).memory().bytes()).isLessThan(2 * MB);
   }
 
+  /** Each delete leaves its row's revision, which is as large as the row. */
+  @Test
+  @KnownBug(id = "MEM-17", fails = "LOCKED_OUT: shop refused")
+  void soCanOneWhoseSmallRowsHaveRevisions() {
+    int rows = fillToTheBrim(1);
+    deleteShuffled(SHOP, rows, 125, false);
+  }
+
   @Test
   void aFeedThatAlwaysSendsRevisionsCanEmptyAFullNode() {
     int rows = fillToTheBrim();
@@ -566,13 +574,21 @@ class MemoryTest extends Script {
     settle();
   }
 
-  /** Fills a node with rows of 2 KB until not even a few more fit, and counts them. */
   private int fillToTheBrim() {
+    return fillToTheBrim(0);
+  }
+
+  /** Fills a node with rows of 2 KB until not even a few more fit, and counts them. */
+  private int fillToTheBrim(long revision) {
     cluster(1, 16 * MB);
     collection(SHOP, 8, 1, 0);
     int next = 0;
     for (int batch = 32; batch > 0; ) {
-      Client.Write write = write(SHOP, IntStream.range(next, next + batch), 2_000);
+      List<Row> rows =
+          sim.client.rows(IntStream.range(next, next + batch), 2_000, false).stream()
+              .map(row -> Row.written(row.id(), row.count(), row.kind(), row.write(), revision))
+              .toList();
+      Client.Write write = sim.client.write(SHOP, rows);
       until(SECOND, "an answer", write::ended);
       settle();
       next += write.refusal == null ? batch : 0;
