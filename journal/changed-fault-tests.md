@@ -307,7 +307,7 @@ Nobody else has checked these either. `LateWritesTest`'s lost reply is now that 
 
 Of drafts, also unchecked: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
 
-Also unchecked, with the undoing of half of [ROW-29](bugs/ROW-29.md)'s fix: `RebuildTest`'s case of a blocked following copy is now expected to fail, and also checks the feed's position. The model of every call allows a 409 for such a copy's discarding publish, and no longer allows it to skip writes or keep their positions. `MemoryTest.fillToTheBrim` can give its rows a revision.
+Also unchecked, with the undoing of half of [ROW-29](bugs/ROW-29.md)'s fix: `RebuildTest`'s case of a blocked following copy is now expected to fail, and also checks the feed's position. The model of every call allows a 409 for such a copy's discarding publish. `MemoryTest.fillToTheBrim` can give its rows a revision.
 
 With the fixes of memory, and not yet checked by anybody else:
 

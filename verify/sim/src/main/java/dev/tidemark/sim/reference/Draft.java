@@ -106,6 +106,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    */
   List<Table> views(boolean tried) {
     Set<Table> following = starts(made.follow() || tried);
+    boolean stuck = false;
     Set<Table> stopped = new LinkedHashSet<>();
     Set<Table> lagging = new LinkedHashSet<>();
     for (Entry entry : log) {
@@ -115,7 +116,14 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
         lagging.clear();
       } else if (made.follow() || tried) {
         (entry.isWrite() ? lagging : stopped).addAll(following);
-        if (entry.isWrite()) {
+        stuck |= isCopyThatFollows() && mayNotCarry(entry);
+        if (entry.isWrite() && stuck) {
+          // A publish that discards has it do without those that it has not taken yet.
+          Set<Table> taken = afterOrWithout(following, entry);
+          following.addAll(
+              afterOrWithout(following, new Entry(false, moveOf(entry), List.of(), 0)));
+          following.addAll(taken);
+        } else if (entry.isWrite()) {
           following = afterOrWithout(following, entry);
         } else if (entry.action instanceof Action.Edit) {
           following.addAll(afterOrWithout(following, entry));
@@ -127,6 +135,10 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     following.addAll(lagging);
     following.addAll(stopped);
     return List.copyOf(following);
+  }
+
+  private static Action moveOf(Entry write) {
+    return new Action.Write(List.of(), Action.Path.LOG, ((Action.Edit) write.action).position());
   }
 
   private Set<Table> afterOrWithout(Set<Table> tables, Entry entry) {
