@@ -323,6 +323,16 @@ Also unchecked, for CELL-8, STORE-6 and STORE-7:
 - `RegistrarTest`'s test of CELL-9 lets the cell report before the next name is asked for, and also checks the versions of a name that moves.
 - `NodeProcessTest` expects two files for small objects, where it expected none.
 
+Three scripts of earlier rounds replace a cell whose processes are all paused, which is now refused. Nobody else has checked this either:
+
+| script | needs `--assume-stopped` on |
+| --- | --- |
+| `cells.py forgotten` | its one `forget-cell` |
+| `cells.py restored` | its one `restore` |
+| `ghost_cell_via_live_node.py woken` | its one `restore`, in that mode only. `cut_off` must go without, since it tests that a running cell is fenced. |
+
+That is as strict. The faults, waits and checks stay, and the option only lets the replacement go ahead, as it did before. The old cell must still find out by itself when it wakes. One thing differs: the first cell's request to fence waits in the paused coordinator's socket, and may close its fence too. So `cells.py` no longer shows that sleep alone does, which `CellFenceTest` checks. In `woken` that coordinator never wakes. `cells.py` does not check either command's exit code, so it should also require the refusal first, as `GhostCellTest` does.
+
 For FIND-2 and 5, not yet checked by anyone else: `QueryModel` counts live rows as the engine now does, and `QueryAgainstModelTest` holds the engine to it under a summary too. That test and `PartsTest` run all of a query's rounds. The compaction test moved to `SameRowsSameMatchesTest` and names its total, and `KnownMissesTest` became `PlainMissesTest`. `FrozenAnalyzersTest` knows `english` by its new class, with the same fingerprints.
 
 ### Looser than needed

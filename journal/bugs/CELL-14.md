@@ -8,6 +8,6 @@
 
 **Fix.** The fence stays open only if it also has no gateway of any of them. A restore drops those, and a break keeps them. A cell that has never had a query node has none either, and so does not hold the fence shut after a break.
 
-**Test.** `CellFenceTest.aFirstCellThatWakesWithABreakStillWaitsForAnotherThoughARestoredOneDoesNot`. The wrong search that was found with it is [CELL-15](CELL-15.md).
+**Test.** `CellFenceTest.aFirstCellThatWakesWithABreakStillWaitsForAnotherThoughARestoredOneDoesNot`. Without the fix the fence answered: "Expecting value to be false but was true". The wrong search that was found with it is [CELL-15](CELL-15.md).
 
 **Cost.** A first cell that restarts with a break waits for one other cell, as it does without one.

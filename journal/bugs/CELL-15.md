@@ -8,6 +8,6 @@
 
 **Fix.** While a cell's catalog has a break that no other cell has seen, and its fence is closed, its planner's messages are dropped, but for the one that says who leads. The break itself cannot wait, since a cell's report comes from its planner. To shut the nodes out would have kept `forget-cell` from a first cell whose others are gone.
 
-**Test.** `CellFenceTest.noNodeHearsOfABreakBeforeTheCellIsRecognised` and `RegistrarTest.aCellKnowsThatItsBreakIsUnseenUntilItHasBeenInTouch`.
+**Test.** `CellFenceTest.noNodeHearsOfABreakBeforeTheCellIsRecognised` and `RegistrarTest.aCellKnowsThatItsBreakIsUnseenUntilItHasBeenInTouch`. With every message let through, the first printed "Expecting value to be false but was true". The second tests a method that came with the fix, and was not run without it.
 
 **Cost.** After a power cut with a break, a cell's nodes load nothing until it has heard from another cell.

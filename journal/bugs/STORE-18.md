@@ -8,6 +8,6 @@
 
 **Fix.** The nodes are spread over the list and move on with each call, and a worker asks up to three times if they decide nothing. The first fix drew them by lot, which `ArchitectureTest` forbids in the core.
 
-**Test.** `StoreClaimTest.nodesWithoutAStoreHoldUpNoUpload` covers the worker's part.
+**Test.** `StoreClaimTest.nodesWithoutAStoreHoldUpNoUpload` covers the worker's part. With one draw it printed "the object store is failing; see the worker's log". The planner's part has no unit test.
 
 **Cost.** None.
