@@ -456,3 +456,5 @@ More promises became weaker. A blocked following copy cannot be published even w
 is said to take memory for four days, not one. A restart of a majority needs absent members too, and a
 pin can end with a restart of its copies. The README no longer says that no client sees data go
 backwards after a restore or an accepted loss, or that a whole replacement rolls through full nodes.
+
+Not yet checked by anybody else: `UpTest`'s case without a store. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.

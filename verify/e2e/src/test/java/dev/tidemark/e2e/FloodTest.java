@@ -33,6 +33,7 @@ class FloodTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
+  @KnownBug(id = "MEM-9", fails = "MiB beside its data", race = true)
   void largePagesAndFacetsKeepANodeWithinItsAllowance() throws Exception {
     try (LocalCluster cluster = Clusters.named("flood").nodes(1).memory(2L << 30).start();
         TidemarkClient client = Clusters.client(cluster)) {

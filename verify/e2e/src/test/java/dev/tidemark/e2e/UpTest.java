@@ -12,6 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The {@code up} command as a script meets it: a process, a signal and {@code cluster.json}. */
 class UpTest {
@@ -69,8 +71,11 @@ class UpTest {
     }
   }
 
-  @Test
-  void aNodeThatCannotReadTheStoreSaysSoInItsLog() throws Exception {
+  /** Without the whole store, a group that has restarted gives its nodes nothing to load. */
+  @ParameterizedTest
+  @CsvSource({"store/1, n1, Cannot load 1/", "store, c1, has no mark of this cluster"})
+  void whoeverCannotReadTheStoreSaysSoInItsLog(String gone, String id, String words)
+      throws Exception {
     Process up = up();
     try (var client = TidemarkClient.connect(ClusterFile.read(dir).url())) {
       new Shop(client, "shop", 2).write(1).checkWhole(client);
@@ -79,12 +84,12 @@ class UpTest {
     }
     up.destroy();
     up.waitFor();
-    for (String folder : List.of("store", "n1")) {
-      Files.move(dir.resolve(folder), dir.resolve(folder + ".gone"));
+    for (String folder : List.of(gone, "n1")) {
+      Files.move(dir.resolve(folder), dir.resolve(folder.replace("/", "") + ".gone"));
     }
     started.add(Cli.process(log(), "up", "--dir=" + dir, "--port=0", "--nodes=2").start());
     Eventually.holds(
-        () -> assertThat(dir.resolve("logs/n1.log")).content().contains("Cannot load 1/"));
+        () -> assertThat(dir.resolve("logs/" + id + ".log")).content().contains(words));
   }
 
   @Test

@@ -39,7 +39,7 @@ final class Shelf {
   }
 
   static boolean isKey(String key) {
-    return key.matches("[\\w/.-]{1,200}");
+    return key.matches("[\\w/.%+-]{1,200}");
   }
 
   /** Returns false if the key was there already. */
