@@ -293,6 +293,13 @@ public final class CoordinatorProcess implements AutoCloseable {
                 call,
                 () -> tracer.submitted(submit, () -> inbox.call(submit)).thenApply(type::cast));
 
+        case Call.Join join ->
+            fence.guard(
+                call,
+                () ->
+                    inbox
+                        .call(new Call.Join(join.report(), join.base(), roster.coordinators()))
+                        .thenApply(type::cast));
         case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
         case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
         case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));

@@ -320,7 +320,7 @@ final class Calls {
       case Call.Restamp c -> restamp(c);
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.ReportCell c -> membership.report(c);
-      case Call.Join c -> registrar.join(c.report(), c.base());
+      case Call.Join c -> registrar.join(c.report(), c.base(), c.first());
       case Call.Reserve c -> registrar.reserve(c);
       case Call.ForgetCell c -> registrar.forget(c);
       case Call.WhoIsReplaced c -> registrar.absence(c.call());

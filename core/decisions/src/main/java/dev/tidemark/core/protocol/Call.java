@@ -539,8 +539,9 @@ public sealed interface Call<R> {
    * To the first cell. It refuses with NOT_FOUND if it needs a report with names.
    *
    * @param base above every number that any cell has given out so far
+   * @param first the coordinators that take the call, who fill this in themselves
    */
-  record Join(CellReport report, long base) implements OnCells {}
+  record Join(CellReport report, long base, Coordinators first) implements OnCells {}
 
   /** To the first cell: takes a cell's place from it, if that is known to be stopped or fenced. */
   sealed interface Replacing extends OnCells {

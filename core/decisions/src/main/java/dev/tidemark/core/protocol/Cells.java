@@ -108,6 +108,11 @@ public record Cells(
     return all.stream().filter(member -> member.name().equals(name)).findFirst();
   }
 
+  /** The coordinators of the first cell that gave out this list. */
+  public Coordinators firstCoordinators() {
+    return find(CellId.FIRST.name()).map(Member::coordinators).orElse(Coordinators.UNKNOWN);
+  }
+
   /** Whether this cell has had a break, and has not been in touch with another cell since. */
   public boolean hasUnseenBreak() {
     return self.isFirst()

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -146,6 +147,12 @@ public final class CellFence {
         || isCleared();
   }
 
+  /** The first cell that this one last heard from. */
+  Coordinators firstCoordinators() {
+    Cells known = cells;
+    return known == null ? Coordinators.UNKNOWN : known.firstCoordinators();
+  }
+
   /** The names that two cells have. */
   List<Cells.Clash> clashes() {
     Cells known = cells;
@@ -179,7 +186,7 @@ public final class CellFence {
     }
   }
 
-  /** Closes until the first cell recognises this one again, and says whether it had done so. */
+  /** Closes until another cell recognises this one again, and says whether it had done so. */
   synchronized boolean dismiss() {
     boolean already = dismissed;
     dismissed = true;

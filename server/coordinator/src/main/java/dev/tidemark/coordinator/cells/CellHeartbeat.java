@@ -6,6 +6,7 @@ import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -122,14 +123,15 @@ public final class CellHeartbeat implements AutoCloseable {
 
   private void beat(CellFence.Spell spell) {
     try {
+      if (spell.term() == 0) {
+        hangUp();
+        fence.heard(spell, askGroup());
+        return;
+      }
       if (joining != null && first == null && wire.cluster() != Wire.NO_CLUSTER) {
         first =
             new FirstCell(
                 joining.cell(), wire.cluster(), wire.id(), joining.first(), wire.options());
-      }
-      if (spell.term() == 0) {
-        fence.heard(spell, askGroup());
-        return;
       }
       if (joining != null && first != null) {
         report(joining.cell(), first);
@@ -161,13 +163,17 @@ public final class CellHeartbeat implements AutoCloseable {
       heard = to.call(join(ownReport(cell, null, true)), JOIN_TIMEOUT_MS);
     }
     if (heard.revision() > report.revision()) {
+      Coordinators former = fence.firstCoordinators();
+      if (!former.equals(Coordinators.UNKNOWN) && former.group() != heard.firstCoordinators().group()) {
+        to.leave(former); // Before the catalog forgets where they are.
+      }
       ownReport(cell, heard, false);
     }
   }
 
   private Call.Join join(CellReport report) {
     return new Call.Join(
-        report.from(roster.coordinators()), Restore.base(System.currentTimeMillis()));
+        report.from(roster.coordinators()), Restore.base(System.currentTimeMillis()), Coordinators.UNKNOWN);
   }
 
   /** Has the first cell agree to a restore into this one, or throws. It blocks. */
@@ -248,14 +254,16 @@ public final class CellHeartbeat implements AutoCloseable {
     }
   }
 
+  private void hangUp() {
+    if (first != null) {
+      first.close();
+      first = null;
+    }
+  }
+
   @Override
   public void close() {
-    thread.execute(
-        () -> {
-          if (first != null) {
-            first.close();
-          }
-        });
+    thread.execute(this::hangUp);
     thread.shutdown();
   }
 }

@@ -1,14 +1,25 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
-/** A later cell's line to the first cell's coordinators. One thread uses it. */
+/**
+ * A later cell's line to the first cell's coordinators. One thread uses it.
+ *
+ * <p>A line opens the first cell's {@link CellFence}, even that of one that has been restored
+ * elsewhere meanwhile. So a cell closes that fence again when it leaves for another first cell. Only
+ * a leader has a line, or a follower with the old address would undo that (FirstCellTest).
+ */
 final class FirstCell implements AutoCloseable {
   /** In the id of a line, and in no process's. */
   static final String SEPARATOR = "/";
@@ -18,6 +29,7 @@ final class FirstCell implements AutoCloseable {
   private final WireOptions options;
   private Wire wire;
   private CoordinatorLink link;
+  private volatile boolean closed;
 
   /**
    * Starts to connect.
@@ -40,15 +52,40 @@ final class FirstCell implements AutoCloseable {
   Cells call(Call.OnCells call, long timeoutMs) {
     if (link.isAmongStrangers()) {
       // The first cell has been made anew at the same addresses, as for a restore.
-      close();
+      hangUp();
       wire = new Wire(id, 1, options);
       link = new CoordinatorLink(wire, addresses, _ -> {});
     }
     return Failures.await(link.call(call, timeoutMs));
   }
 
+  /**
+   * Fences the first cell that this one has left, and blocks for one attempt. Silence does not keep
+   * the cell from moving, since lost machines stay silent, but they are tried until this is closed.
+   */
+  void leave(Coordinators former) {
+    var tried = new CompletableFuture<Boolean>();
+    Thread.startVirtualThread(
+        () -> {
+          try (var apart = new Wire(id, 1, options)) {
+            while (!closed && !Predecessors.fence(apart, former)) {
+              tried.complete(true);
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CellReport.PERIOD_MS));
+            }
+          } finally {
+            tried.complete(true);
+          }
+        });
+    tried.join();
+  }
+
   @Override
   public void close() {
+    closed = true;
+    hangUp();
+  }
+
+  private void hangUp() {
     link.close();
     wire.close();
   }

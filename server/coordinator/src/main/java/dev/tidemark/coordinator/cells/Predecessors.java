@@ -83,7 +83,7 @@ public final class Predecessors {
   }
 
   /** One that started meanwhile may have had a witness's word, so a second round must find none. */
-  private static boolean fence(Wire wire, Coordinators old) {
+  static boolean fence(Wire wire, Coordinators old) {
     Standing found = worst(wire, old, true);
     if (found == Standing.RUNNING) {
       found = worst(wire, old, true);

@@ -55,7 +55,8 @@ public final class Registrar {
     this.sweep = new NameSweep(planner, membership);
   }
 
-  public Cells join(CellReport report, long base) {
+  /** Takes in a report. The answer says where {@code own} are, for a cell that may leave them. */
+  public Cells join(CellReport report, long base, Coordinators own) {
     membership.requireToBe(FIRST);
 
     CellId id = report.cell().id();
@@ -91,7 +92,7 @@ public final class Registrar {
     settle(report, clashes);
     var members = new LinkedHashMap<String, Cells.Member>();
     cells.all().forEach(member -> members.put(member.name(), member));
-    for (CellReport each : List.of(membership.report(false), report)) {
+    for (CellReport each : List.of(membership.report(false).from(own), report)) {
       members.put(each.cell().name(), each.cell());
       note(each);
     }

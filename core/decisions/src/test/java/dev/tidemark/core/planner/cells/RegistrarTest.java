@@ -40,7 +40,7 @@ class RegistrarTest {
   void aClusterOnItsOwnKeepsNoDirectoryUntilACellJoins() {
     first.create("shop", null);
     assertThat(first.image().directory()).isNull();
-    assertThat(refusal(() -> first.registrar.join(east.membership.report(false), BASE)))
+    assertThat(refusal(() -> first.registrar.join(east.membership.report(false), BASE, first.coordinators)))
         .isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(first.image().directory()).isNull();
 
@@ -424,8 +424,8 @@ class RegistrarTest {
     fill(NameSweep.FROM_NAMES);
     Call.Home late = first.bind("late", "east");
     Call.Home unheard = first.bind("unheard", "east");
-    first.registrar.join(east.membership.report(true), BASE);
-    first.registrar.join(east.membership.report(true), BASE);
+    first.registrar.join(east.membership.report(true), BASE, first.coordinators);
+    first.registrar.join(east.membership.report(true), BASE, first.coordinators);
     east.create("unheard", unheard);
     Call.Home askedAgain = first.bind("c0", "east");
 
