@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.cells.CellFence;
 import dev.tidemark.coordinator.cells.CellFlags;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
@@ -148,6 +149,8 @@ public final class CoordinatorProcess implements AutoCloseable {
                     roster::coordinators,
                     parts.own(new Spool(config.directory())))
                 .addTo(ofCells)
+                .serveAnyCluster(
+                    RemoteCatalog.FIND_NOTES, (_, group) -> peers.mostFindNotesOf(group))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
     if (config.admin() != null) {

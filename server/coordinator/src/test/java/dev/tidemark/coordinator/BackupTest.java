@@ -159,6 +159,11 @@ class BackupTest {
       }
 
       @Override
+      public boolean findsNotesOf(long group) {
+        throw new AssertionError();
+      }
+
+      @Override
       public void restore(CatalogImage image, long base, Source source) {
         throw new AssertionError();
       }
@@ -497,7 +502,6 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(id = "STORE-19", fails = "a restore into the place that was left")
   void thePlaceThatANewClustersStoreWasMovedFromIsRefused() throws IOException {
     take(shop);
     Shop fresh = cluster("moved");
@@ -508,7 +512,8 @@ class BackupTest {
               catchThrowable(
                   () -> Recovery.restore(fresh, left, backup, false, () -> NOON, _ -> {})))
           .as("a restore into the place that was left")
-          .isNotNull();
+          .hasMessageContaining("a copy of the new cluster's store");
     }
+    assertThat(restore(fresh, NOON).state("busy").current().pieces()).isNotEmpty();
   }
 }

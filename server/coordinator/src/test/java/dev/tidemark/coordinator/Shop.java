@@ -26,6 +26,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -143,6 +144,15 @@ final class Shop implements LiveCatalog {
   @Override
   public boolean isStopped(Coordinators other) {
     return !other.addresses().isEmpty() && !running.contains(other);
+  }
+
+  @Override
+  public boolean findsNotesOf(long other) {
+    try {
+      return !store.tenancy().exchangeNotes(other, List.of()).isEmpty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -22,6 +22,9 @@ public interface LiveCatalog {
   /** Whether another cluster is known to be stopped. */
   boolean isStopped(Coordinators other);
 
+  /** Whether its nodes and workers find notes of that group in their store. */
+  boolean findsNotesOf(long group);
+
   /** Makes the backup the catalog, as {@link Restore#into} describes, or throws. */
   void restore(CatalogImage backup, long base, Source source);
 }

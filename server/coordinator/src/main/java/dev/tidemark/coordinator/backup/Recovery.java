@@ -69,7 +69,7 @@ public final class Recovery {
     }
     Coordinators own = catalog.coordinators();
     long cluster = own.group();
-    requireOwn(store, new StoreId(cluster, live.provenance().store()));
+    requireOwn(catalog, store, new StoreId(cluster, live.provenance().store()));
     var earlier =
         new EarlierRestores(directory, store.tenancy(), own, manifest.coordinators().group());
     long base = Restore.base(unixTimeMs.getAsLong());
@@ -97,7 +97,8 @@ public final class Recovery {
   }
 
   /** The catalog would otherwise name files that its nodes cannot find, and take no second try. */
-  private static void requireOwn(ObjectStore store, StoreId id) throws IOException {
+  private static void requireOwn(LiveCatalog catalog, ObjectStore store, StoreId id)
+      throws IOException {
     if (id.mark() == 0) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
@@ -110,6 +111,11 @@ public final class Recovery {
               .formatted(id.key()));
     }
     store.confineTo(() -> id);
+    if (!store.tenancy().probe(catalog::findsNotesOf)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "that is a copy of the new cluster's store: most of its nodes and workers use another place. Give them all, and this command, the same --store");
+    }
   }
 
   /** Whether the backup or the store has each of one file's objects. It changes nothing. */

@@ -37,6 +37,9 @@ public final class RemoteCatalog implements LiveCatalog {
   /** Takes the parts of a packed {@link Import} in order. The whole is safe to repeat. */
   public static final Method<Part, Boolean> IMPORT = Method.cbor(12, Part.class, Boolean.class);
 
+  /** Answers {@link #findsNotesOf}. */
+  public static final Method<Long, Boolean> FIND_NOTES = Method.cbor(15, Long.class, Boolean.class);
+
   /** Where a part begins. Its caller draws a number for each transfer. */
   public record Place(long transfer, long offset) {}
 
@@ -86,6 +89,11 @@ public final class RemoteCatalog implements LiveCatalog {
   @Override
   public boolean isStopped(Coordinators other) {
     return Predecessors.areStopped(wire, other);
+  }
+
+  @Override
+  public boolean findsNotesOf(long group) {
+    return patiently(() -> ask(leader(), FIND_NOTES, group));
   }
 
   @Override

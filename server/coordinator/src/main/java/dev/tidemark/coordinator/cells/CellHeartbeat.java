@@ -164,7 +164,8 @@ public final class CellHeartbeat implements AutoCloseable {
     }
     if (heard.revision() > report.revision()) {
       Coordinators former = fence.firstCoordinators();
-      if (!former.equals(Coordinators.UNKNOWN) && former.group() != heard.firstCoordinators().group()) {
+      if (!former.equals(Coordinators.UNKNOWN)
+          && former.group() != heard.firstCoordinators().group()) {
         to.leave(former); // Before the catalog forgets where they are.
       }
       ownReport(cell, heard, false);
@@ -173,7 +174,9 @@ public final class CellHeartbeat implements AutoCloseable {
 
   private Call.Join join(CellReport report) {
     return new Call.Join(
-        report.from(roster.coordinators()), Restore.base(System.currentTimeMillis()), Coordinators.UNKNOWN);
+        report.from(roster.coordinators()),
+        Restore.base(System.currentTimeMillis()),
+        Coordinators.UNKNOWN);
   }
 
   /** Has the first cell agree to a restore into this one, or throws. It blocks. */

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,6 +21,8 @@ public final class Tenancy {
 
   /** Not saved, but given with the notes of a group that has its mark in that place. */
   public static final String MARKED = "marked";
+
+  private static final String PROBE = "probe";
 
   /** For each group, the members that were replaced, and whether it is {@link #EVICTED}. */
   private static final String GROUPS = "groups/";
@@ -91,6 +95,20 @@ public final class Tenancy {
   /** The files that note a restore, of whichever cluster's backup. */
   public List<String> restores() throws IOException {
     return own.list(RESTORES, "", ObjectStore.PAGE);
+  }
+
+  /**
+   * Tells this place from its copies. It leaves a note here, under a group that nobody has, while
+   * {@code isFound} has others look for that group's notes.
+   */
+  public boolean probe(LongPredicate isFound) throws IOException {
+    long group = new SecureRandom().nextLong();
+    add(own, GROUPS, group, List.of(PROBE));
+    try {
+      return isFound.test(group);
+    } finally {
+      own.delete(List.of(prefix(GROUPS, group) + PROBE));
+    }
   }
 
   private boolean isEvicted(long group) throws IOException {

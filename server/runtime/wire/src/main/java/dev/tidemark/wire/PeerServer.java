@@ -155,6 +155,28 @@ public final class PeerServer {
         .thenApply(GroupNotes::notes);
   }
 
+  /** Whether most of the nodes and workers that can read their store find notes of that group. */
+  public CompletableFuture<Boolean> mostFindNotesOf(long group) {
+    var asked = new GroupNotes(group, List.of());
+    List<CompletableFuture<Integer>> votes =
+        keepersOfNotes.stream()
+            .filter(seats::isSeated)
+            .map(
+                peer ->
+                    peer.call(GroupNotes.EXCHANGE, asked, NOTES_TIMEOUT_MS)
+                        .handle((found, _) -> found == null ? 0 : found.notes().isEmpty() ? -1 : 1))
+            .toList();
+    return CompletableFuture.allOf(votes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              if (votes.stream().allMatch(vote -> vote.join() == 0)) {
+                throw new TidemarkException(
+                    ErrorCode.UNAVAILABLE, "no query node or worker is there to look in its store");
+              }
+              return votes.stream().mapToInt(CompletableFuture::join).sum() > 0;
+            });
+  }
+
   /** Tells present and future peers of the service's cells. */
   public synchronized void announce(Cells latest) {
     cells = latest;

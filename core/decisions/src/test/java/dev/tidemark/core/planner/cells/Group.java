@@ -74,7 +74,9 @@ final class Group implements OutputBuffer.Io {
   }
 
   Group join(Group first) {
-    Cells heard = first.registrar.join(membership.report(true).from(coordinators), 2 * BASE, first.coordinators);
+    Cells heard =
+        first.registrar.join(
+            membership.report(true).from(coordinators), 2 * BASE, first.coordinators);
     membership.report(new Call.ReportCell(membership.cells().self().name(), heard, false));
     return this;
   }

@@ -40,7 +40,10 @@ class RegistrarTest {
   void aClusterOnItsOwnKeepsNoDirectoryUntilACellJoins() {
     first.create("shop", null);
     assertThat(first.image().directory()).isNull();
-    assertThat(refusal(() -> first.registrar.join(east.membership.report(false), BASE, first.coordinators)))
+    assertThat(
+            refusal(
+                () ->
+                    first.registrar.join(east.membership.report(false), BASE, first.coordinators)))
         .isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(first.image().directory()).isNull();
 
