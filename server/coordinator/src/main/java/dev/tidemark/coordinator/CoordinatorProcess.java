@@ -136,7 +136,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private void listen(CoordinatorConfig config, CellHeartbeat heartbeat) throws IOException {
     roster.watch(this::announce);
-    Handlers ofCells = CellHeartbeat.addTo(flags.addTo(peers.handlers()), fence);
+    Handlers ofCells = heartbeat.addTo(flags.addTo(peers.handlers()));
     Predecessors.addTo(ofCells, roster::coordinators, fence);
     String address =
         wire.listen(

@@ -38,6 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +156,11 @@ class BackupTest {
 
       @Override
       public boolean isStopped(Coordinators other) {
+        throw new AssertionError();
+      }
+
+      @Override
+      public void warnOff(List<String> addresses, List<Long> oldFirstCells) {
         throw new AssertionError();
       }
 
@@ -460,11 +466,28 @@ class BackupTest {
         .isNotNull();
   }
 
+  @Test
+  void theOtherCellsAreWarnedOffAFirstCellThatWasFoundStoppedButNotForATrialCopy()
+      throws IOException {
+    addACell();
+    take(shop);
+    assertThat(restore(cluster("new"), NOON).warned)
+        .isEqualTo(Map.of("e1:7100", List.of(shop.group())));
+
+    Shop trial = cluster("trial");
+    Recovery.restore(trial, trial.store, backup, true, () -> NOON + 60_000, _ -> {});
+    assertThat(trial.warned).isEmpty();
+  }
+
   private void addACell() {
     List<Cells.Member> both =
-        Stream.of(CellId.FIRST, new CellId("east", 7, 0))
-            .map(id -> new Cells.Member(id, List.of(), false))
-            .toList();
+        List.of(
+            new Cells.Member(CellId.FIRST, List.of(), false, shop.coordinators()),
+            new Cells.Member(
+                new CellId("east", 7, 0),
+                List.of(),
+                false,
+                new Coordinators(7, List.of("e1:7100"))));
     shop.apply(new CatalogRecord.CellsSet(new Cells(CellId.FIRST, 1, both)));
   }
 

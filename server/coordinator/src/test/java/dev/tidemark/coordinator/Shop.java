@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,9 @@ final class Shop implements LiveCatalog {
 
   /** The other clusters that have not been stopped. */
   final List<Coordinators> running = new ArrayList<>();
+
+  /** What it has told the coordinators of other cells. */
+  final Map<String, List<Long>> warned = new HashMap<>();
 
   private final long group = new Random().nextLong();
   Catalog catalog = new Catalog();
@@ -144,6 +148,11 @@ final class Shop implements LiveCatalog {
   @Override
   public boolean isStopped(Coordinators other) {
     return !other.addresses().isEmpty() && !running.contains(other);
+  }
+
+  @Override
+  public void warnOff(List<String> addresses, List<Long> oldFirstCells) {
+    addresses.forEach(address -> warned.put(address, oldFirstCells));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.backup;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Coordinators;
+import java.util.List;
 
 /** The catalog of a running cluster, as backup and restore need it. */
 public interface LiveCatalog {
@@ -21,6 +22,9 @@ public interface LiveCatalog {
 
   /** Whether another cluster is known to be stopped. */
   boolean isStopped(Coordinators other);
+
+  /** Tells the coordinators at those addresses that these groups are the first cell no more. */
+  void warnOff(List<String> addresses, List<Long> oldFirstCells);
 
   /** Whether its nodes and workers find notes of that group in their store. */
   boolean findsNotesOf(long group);

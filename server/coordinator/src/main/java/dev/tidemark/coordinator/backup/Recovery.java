@@ -87,7 +87,7 @@ public final class Recovery {
     succession.evict(tenants);
     earlier.note(base);
     requireUndamaged(Transfers.run(files, recovery::put));
-    succession.requireFirstCellsPlace(live, manifest, earlier.heirs());
+    succession.takeFirstCellsPlace(live, manifest, earlier.heirs());
     catalog.restore(
         manifest.catalog().with(Provenance.ofRestore(manifest.id())),
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),

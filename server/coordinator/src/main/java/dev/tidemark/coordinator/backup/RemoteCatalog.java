@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
+import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.cells.Predecessors;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
@@ -89,6 +90,11 @@ public final class RemoteCatalog implements LiveCatalog {
   @Override
   public boolean isStopped(Coordinators other) {
     return Predecessors.areStopped(wire, other);
+  }
+
+  @Override
+  public void warnOff(List<String> members, List<Long> oldFirstCells) {
+    CellHeartbeat.warnOff(wire, members, oldFirstCells);
   }
 
   @Override

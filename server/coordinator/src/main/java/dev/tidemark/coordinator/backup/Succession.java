@@ -23,12 +23,37 @@ import java.util.stream.Stream;
 record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean assumeStopped) {
   /** The other cells will leave the old first cell, which would go on by itself. */
   void requireFirstCellsPlace(CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
-    CatalogImage backup = manifest.catalog();
-    if (CellDirectory.idOf(backup).isFirst() && (hasOtherCells(backup) || hasOtherCells(live))) {
-      Stream.concat(Stream.of(manifest.coordinators()), heirs.stream())
-          .filter(old -> old.group() != cluster)
-          .forEach(old -> requireStopped(old, "the old first cell"));
+    oldFirstCells(live, manifest, heirs).forEach(old -> requireStopped(old, "the old first cell"));
+  }
+
+  /**
+   * Keeps the backup's other cells from opening an old first cell that comes back. One that is only
+   * assumed to be stopped may be the live one beside a trial copy, so its cells are left alone.
+   */
+  void takeFirstCellsPlace(CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
+    requireFirstCellsPlace(live, manifest, heirs);
+    List<Coordinators> old = oldFirstCells(live, manifest, heirs);
+    CellDirectory.Image directory = manifest.catalog().directory();
+    if (assumeStopped || old.isEmpty() || directory == null) {
+      return;
     }
+    catalog.warnOff(
+        directory.cells().all().stream()
+            .filter(cell -> !cell.id().isFirst())
+            .flatMap(cell -> cell.coordinators().addresses().stream())
+            .toList(),
+        old.stream().map(Coordinators::group).toList());
+    requireFirstCellsPlace(live, manifest, heirs); // One may have been opened meanwhile.
+  }
+
+  private List<Coordinators> oldFirstCells(
+      CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
+    CatalogImage backup = manifest.catalog();
+    return CellDirectory.idOf(backup).isFirst() && (hasOtherCells(backup) || hasOtherCells(live))
+        ? Stream.concat(Stream.of(manifest.coordinators()), heirs.stream())
+            .filter(old -> old.group() != cluster)
+            .toList()
+        : List.of();
   }
 
   private static boolean hasOtherCells(CatalogImage image) {

@@ -1,6 +1,9 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.coordinator.CoordinatorConfig;
+import dev.tidemark.coordinator.group.MemberStatus;
+import dev.tidemark.coordinator.group.Network;
+import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
@@ -40,6 +43,12 @@ public final class CellHeartbeat implements AutoCloseable {
   private static final Method<Boolean, CellFence.Testimony> TESTIFY =
       Method.cbor(13, Boolean.class, CellFence.Testimony.class);
 
+  /** Takes the groups of first cells that a restore has found stopped, and is about to replace. */
+  private static final Method<Replaced, Boolean> SHUN =
+      Method.cbor(16, Replaced.class, Boolean.class);
+
+  private record Replaced(List<Long> groups) {}
+
   private static final long TIMEOUT_MS = 1_000;
   private static final long JOIN_TIMEOUT_MS = 5_000;
 
@@ -65,6 +74,7 @@ public final class CellHeartbeat implements AutoCloseable {
   // Confined to the thread.
   private @Nullable FirstCell first;
   private CellFence.@Nullable Spell lastSpell;
+  private long shunned = Wire.NO_CLUSTER;
   private long dueMs;
   private String news = "";
 
@@ -88,8 +98,50 @@ public final class CellHeartbeat implements AutoCloseable {
     var _ = Periodic.schedule(thread, this::tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
   }
 
-  public static Handlers addTo(Handlers handlers, CellFence fence) {
-    return handlers.serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
+  public Handlers addTo(Handlers handlers) {
+    return handlers
+        .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()))
+        .serveAnyCluster(SHUN, (_, old) -> CompletableFuture.supplyAsync(() -> shun(old), thread));
+  }
+
+  /**
+   * Has those coordinators of later cells that answer keep away from the old first cells, until
+   * they are restarted. Their lines would open one that came back (FirstCellTest). It blocks.
+   */
+  public static void warnOff(Wire wire, List<String> addresses, List<Long> oldFirstCells) {
+    addresses.stream()
+        .map(
+            address ->
+                wire.call(address, SHUN, new Replaced(oldFirstCells), JOIN_TIMEOUT_MS)
+                    .exceptionally(_ -> false))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  private boolean shun(Replaced old) {
+    long group = fence.firstCoordinators().group();
+    boolean meant = joining != null && old.groups().contains(group);
+    if (meant) {
+      shunned = group;
+      hangUp();
+    }
+    return meant;
+  }
+
+  /**
+   * The restored first cell may have the old one's addresses, so a look must tell which is there.
+   */
+  private void requireSuccessorAt(List<String> addresses) {
+    List<Long> groups =
+        Poller.poll(Network.over(wire), addresses, List.of()).values().stream()
+            .map(MemberStatus::group)
+            .filter(group -> group != Wire.NO_CLUSTER)
+            .toList();
+    if (groups.isEmpty() || groups.contains(shunned)) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE,
+          "a restore has replaced the first cell. Restart this cell's coordinators with the new one as --join, or as they are to go back to the old one");
+    }
   }
 
   /** Whether a peer of the first cell is a later cell's coordinator. */
@@ -129,6 +181,9 @@ public final class CellHeartbeat implements AutoCloseable {
         return;
       }
       if (joining != null && first == null && wire.cluster() != Wire.NO_CLUSTER) {
+        if (shunned != Wire.NO_CLUSTER && shunned == fence.firstCoordinators().group()) {
+          requireSuccessorAt(joining.first());
+        }
         first =
             new FirstCell(
                 joining.cell(), wire.cluster(), wire.id(), joining.first(), wire.options());

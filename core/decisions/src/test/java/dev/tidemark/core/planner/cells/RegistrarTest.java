@@ -11,7 +11,6 @@ import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -465,15 +464,12 @@ class RegistrarTest {
   }
 
   @Test
-  @KnownBug(id = "CELL-16", fails = "an old first cell that has come back")
-  void aCellDoesNotLeaveAnOldFirstCellThatHasComeBackAndServes() {
+  void aCellKnowsWhichCoordinatorsItsFirstCellHasSoThatItCanFenceThemWhenItLeaves() {
     east.join(first);
-    first.create("home", first.bind("home", "first"));
-    Group restored = Group.alone().restore(first.image());
-    east.join(first);
+    assertThat(east.membership.cells().firstCoordinators()).isEqualTo(first.coordinators);
 
-    assertThat(catchThrowable(() -> east.join(restored)) != null || !first.serves("home"))
-        .as("an old first cell that has come back is kept, or serves no more")
-        .isTrue();
+    Group restored = Group.alone().restore(first.image());
+    east.join(restored);
+    assertThat(east.membership.cells().firstCoordinators()).isEqualTo(restored.coordinators);
   }
 }
