@@ -333,6 +333,8 @@ Three scripts of earlier rounds replace a cell whose processes are all paused, w
 
 That is as strict. The faults, waits and checks stay, and the option only lets the replacement go ahead, as it did before. The old cell must still find out by itself when it wakes. One thing differs: the first cell's request to fence waits in the paused coordinator's socket, and may close its fence too. So `cells.py` no longer shows that sleep alone does, which `CellFenceTest` checks. In `woken` that coordinator never wakes. `cells.py` does not check either command's exit code, so it should also require the refusal first, as `GhostCellTest` does.
 
+For CELL-16, `RegistrarTest`'s expected failure could not see a fence, and gave way to `FirstCellTest`, which runs coordinators. The test of STORE-19 now also checks the message, and that the right store is then taken.
+
 For FIND-2 and 5, not yet checked by anyone else: `QueryModel` counts live rows as the engine now does, and `QueryAgainstModelTest` holds the engine to it under a summary too. That test and `PartsTest` run all of a query's rounds. The compaction test moved to `SameRowsSameMatchesTest` and names its total, and `KnownMissesTest` became `PlainMissesTest`. `FrozenAnalyzersTest` knows `english` by its new class, with the same fingerprints.
 
 ### Looser than needed

@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>A line opens the first cell's {@link CellFence}, even that of one that has been restored
  * elsewhere meanwhile. So a cell closes that fence again when it leaves for another first cell.
- * Only a leader has a line, or a follower with the old address would undo that (FirstCellTest).
+ * Only a leader has a line, or a follower with the old address would undo that.
  */
 final class FirstCell implements AutoCloseable {
   /** In the id of a line, and in no process's. */
