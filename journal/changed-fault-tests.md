@@ -445,12 +445,10 @@ The same model read the edits that answered its verdicts, and the last changes.
 | change | verdict |
 | --- | --- |
 | The restored cases of `MemoryTest`, `SwitchesTest`, `OlderDraftsTest`, `StrandedWritesTest` and `NodeProcessTest`, and the order of `OwnEngineTest`'s wait. | As strict as the originals. |
-| `FrozenNodeTest` counts a freeze only if its copies were still held, and tries up to ten. | Stricter. Every try's assertions stand. |
-| The model spares only following drafts that have other fields or have seen a night. | As strict. A delete by filter that waits for ever in a blocked draft is still untested. |
 | `OldCopyTest` checks rows and version after `accept-loss`. | **Still looser** than the script by a write that is acknowledged before the stop. |
 | `GhostCellTest` and three scripts replace a paused cell with `--assume-stopped`. | **Slightly looser**, which corrects the verdict above. The request to fence waits in the ghost's socket, so only `CellFenceTest` shows that sleep alone closes its fence. Cutting that link first would restore it. |
 | `RebuildTest`'s blocked following copy is expected to fail, and the model allows its discarding publish a 409. | **Looser**, as half of ROW-29's fix was undone. Remove `mustDiscard` when it is fixed. The model is stricter in allowing no skipped write. |
-| `FloodTest`'s large pages are no longer expected to fail. | The test is the same, on one node. But on two, [the manual](../docs/performance.md) has 654 and 720 MiB against 650 after the fix, so **it does not show that MEM-9 is gone**. |
+| `FloodTest`'s large pages are no longer expected to fail. | The test is the same, on one node. But on two, [the manual](../docs/performance.md) has 654 and 720 MiB against 650 after the fix, so **it does not show that MEM-9 is gone**. It is an expected failure again. |
 | CELL-16's test gave way to `FirstCellTest`. STORE-19's checks the message. `FullRestoreTest` has more cases. | Stricter. What is left of CELL-16 is an expected failure. |
 
 More promises became weaker. A blocked following copy cannot be published even with
@@ -460,3 +458,5 @@ pin can end with a restart of its copies. The README no longer says that no clie
 backwards after a restore or an accepted loss, or that a whole replacement rolls through full nodes.
 
 Not yet checked by anybody else: `UpTest`'s case without a store. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.
+
+Still looser: `FrozenNodeTest` can pass after its copies were discarded, and the model seldom deletes by filter in a following draft. It also allows holes in a blocked copy, which is why it missed ROW-31 and ROW-32.
