@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.status.Problem;
 import dev.tidemark.model.status.Wait;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,6 +127,27 @@ class SmallerBudgetsTest extends Script {
     }
     writer.save("a", id, ROW_BYTES);
     settle();
+  }
+
+  /** The segment is too small to be split, and large enough to enlarge the slot. */
+  @Test
+  void aBatchThatIsTooLargeForANearlyEmptyNodeBlocksNothing() {
+    cluster(1, GB);
+    collection(SHOP, 1, 1, 0);
+    new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, rowsOf(1)), ROW_BYTES);
+    sim.call(new Call.CompactAll(SHOP));
+    settle();
+    long budget = (long) (largestSegment(SHOP) / 0.035);
+    sim.nodes.forEach(node -> node.restartWith(budget));
+    settle();
+
+    Client.Write write = write(SHOP, IntStream.range(0, (int) (budget / ROW_BYTES)), ROW_BYTES);
+    until(30 * SECOND, "an answer", write::ended);
+    run(10 * SECOND);
+    assertThat(status(SHOP).problems())
+        .extracting(Problem::kind)
+        .containsExactly(Problem.Kind.NO_ROOM);
+    assertThat(status(SHOP).blocked()).isNull();
   }
 
   private String unsettled(String[] names, long budget) {

@@ -165,13 +165,15 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
 
   /**
    * A node that is merely full has nothing left to do. One that refuses writes and still has
-   * segments of a larger budget has stopped short of what it was to do ({@code
-   * SmallerBudgetsTest}).
+   * segments of a larger budget has stopped short of what it was to do, if their slot takes more
+   * room than rows have left. Otherwise the batch was just too large ({@code SmallerBudgetsTest}).
    */
   private void largeSegments() {
     for (Ledger ledger : runtime.gate().full()) {
       long usual = Math.max(ledger.step(), runtime.compaction().rules().maxSegmentBytes());
-      if (ledger.slot() > usual + usual / 2 && !runtime.jobs().hasWork()) {
+      long excess = ledger.slot() - usual;
+      if (excess > Math.max(usual / 2, ledger.room(Ledger.Line.ROWS, 0))
+          && !runtime.jobs().hasWork()) {
         String node = ledger.node().id();
         findings.add(
             Weight.BLOCKING,
