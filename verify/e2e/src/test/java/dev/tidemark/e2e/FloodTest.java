@@ -31,13 +31,13 @@ import org.junit.jupiter.api.condition.OS;
 class FloodTest {
   private static final String SEARCH = "/v1/collections/shop/search";
 
+  /** With two copies, so that slow asks are hedged and the losers wait on. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  @KnownBug(id = "MEM-9", fails = "MiB beside its data", race = true)
   void largePagesAndFacetsKeepANodeWithinItsAllowance() throws Exception {
-    try (LocalCluster cluster = Clusters.named("flood").nodes(1).memory(2L << 30).start();
+    try (LocalCluster cluster = Clusters.named("flood").nodes(2).memory(2L << 30).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      fill(client, 240_000, id -> id < 2_000 ? "oak ".repeat(2_000) : "x");
+      fill(client, 2, 240_000, id -> id < 2_000 ? "oak ".repeat(2_000) : "x");
       var http = new Http(cluster.url());
       long most = 0;
       for (String search :
@@ -51,6 +51,7 @@ class FloodTest {
           }
         }
       }
+      System.out.println("MOST " + most);
       assertThat(most).as("MiB beside its data").isLessThanOrEqualTo(650);
     }
   }
@@ -60,7 +61,7 @@ class FloodTest {
   void pinnedReadersOfAFullNodeGetEveryPageBesideACompaction() throws Exception {
     try (LocalCluster cluster = Clusters.named("pinned-flood").nodes(1).memory(32 << 20).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      fill(client, 25_000, id -> (id + " ").repeat(1_000 / (id + " ").length()));
+      fill(client, 1, 25_000, id -> (id + " ").repeat(1_000 / (id + " ").length()));
       var http = new Http(cluster.url());
       client.admin().compact("shop");
 
@@ -84,9 +85,9 @@ class FloodTest {
     return "";
   }
 
-  private static void fill(TidemarkClient client, int rows, IntFunction<String> body) {
+  private static void fill(TidemarkClient client, int copies, int rows, IntFunction<String> body) {
     var fields = List.of(Field.of("body", FieldType.TEXT), Field.of("tag", FieldType.KEYWORD));
-    client.admin().create("shop", CreateRequest.of(16, 1, fields));
+    client.admin().create("shop", CreateRequest.of(16, copies, fields));
     int each = rows / 25;
     for (int from = 0; from < rows; from += each) {
       var batch = new Batch();
