@@ -53,7 +53,7 @@ public final class Race<T> {
   private final Peers peers;
   private final Rules<T> rules;
   private final List<String> candidates;
-  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private final Outcome<T> outcome = new Outcome<>();
   private final AtomicInteger started = new AtomicInteger();
 
   /** Attempts under way. The race is lost only when the last one fails. */
@@ -102,9 +102,10 @@ public final class Race<T> {
     var race =
         new Race<>(
             wire, peers, ordered.subList(0, Math.min(ordered.size(), MAX_ATTEMPTS)), rules, probe);
+    CompletableFuture<T> result = race.outcome.open();
     race.tryNext();
-    var _ = race.result.whenComplete((_, _) -> race.callOff());
-    return race.result;
+    var _ = result.whenComplete((_, _) -> race.callOff());
+    return result;
   }
 
   private void callOff() {
@@ -117,7 +118,7 @@ public final class Race<T> {
 
   private void tryNext() {
     int attempt = started.getAndIncrement();
-    if (attempt >= candidates.size() || result.isDone()) {
+    if (attempt >= candidates.size() || outcome.isGiven()) {
       return;
     }
     running.incrementAndGet();
@@ -130,9 +131,10 @@ public final class Race<T> {
     var _ =
         call.whenComplete(
             (answer, failure) -> {
+              attempts.removeIf(CompletableFuture::isDone);
               if (failure == null) {
                 rules.patience().answered(peer, 0, sentAtMs, wire.nowMs());
-                result.complete(answer);
+                outcome.give(answer, null);
               } else if (!CALLED_OFF.equals(failure)) {
                 failed(peer, Failures.refusal(failure));
               }
@@ -191,7 +193,7 @@ public final class Race<T> {
     }
     if (running.decrementAndGet() == 0 || refusal.code().httpStatus() < 429) {
       boolean saysTooMuch = inDoubt && refusal.code().retryable() && !refusal.code().leavesDoubt();
-      result.completeExceptionally(saysTooMuch ? refusal.inDoubt() : refusal);
+      outcome.give(null, saysTooMuch ? refusal.inDoubt() : refusal);
     }
   }
 }

@@ -18,6 +18,7 @@ import dev.tidemark.model.NodeInfo;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.relay.Forwarder;
+import dev.tidemark.node.relay.Outcome;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import io.netty.channel.EventLoop;
@@ -144,7 +145,7 @@ public final class SearchService {
 
   /** One search, as the entry's state machine drives it. */
   private final class Admitted implements Caller<ShardResult> {
-    private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final Outcome<byte[]> outcome = new Outcome<>();
     private final String collection;
     private final SearchCall given;
     private final SearchCall request;
@@ -183,15 +184,19 @@ public final class SearchService {
     }
 
     CompletableFuture<byte[]> start() {
+      CompletableFuture<byte[]> result = outcome.open();
       var _ = result.whenComplete((_, _) -> round.complete(null));
       entry.search(collection, read, request.timeoutMs(), this, wire.nowMs());
       if (!result.isDone()) {
         watch.run();
       }
-      return read instanceof Read.NextPage ? result.exceptionallyCompose(this::pageAgain) : result;
+      return read instanceof Read.NextPage
+          ? result.exceptionallyCompose(failure -> pageAgain(result, failure))
+          : result;
     }
 
-    private CompletableFuture<byte[]> pageAgain(Throwable failure) {
+    private CompletableFuture<byte[]> pageAgain(
+        CompletableFuture<byte[]> result, Throwable failure) {
       LastPages.Page last = lastPages.find(collection, given, wire.nowMs()).orElse(null);
       if (last == null || Failures.refusal(failure).code() != ErrorCode.CURSOR_EXPIRED) {
         return result;
@@ -271,7 +276,7 @@ public final class SearchService {
       if (ask.node().equals(wire.id())) {
         return shards.serve(
             new ShardServer.Ask(
-                wire.id(), collection, _ -> compiled, false, deadlineNanos, result::isDone),
+                wire.id(), collection, _ -> compiled, false, deadlineNanos, outcome::isGiven),
             ask.views(),
             ask.lease());
       }
@@ -304,7 +309,7 @@ public final class SearchService {
                   body ->
                       answer.cursor() == 0 ? body : pinned((SearchResponse) body, answer.cursor()))
               .thenApply(Json::write)
-              .whenComplete(this::end);
+              .whenComplete(outcome::give);
     }
 
     private static <T> CompletableFuture<T> mergeFailed(Throwable failure) {
@@ -313,14 +318,6 @@ public final class SearchService {
               ? new TidemarkException(
                   ErrorCode.TIMEOUT, "the engine did not merge its parts in time")
               : failure);
-    }
-
-    private void end(byte[] response, @Nullable Throwable failure) {
-      if (failure == null) {
-        result.complete(response);
-      } else {
-        result.completeExceptionally(Failures.unwrap(failure));
-      }
     }
 
     private SearchResponse pinned(SearchResponse page, long cursor) {
@@ -339,13 +336,13 @@ public final class SearchService {
 
     @Override
     public void refuse(TidemarkException why) {
-      result.completeExceptionally(why);
+      outcome.give(null, why);
     }
 
     @Override
     public void forward() {
       if (mayForward) {
-        var _ = forwarder.toEntry(collection, request, hungUp).whenComplete(this::end);
+        var _ = forwarder.toEntry(collection, request, hungUp).whenComplete(outcome::give);
       } else {
         refuse(
             new TidemarkException(

@@ -10,6 +10,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -76,6 +77,23 @@ class RaceTest {
     assertThat(List.of(asked.take(), asked.take())).containsExactlyInAnyOrder("a", "b");
     replies.get("a").complete("from a");
     assertThat(result.join()).isEqualTo("from a");
+  }
+
+  @Test
+  void anAttemptThatHangsDoesNotKeepTheWinnersAnswer() {
+    var hanging = new CompletableFuture<byte[]>();
+    var calls = new AtomicInteger();
+    Function<String, CompletableFuture<byte[]>> call =
+        _ ->
+            calls.getAndIncrement() == 0 ? hanging : CompletableFuture.completedFuture(new byte[1]);
+    var rules = new Race.Rules<>(call, new Patience(1, 1), _ -> false);
+    var answer = new WeakReference<>(Race.run(wire, new Peers(), List.of("a", "b"), rules).join());
+    wire.eventLoop().submit(() -> {}).syncUninterruptibly(); // The hedge has left its stack.
+
+    System.gc();
+
+    assertThat(answer.get()).isNull();
+    assertThat(hanging).isNotDone();
   }
 
   private CompletableFuture<String> change(long hedgeMs, Race.Probe probe) {
