@@ -51,7 +51,6 @@ class FloodTest {
           }
         }
       }
-      System.out.println("MOST " + most);
       assertThat(most).as("MiB beside its data").isLessThanOrEqualTo(650);
     }
   }
