@@ -5,11 +5,14 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a store records of the clusters that have used it. Each note is a file's name, so none can
@@ -21,6 +24,8 @@ public final class Tenancy {
 
   /** Not saved, but given with the notes of a group that has its mark in that place. */
   public static final String MARKED = "marked";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Tenancy.class);
 
   private static final String PROBE = "probe";
 
@@ -46,7 +51,7 @@ public final class Tenancy {
 
   /** The clusters that have a mark here. */
   public List<Long> marked() throws IOException {
-    return anywhere.list(StoreId.FOLDER, "", ObjectStore.PAGE).stream()
+    return keys(anywhere, StoreId.FOLDER, "").stream()
         .flatMap(key -> StoreId.clusterOf(key).stream())
         .distinct()
         .toList();
@@ -64,8 +69,17 @@ public final class Tenancy {
         .toList();
   }
 
-  public void removeStamps(long cluster, List<Long> stamps) throws IOException {
-    own.delete(stamps.stream().map(stamp -> stampKey(cluster, stamp)).toList());
+  public void removeStamps(long cluster, List<Long> stamps) {
+    tidy(own, stamps.stream().map(stamp -> stampKey(cluster, stamp)).toList());
+  }
+
+  /** Deletes notes that no longer count. One that stays does no harm, so this fails nothing. */
+  private static void tidy(Backend place, List<String> keys) {
+    try {
+      place.delete(keys);
+    } catch (IOException e) {
+      LOG.debug("outdated notes stay in the store", e);
+    }
   }
 
   public static String stampKey(long cluster, long stamp) {
@@ -94,7 +108,7 @@ public final class Tenancy {
 
   /** The files that note a restore, of whichever cluster's backup. */
   public List<String> restores() throws IOException {
-    return own.list(RESTORES, "", ObjectStore.PAGE);
+    return keys(own, RESTORES, "");
   }
 
   /**
@@ -107,7 +121,7 @@ public final class Tenancy {
     try {
       return isFound.test(group);
     } finally {
-      own.delete(List.of(prefix(GROUPS, group) + PROBE));
+      tidy(own, List.of(prefix(GROUPS, group) + PROBE));
     }
   }
 
@@ -141,10 +155,22 @@ public final class Tenancy {
 
   private static List<String> read(Backend place, String folder, long group) throws IOException {
     String prefix = prefix(folder, group);
-    return place.list(folder, prefix, ObjectStore.PAGE).stream()
-        .filter(key -> key.startsWith(prefix))
+    return keys(place, folder, prefix).stream()
         .map(key -> URLDecoder.decode(key.substring(prefix.length()), StandardCharsets.UTF_8))
         .toList();
+  }
+
+  private static List<String> keys(Backend place, String folder, String prefix) throws IOException {
+    var keys = new ArrayList<String>();
+    List<String> page;
+    do {
+      page =
+          place.list(folder, keys.isEmpty() ? prefix : keys.getLast(), ObjectStore.PAGE).stream()
+              .filter(key -> key.startsWith(prefix))
+              .toList();
+      keys.addAll(page);
+    } while (page.size() == ObjectStore.PAGE);
+    return keys;
   }
 
   private static String prefix(String folder, long group) {

@@ -1,0 +1,87 @@
+package dev.tidemark.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A store that refuses deletes, as a bucket's policy may, so that outdated notes pile up. */
+class TenancyTest {
+  private static final long CLUSTER = 7;
+
+  @TempDir private Path root;
+  private Tenancy tenancy;
+
+  private record WithoutDeletes(Backend backend) implements Backend {
+    @Override
+    public void put(String key, Payload payload) throws IOException {
+      backend.put(key, payload);
+    }
+
+    @Override
+    public Optional<InputStream> open(String key, long offset, long length) throws IOException {
+      return backend.open(key, offset, length);
+    }
+
+    @Override
+    public void delete(List<String> keys) throws IOException {
+      throw new IOException("access denied");
+    }
+
+    @Override
+    public List<String> list(String folder, String after, int limit) throws IOException {
+      return backend.list(folder, after, limit);
+    }
+
+    @Override
+    public void close() throws IOException {
+      backend.close();
+    }
+  }
+
+  @BeforeEach
+  void open() throws IOException {
+    var backend = new WithoutDeletes(new DirectoryBackend(root));
+    tenancy = new Tenancy(backend, new ConfinedBackend(backend, backend, true));
+  }
+
+  private void pileUp(String folder) throws IOException {
+    Path path = Files.createDirectories(root.resolve(folder));
+    for (int note = 0; note < ObjectStore.PAGE + 10; note++) {
+      Files.createFile(path.resolve(CLUSTER + ".1" + note));
+    }
+  }
+
+  @Test
+  void aStampThatCannotBeRemovedFailsNothing() throws IOException {
+    tenancy.addStamp(CLUSTER, 1);
+    tenancy.addStamp(CLUSTER, 2);
+
+    tenancy.removeStamps(CLUSTER, List.of(1L));
+
+    assertThat(tenancy.stamps(CLUSTER)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aStampIsFoundBehindMoreThanAPageOfOthers() throws IOException {
+    pileUp("stamps");
+    tenancy.addStamp(CLUSTER, 0xabc);
+
+    assertThat(tenancy.stamps(CLUSTER)).contains(0xabcL);
+  }
+
+  @Test
+  void soIsAnEviction() throws IOException {
+    pileUp("groups");
+    tenancy.evict(CLUSTER);
+
+    assertThat(tenancy.exchangeNotes(CLUSTER, List.of())).containsExactly(Tenancy.EVICTED);
+  }
+}
