@@ -459,4 +459,17 @@ backwards after a restore or an accepted loss, or that a whole replacement rolls
 
 Not yet checked by anybody else: `UpTest`'s case without a store. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.
 
-Still looser: `FrozenNodeTest` can pass after its copies were discarded, and the model seldom deletes by filter in a following draft. It also allows holes in a blocked copy, which is why it missed ROW-31 and ROW-32.
+Still looser: the model seldom deletes by filter in a following draft. It also allows holes in a blocked copy, which is why it missed ROW-31 and ROW-32.
+
+### Writes that lie in a paused process, again
+
+`RecreatedCollectionTest` once waited three minutes for 43 refusals, and had 42. The guess was that a copy had been called off. But it had counted lines of `/proc/net/tcp`, and a table that grows while it is read lists its last sockets again: beside a loop that opened connections, all of 15 reads had repeats, 2,894 lines of 80,950. Sockets are now counted by their addresses. Nobody else has checked these changes.
+
+| change | why | verdict |
+| --- | --- | --- |
+| A trial that catches no write starts over, ten times at most. A failed assertion never does. | A worker is dropped after 1.5 s of silence. One run took longer than that to send, and waited in vain. | As strict. |
+| Copies between processes are counted before their seals are made. | The planner's commands could pass for more. | Looser by any copy that arrives after the count. All must still have been read before the check. |
+| `FrozenNodeTest` freezes the forwarding node too, and a freeze counts only if a hedged write and a forwarded one were refused for their age. | It could pass after its connections had been given up. | Stricter. |
+| Its twins are saved after the copies are sent, and a late retry that a slow machine sends too late must have expired. | With twins first, 2 of 15 runs at a load of 200 had a forwarded row back at revision 1, most likely for the reason [above](#a-retry-that-the-test-sent-too-late). | As strict: keys are still gone at the waking. |
+
+Each class then passed 15 times at a load of over 100.

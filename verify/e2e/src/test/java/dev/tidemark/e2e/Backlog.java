@@ -1,15 +1,18 @@
 package dev.tidemark.e2e;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Supplier;
+import org.awaitility.core.ConditionTimeoutException;
 
 /**
  * Shows a test that its writes lie in a paused process, and later that they have been dealt with.
@@ -18,51 +21,71 @@ final class Backlog {
   /** Each {@link Revised} row is padded to this, so that it stands out from heartbeats. */
   static final int ROW_BYTES = 4_096;
 
-  private Backlog() {}
+  private static final Duration RELAY_LIMIT = Duration.ofSeconds(5);
+  private static final int MAX_TRIALS = 10;
 
-  /** How many writes wait unread in the process's sockets, by Linux's own tables. */
-  static long writesIn(LocalProcess process) {
-    String address = process.address();
-    return clientsWritesIn(process)
-        + writesAt(Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
+  /** One try at catching writes in a paused process. Its rows' ids end with the suffix. */
+  interface Trial {
+    boolean caught(String suffix) throws IOException;
   }
 
-  /** Those that came over HTTP. At the other port, the planner's commands can pass for one. */
+  private Backlog() {}
+
+  /**
+   * A node sends nothing to a worker that has been silent for 1.5 s, and hedges a write after 1 s.
+   * A test on a slow machine can miss either moment, and then starts over with new rows. A failed
+   * assertion is never tried again.
+   */
+  static void untilCaught(LocalCluster cluster, Trial trial) throws IOException {
+    for (int count = 1; !trial.caught("-" + count + "-"); count++) {
+      assertThat(count).as("trials that caught no write").isLessThan(MAX_TRIALS);
+      cluster.processes().forEach(LocalProcess::resume);
+      Revised.awaitHealth(cluster);
+    }
+  }
+
+  /** How many writes from clients wait unread in the process's sockets, by Linux's own tables. */
   static long clientsWritesIn(LocalProcess process) {
     return writesAt(process.url().getPort());
   }
 
-  private static long writesAt(int port) {
-    long writes = 0;
-    for (String table : List.of("/proc/net/tcp", "/proc/net/tcp6")) {
-      for (String line : lines(Path.of(table))) {
-        String[] columns = line.strip().split("[\\s:]+", -1);
-        if (!columns[0].equals("sl") && Integer.parseInt(columns[2], 16) == port) {
-          long unread = Long.parseLong(columns[7], 16);
-          writes += unread / ROW_BYTES;
-        }
-      }
-    }
-    return writes;
+  /** Those from other processes. The planner's commands for a few seals can pass for one. */
+  static long relayedWritesIn(LocalProcess process) {
+    String address = process.address();
+    return writesAt(Integer.parseInt(address.substring(address.lastIndexOf(':') + 1)));
   }
 
   /**
-   * Sends writes, and waits until {@code count} more lie in a paused process. A node that has
-   * noticed the pause goes around it, so the {@code detours} are paused until then too.
+   * A table that grows while it is read lists its last sockets again, so each is counted by its two
+   * addresses. A test that counted lines waited for the refusal of a write that did not exist.
    */
-  static <T> T fill(LocalProcess paused, List<LocalProcess> detours, int count, Supplier<T> send) {
-    long wanted = writesIn(paused) + count;
-    detours.forEach(LocalProcess::pause);
+  private static long writesAt(int port) {
+    var writes = new HashMap<List<String>, Long>();
+    for (String table : List.of("/proc/net/tcp", "/proc/net/tcp6")) {
+      for (String line : lines(Path.of(table))) {
+        List<String> columns = List.of(line.strip().split("[\\s:]+", -1));
+        if (!columns.getFirst().equals("sl") && Integer.parseInt(columns.get(2), 16) == port) {
+          writes.put(columns.subList(1, 5), Long.parseLong(columns.get(7), 16) / ROW_BYTES);
+        }
+      }
+    }
+    return writes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  static void awaitClientsWrites(LocalProcess paused, int count) {
+    Eventually.holds(() -> assertThat(clientsWritesIn(paused)).isGreaterThanOrEqualTo(count));
+  }
+
+  /** How many lie in the paused process once any does, or 0 if they have gone around it. */
+  static long awaitRelayedWrites(LocalProcess paused) {
     try {
-      T replies = send.get();
-      await()
+      return await()
           .pollDelay(Duration.ZERO)
           .pollInterval(Duration.ofMillis(20))
-          .atMost(Eventually.LIMIT)
-          .until(() -> writesIn(paused) >= wanted);
-      return replies;
-    } finally {
-      detours.forEach(LocalProcess::resume);
+          .atMost(RELAY_LIMIT)
+          .until(() -> relayedWritesIn(paused), writes -> writes > 0);
+    } catch (ConditionTimeoutException _) {
+      return 0;
     }
   }
 

@@ -37,13 +37,9 @@ import org.junit.jupiter.api.Test;
  * another node.
  */
 class FrozenNodeTest {
-  /**
-   * A freeze must end before the node's connections are given up, after 8 s of silence. That would
-   * discard the copies in them, and the test would pass without a stamp.
-   */
   private static final int EPOCH_MS = 250;
 
-  /** Late, which shortens the freeze, but within the time for which a retry is the same change. */
+  /** Late, but within the time for which a retry is the same change. */
   private static final int RETRY_AFTER_EPOCHS = Catalog.OPEN_EPOCHS / 2;
 
   /** Time for a woken process to hear the news, and to do what nobody is waiting for. */
@@ -80,54 +76,58 @@ class FrozenNodeTest {
     cluster.close();
   }
 
-  /** Cases share a freeze, and a row's id names its case. */
   @Test
   void writesThatOutliveTheirKeysInAFrozenNode() throws IOException {
-    List<Revised> hedged = rows("hedged-on-waking", http("n2"));
-    List<Revised> unread = rows("in-socket", http("n2"));
-    List<Revised> forwarded = rows("forwarded-to-frozen-node", http("cell2-n1"));
-    var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late");
-    var slower = new Revised(COLLECTIONS.getFirst(), "headers-late");
-    var piped = new Revised(COLLECTIONS.getFirst(), "pipelined");
-    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower, piped));
-    long lastForRetries = epoch() + Catalog.OPEN_EPOCHS;
-    long saved = saveTwins(all);
-
-    cluster.process("w1").pause();
-    var hedgedReplies = send(hedged, "n2", "w1", hedged.size() / 2, "w2");
-    cluster.process("n2").pause();
-    var forwardedReplies = send(forwarded, "cell2-n1", "n2", 1, "n1");
-    var unreadReplies = send(unread, "n2", "n2", unread.size());
-    var replies = concat(hedgedReplies, forwardedReplies, unreadReplies);
-    if (epoch() > lastForRetries) {
-      // A retry this late may be a new change, and the node that is awake is about to hedge it.
-      forwardedReplies.forEach(CompletableFuture::join);
-    }
-    try (Unfinished inBody = begin(0, slow, "n2", 1);
-        Unfinished inHeaders = begin(0, slower, "n2", slower.body(1).length() + 4);
-        Unfinished behind = begin(1, piped, "n2", piped.body(1).length() + 4)) {
-      outlive(all, saved, "n2", replies);
-      assertThat(List.of(inBody.finish(), inHeaders.finish(), behind.finish()))
-          .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
-    }
-    assertAllAt(2, all, healthy);
-    assertRefused(unreadReplies);
+    Backlog.untilCaught(cluster, this::freezeANode);
   }
 
   @Test
-  void writesThatOutliveTheirKeysInAFrozenNodeOfAnotherCell() {
-    List<Revised> hedged = rows("far-hedged-on-waking", http("cell2-n1"));
-    List<Revised> unread = rows("far-in-socket", http("cell2-n1"));
-    List<Revised> all = concat(hedged, unread);
-    long saved = saveTwins(all);
+  void writesThatOutliveTheirKeysInAFrozenNodeOfAnotherCell() throws IOException {
+    Backlog.untilCaught(cluster, this::freezeANodeOfAnotherCell);
+  }
 
-    cluster.process("n2").pause();
-    var hedgedReplies = send(hedged, "cell2-n1", "n2", 1, "n1");
-    cluster.process("cell2-n1").pause();
-    var unreadReplies = send(unread, "cell2-n1", "cell2-n1", unread.size());
-    outlive(all, saved, "cell2-n1", concat(hedgedReplies, unreadReplies));
+  /** Cases share a freeze, and a row's id names its case. */
+  private boolean freezeANode(String suffix) throws IOException {
+    List<Revised> hedged = rows("hedged-on-waking" + suffix, http("n2"));
+    List<Revised> unread = rows("in-socket" + suffix, http("n2"));
+    List<Revised> forwarded = rows("forwarded-to-frozen-node" + suffix, http("cell2-n1"));
+    var slow = new Revised(COLLECTIONS.getFirst(), "last-byte-late" + suffix);
+    var slower = new Revised(COLLECTIONS.getFirst(), "headers-late" + suffix);
+    var piped = new Revised(COLLECTIONS.getFirst(), "pipelined" + suffix);
+    List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower, piped));
+
+    var hedgedReplies = relayAndFreeze(hedged, "n2", "w1", "w2");
+    var forwardedReplies = relayAndFreeze(forwarded, "cell2-n1", "n2", "n1");
+    var unreadReplies = send(unread, "n2");
+    try (Unfinished inBody = begin(0, slow, "n2", 1);
+        Unfinished inHeaders = begin(0, slower, "n2", slower.body(1).length() + 4);
+        Unfinished behind = begin(1, piped, "n2", piped.body(1).length() + 4)) {
+      outlive(all, "n2", concat(hedgedReplies, unreadReplies));
+      assertThat(List.of(inBody.finish(), inHeaders.finish(), behind.finish()))
+          .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
+    }
+    wake("cell2-n1", forwardedReplies);
     assertAllAt(2, all, healthy);
     assertRefused(unreadReplies);
+    return metTheGuard(hedgedReplies) && metTheGuard(forwardedReplies);
+  }
+
+  private boolean freezeANodeOfAnotherCell(String suffix) {
+    List<Revised> hedged = rows("far-hedged-on-waking" + suffix, http("cell2-n1"));
+    List<Revised> unread = rows("far-in-socket" + suffix, http("cell2-n1"));
+    List<Revised> all = concat(hedged, unread);
+
+    var hedgedReplies = relayAndFreeze(hedged, "cell2-n1", "n2", "n1");
+    var unreadReplies = send(unread, "cell2-n1");
+    outlive(all, "cell2-n1", concat(hedgedReplies, unreadReplies));
+    assertAllAt(2, all, healthy);
+    assertRefused(unreadReplies);
+    return metTheGuard(hedgedReplies);
+  }
+
+  /** Whether a write that its node had passed on before the freeze was refused for its age. */
+  private static boolean metTheGuard(List<CompletableFuture<Http.Reply>> replies) {
+    return replies.stream().anyMatch(reply -> reply.join().body().contains("waited too long"));
   }
 
   /** A client's own connection outlasts any freeze, so these have reached the guard. */
@@ -139,45 +139,59 @@ class FrozenNodeTest {
   @Test
   void aRetryThatIsSentLongAfterItsTwinWasSaved() {
     List<Revised> rows = rows("late-retry", http("n2"));
-    long saved = saveTwins(rows);
+    long lastForRetries = epoch() + Catalog.OPEN_EPOCHS;
+    save(rows, healthy, 1);
+    long saved = epoch();
+    writeUntilAfter(saved + RETRY_AFTER_EPOCHS, healthy);
 
     cluster.process("n2").pause();
-    var replies = send(rows, "n2", "n2", rows.size());
+    long paused = epoch();
+    var replies = send(rows, "n2");
     save(rows, healthy, 2);
-    writeUntilAfter(saved + Catalog.OPEN_EPOCHS + 1, healthy);
+    // On a slow machine the retry is too late to be the same change, and must then have expired.
+    writeUntilAfter((paused > lastForRetries ? paused : saved + 1) + Catalog.OPEN_EPOCHS, healthy);
     wake("n2", replies);
 
     assertAllAt(2, rows, healthy);
   }
 
-  /** Saves revision 1 and lets its keys age. Gives an epoch by which it was saved. */
-  private static long saveTwins(List<Revised> rows) {
+  /**
+   * Saves both revisions, and wakes the node once the keys of the first are gone. A held copy is
+   * thus older than its twin. One that came ten epochs after it would rightly be a new change.
+   */
+  private void outlive(
+      List<Revised> rows, String frozen, List<CompletableFuture<Http.Reply>> waiting) {
     save(rows, healthy, 1);
     long saved = epoch();
-    writeUntilAfter(saved + RETRY_AFTER_EPOCHS, healthy);
-    return saved;
-  }
-
-  /** Saves revision 2, and wakes the node once the keys of revision 1 are gone. */
-  private void outlive(
-      List<Revised> rows, long saved, String frozen, List<CompletableFuture<Http.Reply>> waiting) {
-    long sent = epoch();
     save(rows, healthy, 2);
-    writeUntilAfter(Math.max(saved + Receipts.KEPT_EPOCHS, sent + Catalog.OPEN_EPOCHS), healthy);
+    writeUntilAfter(saved + Receipts.KEPT_EPOCHS, healthy);
 
     wake(frozen, waiting);
     wakeAll();
     writeUntilAfter(epoch() + LINGER_EPOCHS, http(frozen));
   }
 
-  /** Sends revision 1 of each row, so that {@code count} more lie in a paused process. */
-  private static List<CompletableFuture<Http.Reply>> send(
-      List<Revised> rows, String node, String paused, int count, String... detours) {
-    return Backlog.fill(
-        cluster.process(paused),
-        Stream.of(detours).map(cluster::process).toList(),
-        count,
-        () -> Revised.startEach(rows, row -> row.write(http(node), 1)));
+  /** Leaves revision 1 of each row in a paused node. */
+  private static List<CompletableFuture<Http.Reply>> send(List<Revised> rows, String node) {
+    var replies = Revised.startEach(rows, row -> row.write(http(node), 1));
+    Backlog.awaitClientsWrites(cluster.process(node), rows.size());
+    return replies;
+  }
+
+  /**
+   * Freezes a node that has passed writes on to a paused process. It can then neither call them off
+   * nor give their connection up, however long the freeze lasts. A node that has noticed the pause
+   * takes the {@code detour}, so that is paused until then.
+   */
+  private static List<CompletableFuture<Http.Reply>> relayAndFreeze(
+      List<Revised> rows, String node, String paused, String detour) {
+    cluster.process(paused).pause();
+    cluster.process(detour).pause();
+    var replies = Revised.startEach(rows, row -> row.write(http(node), 1));
+    Backlog.awaitRelayedWrites(cluster.process(paused));
+    cluster.process(node).pause();
+    cluster.process(detour).resume();
+    return replies;
   }
 
   /** Sends a request but for its last bytes, pipelined behind some {@code probes}. */

@@ -58,13 +58,13 @@ class RecreatedCollectionTest {
   }
 
   @Test
-  void aSpareCopyInAPausedWorker() {
-    aSpareCopyIn("w1", "w2", http("n2"));
+  void aSpareCopyInAPausedWorker() throws IOException {
+    Backlog.untilCaught(cluster, suffix -> aSpareCopyIn("w1", "w2", http("n2"), suffix));
   }
 
   @Test
-  void aSpareCopyThatAnotherCellForwardedToAPausedNode() {
-    aSpareCopyIn("n2", "n1", http("cell2-n1"));
+  void aSpareCopyThatAnotherCellForwardedToAPausedNode() throws IOException {
+    Backlog.untilCaught(cluster, suffix -> aSpareCopyIn("n2", "n1", http("cell2-n1"), suffix));
   }
 
   /** Nobody calls these off or hangs up, so nothing but their token can stop them. */
@@ -74,12 +74,8 @@ class RecreatedCollectionTest {
     String token =
         write(rows.getFirst(), healthy, "none").json().requiredAt("/error/write_token").asString();
     cluster.process("n2").pause();
-    var replies =
-        Backlog.fill(
-            cluster.process("n2"),
-            List.of(),
-            rows.size(),
-            () -> Revised.startEach(rows, row -> write(row, http("n2"), token)));
+    var replies = Revised.startEach(rows, row -> write(row, http("n2"), token));
+    Backlog.awaitClientsWrites(cluster.process("n2"), rows.size());
     recreate(rows);
     wakeAll();
 
@@ -187,19 +183,25 @@ class RecreatedCollectionTest {
     }
   }
 
-  /** Saves revision 1 around a paused process, so that a spare copy stays in it. */
-  private void aSpareCopyIn(String paused, String detour, Http through) {
-    List<Revised> rows = rows("in-" + paused, through);
+  /**
+   * Saves revision 1 around a paused process, so that a spare copy stays in it. A node that has
+   * noticed the pause takes the {@code detour}, so that is paused too until a copy has arrived.
+   * Copies are counted then, since the news of their seals would later pass for more.
+   */
+  private boolean aSpareCopyIn(String paused, String detour, Http through, String suffix) {
+    List<Revised> rows = rows("in-" + paused + suffix, through);
+    Revised.awaitHealth(cluster);
     double before = refusedWrites();
     cluster.process(paused).pause();
-    Backlog.fill(
-            cluster.process(paused),
-            List.of(cluster.process(detour)),
-            1,
-            () -> Revised.startEach(rows, row -> read(() -> row.write(through, 1))))
-        .forEach(CompletableFuture::join);
-    long copies = Backlog.writesIn(cluster.process(paused));
-    recreateAndWake(rows, paused, copies, () -> refusedWrites() - before);
+    cluster.process(detour).pause();
+    var replies = Revised.startEach(rows, row -> read(() -> row.write(through, 1)));
+    long copies = Backlog.awaitRelayedWrites(cluster.process(paused));
+    cluster.process(detour).resume();
+    replies.forEach(CompletableFuture::join);
+    if (copies > 0) {
+      recreateAndWake(rows, paused, copies, () -> refusedWrites() - before);
+    }
+    return copies > 0;
   }
 
   /** The node itself turns back a write whose caller has hung up, so no worker counts it. */
@@ -217,7 +219,8 @@ class RecreatedCollectionTest {
     Eventually.holds(
         () -> {
           assertThat(refused.getAsDouble()).isGreaterThanOrEqualTo((double) copies);
-          assertThat(Backlog.writesIn(cluster.process(paused))).isZero();
+          assertThat(Backlog.clientsWritesIn(cluster.process(paused))).isZero();
+          assertThat(Backlog.relayedWritesIn(cluster.process(paused))).isZero();
           assertThat(Backlog.sum(workers(), "tidemark_worker_writes ")).isZero();
         });
     assertAllAt(2, rows, healthy);
