@@ -8,6 +8,6 @@
 
 **Fix.** Deleting notes that no longer count fails nothing, and the next turn tries again. Notes of every kind are read to their end.
 
-**Test.** `TenancyTest`. Without the fix, one case threw "access denied", and two missed a stamp and an eviction behind 1,010 other notes.
+**Test.** `TenancyTest`. Without the fix, one case threw "access denied", and two missed a stamp and an eviction behind 1,010 other notes. With it, the tester's case, shortened to 25 s, saved 179 large writes while deletes were refused. Its other writes met full nodes or a busy worker.
 
 **Cost.** While deletes are refused, a turn lists one more page for each 50 minutes of uploads.
