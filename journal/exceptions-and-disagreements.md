@@ -29,7 +29,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | X17 | an unpinned cursor can repeat or miss a row that moves | Stands, and a pin prevents it. |
 | X18 | a vector search may miss a near row | Stands. Repeated vectors and kinds of CPU no longer matter. |
 | X19 | one answer mixes analyzers during a rebuild | Stands, for the reason in [FIND-8](bugs/FIND-8.md). A draft switches at once. |
-| X20 | the TypeScript client rounds a `long` past 2⁵³ | **Open**, with no test: `transport.ts` uses plain `JSON.parse`, and says nothing. |
+| X20 | the TypeScript client rounds a `long` past 2⁵³ | Fixed: [CLIENT-21](bugs/CLIENT-21.md) |
 | X21 | the cluster trusts an opaque engine's files, charges and results | Stands, as what opaque means. |
 | X22 | pins end at a restart, a clock jump or the disk quota | Stands. Each gives a refusal, and no wrong page. |
 | X23 | after a majority restarts together, all members must be up | Stands (`RollCall`): it is the price of surviving an old disk. |

@@ -1362,8 +1362,8 @@ components:
       type: object
       required: [min, max]
       properties:
-        min: {type: [number, string, 'null']}
-        max: {type: [number, string, 'null']}
+        min: {$ref: '#/components/schemas/Bound'}
+        max: {$ref: '#/components/schemas/Bound'}
 
     Hit:
       type: object
@@ -1781,7 +1781,7 @@ components:
         sources:
           type: object
           description: The saved position of each stream.
-          additionalProperties: {type: integer}
+          additionalProperties: {$ref: '#/components/schemas/Position'}
         rows:
           description: The exact count at current. Absent while some shard has no copy that serves it.
           $ref: '#/components/schemas/Count'
@@ -2120,6 +2120,8 @@ components:
     Empty: {type: object, maxProperties: 0}
     Shards: {description: Shard numbers and ranges., type: string, examples: ['0-15,20']}
     Value: {type: [string, number, boolean]}
+    Bound: {type: [number, string, 'null']}
+    Position: {type: integer, format: int64}
     DraftRequest:
       type: object
       additionalProperties: false

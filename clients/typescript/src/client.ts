@@ -1,3 +1,4 @@
+import { stringify } from "./json.js";
 import { SeenVersion } from "./seen-version.js";
 import { type Call, CallToken, type Options, TidemarkError, Transport } from "./transport.js";
 import type {
@@ -327,13 +328,8 @@ function pathOf(collection: string, ...rest: string[]): string {
   return `/v1/collections/${names.map(encodeURIComponent).join("/")}`;
 }
 
-/** JSON has no NaN, Infinity or invalid date, and `stringify` would quietly send null in their place. */
 function json(value: unknown): string {
-  return JSON.stringify(value, function (this: Record<string, unknown>, key, each: unknown) {
-    if (each === null && this[key] instanceof Date) throw badRequest(`${key} is an invalid date`);
-    if (typeof each === "number" && !Number.isFinite(each)) throw badRequest(`${key} is ${each}`);
-    return each;
-  });
+  return stringify(value, badRequest);
 }
 
 function badRequest(message: string): TidemarkError {

@@ -1,4 +1,5 @@
 import { Belonging } from "./belonging.js";
+import { parse } from "./json.js";
 import { RetryBudget } from "./retry-budget.js";
 import type { ErrorCode, Schemas } from "./types.js";
 
@@ -268,7 +269,7 @@ export class Transport {
       throw new TidemarkError("unavailable", `${url} has passed to another cluster`, true);
     }
     this.#belonging.answered(url, named, response.headers.get(CLUSTER));
-    const json = parse(text);
+    const json = parseIfJson(text);
     if (response.ok && json !== undefined) {
       if (call.token) call.token.value = response.headers.get(WRITE_TOKEN) ?? "none";
       return json as T;
@@ -309,9 +310,9 @@ function ownRefusal(status: number, json: unknown): Schemas["Error"]["error"] | 
     : undefined;
 }
 
-function parse(text: string): unknown {
+function parseIfJson(text: string): unknown {
   try {
-    return JSON.parse(text);
+    return parse(text);
   } catch {
     return undefined;
   }

@@ -9,14 +9,14 @@ export type CreateRequest = Schemas["CreateRequest"];
 export type CollectionStatus = Schemas["CollectionStatus"];
 export type ErrorCode = Schemas["Error"]["error"]["code"];
 
-/** A row's fields, without its id. */
+/** A row's fields, without its id. A `long` beyond 2^53 is a `bigint`. */
 export type Fields = Record<
   string,
-  string | number | boolean | string[] | number[] | null | undefined
+  string | number | bigint | boolean | string[] | (number | bigint)[] | null | undefined
 >;
 
 /** A write is ignored unless its `_revision` is above the row's last, and the row passes `_if`. */
-export type Guards = { _revision?: number; _if?: Schemas["Filter"][] };
+export type Guards = { _revision?: number | bigint; _if?: Schemas["Filter"][] };
 
 /** A row that replaces the whole earlier one, a patch in which null removes a field, or a delete. */
 export type Write<Row = Fields> =

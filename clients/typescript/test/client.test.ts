@@ -247,3 +247,24 @@ test("a timeout that no timer can hold is a long one", async (t) => {
   assert.equal((await client.search("a", { timeout_ms: 2 ** 31 })).version, 1);
   assert.equal(node.requests.length, 2);
 });
+
+test("a whole number beyond 2^53 keeps its digits, both ways", async (t) => {
+  const row = String.raw`{"a":9007199254740993,"b":[-9223372036854775808,9007199254740991],"c":1.0E18,"d":0.12345678901234568,"e":"\\\" 9007199254740993"}`;
+  const node = await scripted(t, (response) =>
+    response.end(`{"version":1,"change":1,"hits":[{"id":"x","row":${row}}]}`),
+  );
+  const client = new Tidemark({ urls: [node.url] });
+  const read = (await client.search("a")).hits[0]?.row;
+  assert.deepEqual(read, {
+    a: 9007199254740993n,
+    b: [-(2n ** 63n), 2 ** 53 - 1],
+    c: 1e18,
+    d: 0.12345678901234568,
+    e: '\\" 9007199254740993',
+  });
+  await client.write("a", [{ id: "x", a: read?.a, b: read?.b }]);
+  assert.equal(
+    node.requests[1]?.body,
+    '{"id":"x","a":9007199254740993,"b":[-9223372036854775808,9007199254740991]}',
+  );
+});

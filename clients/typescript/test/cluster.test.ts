@@ -51,6 +51,14 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
     [{ title: "oak table", price: 1, tags: ["new", "oak"] }],
   );
 
+  await client.create("longs", { shards: 1, fields: { code: "long", size: "double" } });
+  const large = { code: 2n ** 62n + 1n, size: 1e18 };
+  const saved = await client.write("longs", [{ id: "a", ...large, _revision: large.code }]);
+  const filter = [{ field: "code", eq: large.code }];
+  const found = await client.search("longs", { filter, stats: ["code"], min_change: saved });
+  assert.deepEqual(found.hits[0]?.row, large);
+  assert.deepEqual(found.stats, { code: { min: large.code, max: large.code } });
+
   await client.checkpoint("shop", "good");
   const draft = await client.createDraft("shop", "next", { from: "empty", shards: 2 });
   const at = { source: "feed", position: 7 };
