@@ -473,3 +473,5 @@ Still looser: the model seldom deletes by filter in a following draft. It also a
 | Its twins are saved after the copies are sent, and a late retry that a slow machine sends too late must have expired. | With twins first, 2 of 15 runs at a load of 200 had a forwarded row back at revision 1, most likely for the reason [above](#a-retry-that-the-test-sent-too-late). | As strict: keys are still gone at the waking. |
 
 Each class then passed 15 times at a load of over 100.
+
+`MisreadsTest` required that `--ignore revision` leave `_revision` in force in a file with no other such column. That is [refused now](bugs/CLI-25.md), so its file has both columns.

@@ -93,6 +93,7 @@ final class ImportCommand implements Callable<Integer> {
           "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
     read.declare(definition.fields);
+    read.replacing = replace;
     var bar =
         new ProgressBar(
             output.err(), Objects.requireNonNullElse(showProgress, Output.isTerminal()));

@@ -243,7 +243,10 @@ final class Columns {
   }
 
   private @Nullable String fieldOf(String column, boolean isId, List<String> namesakes) {
-    if (options.obeys(column) || isIgnored(column, namesakes)) {
+    if (options.obeys(column)) {
+      requireNoFlagMeantFor(column, namesakes);
+      return null;
+    } else if (isIgnored(column, namesakes)) {
       return null;
     }
     String renamed = settingOf(column, options.renamed, namesakes);
@@ -272,6 +275,22 @@ final class Columns {
       }
     }
     return field;
+  }
+
+  /** A flag that just missed {@code _delete} would leave it to delete ({@code MisreadsTest}). */
+  private void requireNoFlagMeantFor(String key, List<String> namesakes) {
+    for (String flag :
+        Stream.concat(options.ignored.stream(), options.renamed.keySet().stream()).toList()) {
+      if (COMMA.splitAsStream(flag).anyMatch(name -> meansOnly(name, key, namesakes))) {
+        throw Checks.bad(
+            "a flag has %s, which is no column. If it means %s, give that exactly, in a flag of its own"
+                .formatted(Checks.quote(flag), Checks.quote(key)));
+      }
+    }
+  }
+
+  private static boolean meansOnly(String name, String key, List<String> namesakes) {
+    return Closeness.best(name, namesakes).equals(List.of(key));
   }
 
   /** By field, each column so far whose currency its field's name does not say. */

@@ -26,12 +26,15 @@ final class CsvRows implements RowReader {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final int HEADER_SEARCH_LINES = 20;
 
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private record Header(int line, char separator, List<String> names) {}
 
   private final ReadOptions options;
   private final Consumer<String> doubts;
   private final Header header;
   private final List<String> names;
+  private final String idName;
   private final Records records;
 
   /** The id's column, or -1 if lines may be patches or deletes, which lack words too. */
@@ -50,6 +53,7 @@ final class CsvRows implements RowReader {
     this.doubts = doubts;
     this.header = readHeader(text, options);
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
+    this.idName = header.names().get(idAt(header.names(), options));
     boolean edits =
         options.patch || names.contains(Columns.PATCH) || names.contains(Columns.DELETE);
     this.idAt = edits ? -1 : idAt(names, options);
@@ -74,6 +78,7 @@ final class CsvRows implements RowReader {
       boolean repeats =
           names.contains(column)
               || (names.size() != idAt
+                  && !Columns.KEYS.contains(column)
                   && !fields.add(Columns.nameOf(Closeness.spelledOut(column))));
       if (repeats && !column.isEmpty()) {
         int number = 2;
@@ -94,13 +99,45 @@ final class CsvRows implements RowReader {
     while (records.next() instanceof Records.Cells(long line, List<String> cells)) {
       if (isSum(cells)) {
         doubts.accept("Line " + line + " is a sum of the others, and is left out.");
-      } else if (any(cells, cell -> !cell.isBlank()) && !cells.equals(header.names())) {
+      } else if (any(cells, cell -> !cell.isBlank()) && !repeatsHeader(line, cells)) {
         doubtQuotes(line, cells);
         previous = cells;
         return row(line, cells);
       }
     }
     return null;
+  }
+
+  /**
+   * Files that were joined each bring a header, and perhaps a byte order mark. The rows under one
+   * that differs would fill the wrong fields.
+   */
+  private boolean repeatsHeader(long line, List<String> cells) {
+    if (!any(cells, cell -> cell.equalsIgnoreCase(idName) || cell.startsWith(BYTE_ORDER_MARK))) {
+      return false;
+    }
+    List<String> keys = cells.stream().map(Columns::key).toList();
+    List<String> known = header.names().stream().map(Columns::key).toList();
+    var unmarked = new ArrayList<>(cells);
+    if (cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
+      unmarked.set(0, cells.getFirst().substring(1).replaceAll("^\"(.*)\"$", "$1"));
+    }
+    if (unmarked.equals(header.names())) {
+      return true;
+    }
+    long shared =
+        keys.stream().filter(key -> !key.isEmpty()).distinct().filter(known::contains).count();
+    if (cells.getFirst().startsWith(BYTE_ORDER_MARK) || (shared > 1 && options.format == null)) {
+      throw new ImportException(
+          line,
+          "this looks like the start of another file, whose columns are not those of line %d. Import each file by itself%s"
+              .formatted(
+                  header.line(),
+                  shared > 1 && unmarked.equals(cells)
+                      ? ", or pass --format csv if it is a row"
+                      : ""));
+    }
+    return false;
   }
 
   /**

@@ -22,6 +22,9 @@ record Money(String amount, String currency) {
           "zł", "kr", "Kč", "Ft", "lei", "лв", "грн", "руб", "Fr", "TL", "R", "Rs", "Rp", "RM", "円",
           "元", "원");
 
+  /** After an amount, these count parts of a currency: 99¢ is not 99. */
+  private static final Set<String> PARTS = Set.of("¢", "￠", "₥", "₰");
+
   private static final Pattern FORM =
       Pattern.compile(
           "(?<minus>-?)(?:(?<before>%1$s)\\h*)?(?<amount>-?[\\d.,'\\h]*\\d)(?<noCents>[.,][-–]{1,2})?(?:\\h*(?<after>%1$s))?"
@@ -33,6 +36,9 @@ record Money(String amount, String currency) {
   static @Nullable Money read(String text, boolean inAmounts) {
     Matcher form = FORM.matcher(text);
     if (text.length() > DecimalMark.MAX_CHARS || !form.matches()) {
+      return null;
+    }
+    if (PARTS.contains(Objects.requireNonNullElse(form.group("after"), ""))) {
       return null;
     }
     String before = form.group("before");

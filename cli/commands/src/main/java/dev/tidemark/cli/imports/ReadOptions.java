@@ -105,6 +105,9 @@ public final class ReadOptions {
   /** The fields whose types the user has named, in this very command. */
   Set<String> declared = Set.of();
 
+  /** Whether the rows are to be the collection's only ones. */
+  public boolean replacing;
+
   public void declare(List<Field> fields) {
     declared = fields.stream().map(Field::name).collect(Collectors.toSet());
   }

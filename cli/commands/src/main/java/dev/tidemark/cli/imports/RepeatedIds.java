@@ -23,9 +23,21 @@ final class RepeatedIds {
     if (rows == hashes.length) {
       hashes = Arrays.copyOf(hashes, 2 * rows);
     }
+    hashes[rows++] = hash(id);
+  }
+
+  private static long hash(String id) {
     var crc = new CRC32C();
     crc.update(id.getBytes(UTF_8));
-    hashes[rows++] = (long) id.hashCode() << 32 | crc.getValue();
+    return (long) id.hashCode() << 32 | crc.getValue();
+  }
+
+  /** Whether every id of {@code others} is one of these. Past its limit it cannot tell. */
+  boolean mayHaveAll(RepeatedIds others) {
+    Arrays.sort(hashes, 0, rows);
+    return cutShort
+        || Arrays.stream(others.hashes, 0, others.rows)
+            .allMatch(hash -> Arrays.binarySearch(hashes, 0, rows, hash) >= 0);
   }
 
   Optional<String> doubt() {

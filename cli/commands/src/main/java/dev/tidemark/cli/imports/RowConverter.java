@@ -33,6 +33,7 @@ final class RowConverter {
   private final Map<String, FieldValues> fields = new LinkedHashMap<>();
   private final Set<String> unfilled = new LinkedHashSet<>();
   private final RepeatedIds ids = new RepeatedIds();
+  private final RepeatedIds patched = new RepeatedIds();
   private Columns columns;
   private RowParser parser;
   private long totalLine;
@@ -100,6 +101,9 @@ final class RowConverter {
       boolean patch = !delete && (options.patch || isSet(raw, Columns.PATCH));
       if (patch) {
         unfilled.clear();
+        if (options.replacing) {
+          patched.add(id);
+        }
       } else {
         ids.add(id);
       }
@@ -138,6 +142,10 @@ final class RowConverter {
 
   /** Tells what is valid about the rows so far, but may not be meant. */
   void finish() {
+    if (options.replacing && !ids.mayHaveAll(patched)) {
+      throw new ImportException(
+          "a line patches a row that the input does not have, and --replace would drop that row. Give it whole");
+    }
     if (!unfilled.isEmpty()) {
       doubts.accept("No column fills " + unfilled + ". A row replaces the whole earlier row.");
     }

@@ -318,10 +318,44 @@ class MisreadsTest extends FilesTest {
         .asString()
         .doesNotContain(key)
         .contains("kept");
-    assertThat(lines(file, "--ignore=" + key.substring(1)))
+    String both = "id,%s,%s\na,x,%s\n".formatted(key.substring(1), key, value);
+    assertThat(lines(both, "--ignore=" + key.substring(1)))
         .singleElement()
         .asString()
         .contains(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--ignore=_DELETE", "--rename=delete=gone", "--ignore=t,_delete"})
+  void aFlagThatJustMissesAKeyIsRefused(String flag) {
+    assertThatThrownBy(() -> lines("id,t,_delete\na,x,true\n", flag))
+        .hasMessageContaining("give that exactly");
+  }
+
+  @Test
+  void raisedDigitsInXmlJoinNoNumber() {
+    String file = "<r><item><id>a</id><price>19<sup>99</sup></price></item></r>";
+    assertThatThrownBy(() -> readInto(doubles("price"), file)).hasMessageContaining("19^99");
+  }
+
+  @Test
+  void aJoinedFileWithTheSameHeaderGoesOn() throws IOException {
+    assertThat(read("\uFEFFid,t\na,x\n\uFEFFid,t\nb,y\n")).hasSize(2);
+    assertThat(read("id,t\na,x\n\uFEFF\"id\",\"t\"\nb,y\n")).hasSize(2);
+    assertThat(read("id,t\nid,x\nb,id\n")).hasSize(2);
+  }
+
+  @Test
+  void aReplacementPatchesOnlyItsOwnRows() throws IOException {
+    var options = new ReadOptions();
+    options.replacing = true;
+    Path file = Files.writeString(dir.resolve("rows"), "id,n,_patch\na,1,\na,2,true\n");
+    try (var source = new RowSource(file, options, (_, _, _) -> {}, doubts::add)) {
+      CollectionSpec spec = specOf(source);
+      assertThat(source.check(spec).rows()).isEqualTo(2);
+      Files.writeString(file, "id,n,_patch\na,1,\nb,2,true\n");
+      assertThatThrownBy(() -> source.check(spec)).hasMessageContaining("would drop that row");
+    }
   }
 
   @ParameterizedTest
@@ -356,6 +390,9 @@ class MisreadsTest extends FilesTest {
         "id,price~b,1~c,2~a,2M$~                          | 2M$",
         "id,price~b,1~c,2~a,T 2 €~                        | T 2 €",
         "id,price~b,1~c,2~a,10⁶~                          | 10⁶",
+        "id,price~b,1.50~c,2~a,99¢~                       | 99¢",
+        "id,brand,maker~a,Elm,Acme~id,maker,brand~b,X,Y~  | another file",
+        "id,brand,maker~a,Elm,Acme~ID,Brand,colour~b,X,Y~ | another file",
         "sku,t,country~A1,Oak,US~A2,Elm,ID~A3,Ash,DE~     | If the header is line 3",
         "{'products':[{'id':1,'n':1},[{'id':2,'n':2}]]}   | expected a JSON object",
         "{'products':['1',{'id':2,'n':2}]}                | expected a JSON object"
