@@ -11,7 +11,7 @@ A node fenced a call that it had stopped waiting for only if the call had no tok
 | Tell the worker to drop it | The worker may be the one that is paused, or may have sent it on. |
 | **Fence that one request** | One more number on the wire. |
 
-The node gives each request a random number, and puts it in the token that it passes on, which already goes wherever an attempt does. The catalog looks for two fences: of the key, and of the key with that number. The node's fence is sent once and is not awaited by anyone, so it narrows the race and does not end it. A caller that must be sure still fences the key and waits for the 200, as our clients and commands do.
+The node gives each request a random number, and puts it in the token that it passes on, which already goes wherever an attempt does. The catalog looks for two fences: of the key, and of the key with that number. The node's fence is [repeated until it arrives](bugs/CALL-16.md), but no caller awaits it, so it narrows the race and does not end it. A caller that must be sure still fences the key and waits for the 200, as our clients and commands do.
 
 ## A drop and a stream of writes
 

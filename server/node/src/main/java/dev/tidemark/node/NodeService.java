@@ -94,7 +94,7 @@ record NodeService(
   private <R> CompletableFuture<R> send(
       String collection, Arrival arrival, Function<WriteToken, CompletableFuture<R>> attempt) {
     return shell.tokens.send(
-        arrival, attempt, key -> call(new Call.Fence(collection, List.of(key))));
+        collection, arrival, attempt, key -> call(new Call.Fence(collection, List.of(key))));
   }
 
   @Override

@@ -237,7 +237,12 @@ final class SimDriver {
       this.<R>repeat(
           outcome ->
               new Arrival(sim.nextId(), key, digest(), token, 0, 0, NEVER_HANGS_UP)
-                  .send(hindsight, attempt, this::fence, outcome),
+                  .send(
+                      hindsight,
+                      attempt,
+                      this::fence,
+                      stopped -> fence(stopped, new Outcome<>(_ -> {}, _ -> {})),
+                      outcome),
           this::done);
     }
 

@@ -97,6 +97,7 @@ final class SimRelay extends Peer {
         (token, ended) ->
             call(new Call.Guarded<>(call, arrival.key(), token), ended.done(), ended.refused()),
         fence(Call.collectionOf(call)),
+        stop(Call.collectionOf(call)),
         outcome);
   }
 
@@ -114,12 +115,18 @@ final class SimRelay extends Peer {
           }
         },
         fence(collection),
+        stop(collection),
         outcome);
   }
 
   private BiConsumer<String, Outcome<Call.Fenced>> fence(String collection) {
     return (key, ended) ->
         call(new Call.Fence(collection, List.of(key)), ended.done(), ended.refused());
+  }
+
+  /** A node repeats this fence if it fails. The checks must hold even if it does not. */
+  private Consumer<String> stop(String collection) {
+    return key -> fence(collection).accept(key, new Outcome<>(_ -> {}, _ -> {}));
   }
 
   /** Keeps the first of any number of answers. */

@@ -148,6 +148,7 @@ final class Calls {
           Call.Admit _,
           Call.Locate _,
           Call.Confirm _,
+          Call.ArePinsVoid _,
           Call.GetVersion _,
           Call.ListCollections _,
           Call.ListDrafts _,
@@ -274,6 +275,7 @@ final class Calls {
       case Call.NameEngine c ->
           statuses.status(lifecycle.nameEngine(runtimes.get(c.collection()), c));
       case Call.Confirm confirm -> planner.catalog().confirm(confirm);
+      case Call.ArePinsVoid c -> planner.findNode(c.node()).map(NodeState::hasExpired).orElse(true);
       case Call.Status _,
           Call.Unused _,
           Call.InUse _,

@@ -11,6 +11,7 @@ import dev.tidemark.core.planner.memory.Intake;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.write.Sealer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
@@ -88,6 +89,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
 
   /** Refuses a write now, rather than once it has been built. */
   Call.Admitted admit(CollectionRuntime runtime, Call.Admit call) {
+    uploads.ended(call.collection(), call.write());
     return runtime.gate().notingBacklog(() -> check(runtime, call));
   }
 
@@ -99,7 +101,9 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
       runtime.gate().admitAgain(call.write().key());
-      uploads.begun(call.collection(), call.write());
+      if (call.bytes() == 0 || call.bytes() > Sealer.SMALL_BYTES) {
+        uploads.begun(call.collection(), call.write());
+      }
     }
     return new Call.Admitted(
         earlier.orElse(null),

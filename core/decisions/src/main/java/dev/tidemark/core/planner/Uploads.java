@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
  * attempt may be saved, so may the same rows that an earlier one has finished ({@code
  * UploadsTest}).
  *
+ * <p>A request that is noted here must not end with a 429 that the planner has not seen. Its caller
+ * would go on, and the earlier attempt be saved in its name. So a write that rides in the log is
+ * not noted, and the seal of any other {@linkplain Call.Submit#isOfUploadedWrite waits its turn}.
+ *
  * <p>To forget a request only costs that help, so no image has them.
  */
 final class Uploads {

@@ -231,6 +231,14 @@ public sealed interface Call<R> {
 
   record Nodes(List<NodeStatus> nodes) {}
 
+  /** Whether a node is forgotten, or has been silent for so long that its pins are void. */
+  record ArePinsVoid(String node) implements Call<Boolean> {
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
+    }
+  }
+
   /**
    * A call that changes a definition, a node or a cell, which is carried out at most once.
    *
@@ -295,6 +303,12 @@ public sealed interface Call<R> {
       return new Submit(spec.name(), spec.id(), writes, change, external, spec.edition(), null);
     }
 
+    /** Whether it saves a write whose objects are in the store, and not in the log. */
+    public boolean isOfUploadedWrite() {
+      return !writes.isEmpty()
+          && (external || !change.objects().stream().allMatch(StoredObject::inLog));
+    }
+
     /** The same, as the result of a job. */
     public Submit by(ToPeer.Work work) {
       var id = new JobId(work.term(), work.id());
@@ -353,7 +367,7 @@ public sealed interface Call<R> {
    * Asks what would become of a write, before its rows are built. It is refused as the write would
    * be, for its token or because writers are being pushed back.
    *
-   * @param bytes the length of its body
+   * @param bytes the length of its body, or 0 for a pipeline's change
    */
   record Admit(String collection, Write write, long bytes) implements Call<Admitted> {
     @Override

@@ -55,13 +55,15 @@ public record Arrival(
    * @param known what this node has heard of that cell
    * @param attempt may make several copies, all with the one token
    * @param fence has that cell fence a key
+   * @param stop does the same for a request that nobody waits for any more
    */
   public <R> void send(
       Hindsight known,
       BiConsumer<WriteToken, Outcome<R>> attempt,
       BiConsumer<String, Outcome<Call.Fenced>> fence,
+      Consumer<String> stop,
       Outcome<R> outcome) {
-    new Passage<>(this, known, attempt, fence, outcome)
+    new Passage<>(this, known, attempt, fence, stop, outcome)
         .send(token != null ? token : known.stamp(this));
   }
 }

@@ -29,6 +29,7 @@ record Passage<R>(
     Hindsight known,
     BiConsumer<WriteToken, Outcome<R>> attempt,
     BiConsumer<String, Outcome<Call.Fenced>> fence,
+    Consumer<String> stop,
     Outcome<R> outcome) {
 
   void send(WriteToken token) {
@@ -51,10 +52,10 @@ record Passage<R>(
   private void refused(WriteToken token, TidemarkException why) {
     WriteToken fresh = why.freshToken();
     if (why.code().judgesTheCall()) {
-      fenceThen(arrival.key(), () -> confirm(token, why), outcome.refused());
+      fenceThen(() -> confirm(token, why));
     } else if (fresh == null) {
       if (why.code().leavesDoubt() && !token.equals(WriteToken.NONE)) {
-        fenceThen(Fences.ofPassage(arrival.key(), arrival.id()), () -> {}, _ -> {});
+        stop.accept(Fences.ofPassage(arrival.key(), arrival.id()));
       }
       outcome.refused().accept(why);
     } else if (arrival.token() == null) {
@@ -102,16 +103,16 @@ record Passage<R>(
   }
 
   /** A fence holds whether or not its collection exists. */
-  private void fenceThen(String key, Runnable fenced, Consumer<TidemarkException> failed) {
+  private void fenceThen(Runnable fenced) {
     fence.accept(
-        key,
+        arrival.key(),
         new Outcome<>(
             _ -> fenced.run(),
             why -> {
               if (why.code() == ErrorCode.NOT_FOUND) {
                 fenced.run();
               } else {
-                failed.accept(why);
+                outcome.refused().accept(why);
               }
             }));
   }

@@ -64,6 +64,13 @@ class UploadsTest {
     assertFenced();
   }
 
+  /** A full queue may refuse its seal, and the planner would never hear of that. */
+  @Test
+  void norForOneThatRidesInTheLog() {
+    rig.call(new Call.Admit(SHOP, new Call.Write("k", 7, token.inPassage(2)), 100));
+    assertFenced();
+  }
+
   private void assertFenced() {
     assertThatThrownBy(() -> submit(1)).hasFieldOrPropertyWithValue("code", ErrorCode.FENCED);
   }

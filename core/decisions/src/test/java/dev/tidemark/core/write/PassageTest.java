@@ -116,13 +116,14 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
               }
             },
             (key, ended) -> {
-              events.add(key.equals(Fences.ofPassage("k", 1)) ? "fence this request" : "fence");
+              events.add(key.equals("k") ? "fence" : key);
               if (fenceRefusal == null) {
                 ended.done().accept(new Call.Fenced());
               } else {
                 ended.refused().accept(new TidemarkException(fenceRefusal, "no"));
               }
             },
+            key -> events.add(key.equals(Fences.ofPassage("k", 1)) ? "fence this request" : key),
             new Outcome<>(events::add, why -> events.add(why.code().name())))
         .send(OLD);
     return events;

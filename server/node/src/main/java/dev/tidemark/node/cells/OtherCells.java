@@ -100,7 +100,7 @@ final class OtherCells {
         };
     return greeter
         .tokens(home.cell())
-        .send(arrival, attempt, fence)
+        .send(collection, arrival, attempt, fence)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {

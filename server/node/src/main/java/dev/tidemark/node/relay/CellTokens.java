@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.core.write.OwedFences;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
@@ -18,21 +19,23 @@ import java.util.function.Function;
  */
 public final class CellTokens {
   private final Hindsight known;
+  private final OwedFences owed;
 
   public CellTokens(Wire wire) {
-    known =
-        new Hindsight(
-            new Hindsight.Clock() {
-              @Override
-              public long nowMs() {
-                return wire.nowMs();
-              }
+    var clock =
+        new Hindsight.Clock() {
+          @Override
+          public long nowMs() {
+            return wire.nowMs();
+          }
 
-              @Override
-              public void after(long delayMs, Runnable task) {
-                var _ = wire.eventLoop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
-              }
-            });
+          @Override
+          public void after(long delayMs, Runnable task) {
+            var _ = wire.eventLoop().schedule(task, delayMs, TimeUnit.MILLISECONDS);
+          }
+        };
+    known = new Hindsight(clock);
+    owed = new OwedFences(clock);
   }
 
   public void heard(ToPeer.Leading news) {
@@ -51,9 +54,14 @@ public final class CellTokens {
 
   /** As {@link Arrival#send}. An attempt's future is failed as soon as its caller hangs up. */
   public <R> CompletableFuture<R> send(
+      String collection,
       Arrival arrival,
       Function<WriteToken, CompletableFuture<R>> attempt,
       Function<String, CompletableFuture<Call.Fenced>> fence) {
+    TidemarkException obstacle = owed.obstacleTo(collection);
+    if (obstacle != null) {
+      return CompletableFuture.failedFuture(obstacle);
+    }
     return Outcomes.future(
         outcome ->
             arrival.send(
@@ -61,6 +69,8 @@ public final class CellTokens {
                 (token, ended) ->
                     Outcomes.report(() -> whileAwaited(arrival, attempt.apply(token)), ended),
                 (key, fenced) -> Outcomes.report(() -> fence.apply(key), fenced),
+                key ->
+                    owed.fence(collection, sent -> Outcomes.report(() -> fence.apply(key), sent)),
                 outcome));
   }
 

@@ -131,18 +131,16 @@ public final class Forwarder {
         .exceptionallyCompose(
             failure ->
                 Failures.refusal(failure).code() == ErrorCode.UNAVAILABLE && link.isConnected()
-                    ? link.call(new Call.ListNodes(), leftMs(deadlineMs))
-                        .thenApply(all -> isUp(node, all))
+                    ? link.call(new Call.ArePinsVoid(node), leftMs(deadlineMs))
                         .thenCompose(
-                            up -> CompletableFuture.failedFuture(up ? failure : pinIsGone()))
+                            gone -> CompletableFuture.failedFuture(gone ? pinIsGone() : failure))
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private static boolean isUp(String node, Call.Nodes all) {
-    return all.nodes().stream().anyMatch(each -> each.id().equals(node) && each.up());
-  }
-
-  /** Its node may never come back to say so itself, and a reader would retry for ever. */
+  /**
+   * Its node may never come back to say so itself, and a reader would retry for ever. That the node
+   * is not up proves nothing: none is to a leader that has just been elected.
+   */
   private static TidemarkException pinIsGone() {
     return new TidemarkException(
         ErrorCode.CURSOR_EXPIRED,

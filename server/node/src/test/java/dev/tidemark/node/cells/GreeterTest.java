@@ -35,7 +35,7 @@ class GreeterTest implements Hindsight.Clock, Arrival.Caller {
       nowMs = next.dueMs();
       next.task().run();
       new Arrival(1, "k", 0, null, 0, nowMs, this)
-          .send(known, (_, _) -> {}, (_, _) -> {}, new Outcome<Long>(_ -> {}, _ -> {}));
+          .send(known, (_, _) -> {}, (_, _) -> {}, _ -> {}, new Outcome<Long>(_ -> {}, _ -> {}));
     }
 
     assertThat(closed).as("replies after which the connection was closed").isZero();

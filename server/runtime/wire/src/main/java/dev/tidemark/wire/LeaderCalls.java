@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls to the leading coordinator. One is sent again when the leader changes, when it was lost, or
  * when the leader cannot take it yet. It is not sent again for being slow, and a refusal for load
- * goes to its caller.
+ * goes to its caller. Only an uploaded write waits for a full queue: it would be built again, and a
+ * 429 would deny what an earlier attempt may yet save in its name (the planner's {@code Uploads}).
  */
 final class LeaderCalls {
   private static final int MAX_CALLS = 8192;
@@ -50,8 +51,9 @@ final class LeaderCalls {
   /** See {@link CoordinatorLink#call(Call, long, Runnable)}. */
   <R> CompletableFuture<R> call(Call<R> call, long timeoutMs, Runnable inDoubt) {
     if (!places.tryTake(Call.collectionOf(call), 1)) {
-      return CompletableFuture.failedFuture(
-          new TidemarkException(ErrorCode.OVERLOADED, "too many calls await the coordinator"));
+      var full =
+          new TidemarkException(ErrorCode.OVERLOADED, "too many calls await the coordinator");
+      return CompletableFuture.failedFuture(waitsItsTurn(call) ? full.inDoubt() : full);
     }
     var retried = new Retried<>(call, inDoubt);
     if (loop.inEventLoop()) {
@@ -78,6 +80,10 @@ final class LeaderCalls {
 
   void giveUp() {
     List.copyOf(calls).forEach(call -> call.giveUp(stopping()));
+  }
+
+  private static boolean waitsItsTurn(Call<?> call) {
+    return call instanceof Call.Submit submit && submit.isOfUploadedWrite();
   }
 
   private static TidemarkException stopping() {
@@ -163,16 +169,24 @@ final class LeaderCalls {
         return;
       }
       switch (refusal.code()) {
-        case NOT_LEADER, UNAVAILABLE, TIMEOUT -> {
-          obstacle = refusal.getMessage();
-          var _ = loop.schedule(() -> retry(attempt), pauseMs, TimeUnit.MILLISECONDS);
-          pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
-        }
+        case NOT_LEADER, UNAVAILABLE, TIMEOUT -> retryLater(attempt, refusal);
         case INTERNAL -> giveUp(refusal);
-        // A full queue has not looked at the catalog, and cannot speak for an earlier attempt.
-        case OVERLOADED -> refuse(attempts == 1 ? refusal : refusal.inDoubt());
+        case OVERLOADED -> {
+          if (waitsItsTurn(call)) {
+            retryLater(attempt, refusal);
+          } else {
+            // A full queue has not looked at the catalog, and cannot speak for an earlier attempt.
+            refuse(attempts == 1 ? refusal : refusal.inDoubt());
+          }
+        }
         default -> refuse(refusal);
       }
+    }
+
+    private void retryLater(int attempt, TidemarkException refusal) {
+      obstacle = refusal.getMessage();
+      var _ = loop.schedule(() -> retry(attempt), pauseMs, TimeUnit.MILLISECONDS);
+      pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
     }
 
     private void refuse(TidemarkException refusal) {

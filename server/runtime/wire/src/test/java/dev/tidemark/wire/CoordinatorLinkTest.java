@@ -9,7 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.List;
@@ -118,6 +122,19 @@ class CoordinatorLinkTest {
 
     assertRefused(flood.getLast(), ErrorCode.OVERLOADED, "too many calls");
     assertThat(link.call(new Call.Status("other"), PATIENCE_MS)).isNotDone();
+  }
+
+  @Test
+  void anUploadedWriteWaitsForAFullQueue() throws Exception {
+    var rows = new Content(ShardSet.of(0), 1, 0, new StoredObject("1/1-f", 0, 9, 0), List.of());
+    var write = new Call.Write("k", 7, WriteToken.FIRST);
+    var submit = new Call.Submit("c", 1, List.of(write), new Change.Seal(List.of(rows)), false);
+    var reply = link.call(submit, PATIENCE_MS);
+    a.lead(1);
+
+    next(a.calls).completeExceptionally(new TidemarkException(ErrorCode.OVERLOADED, "full"));
+    next(a.calls).complete(new Call.Saved(5, false));
+    assertThat(reply.join().change()).isEqualTo(5);
   }
 
   @Test

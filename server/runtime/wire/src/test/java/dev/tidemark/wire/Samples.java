@@ -49,7 +49,7 @@ final class Samples {
       case "long", "Long" -> (Object) ((1L << 40) + n);
       case "int", "Integer" -> (Object) n;
       case "double", "Double" -> (Object) (n + 0.1);
-      case "boolean" -> true;
+      case "boolean", "Boolean" -> true;
       case "Object" -> Map.of("any", List.of(n, "JSON"));
       case "byte[]" -> new byte[] {(byte) n};
       default -> throw new IllegalArgumentException("no sample of " + plain);

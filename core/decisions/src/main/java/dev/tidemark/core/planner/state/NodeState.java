@@ -127,6 +127,10 @@ public final class NodeState {
     return presence == Presence.LIVE;
   }
 
+  public boolean hasExpired() {
+    return presence == Presence.EXPIRED;
+  }
+
   /** Whether it is known to be down or catching up, so that searches should enter elsewhere. */
   public boolean isUnready() {
     return isLive() ? catchingUp : presence != Presence.UNHEARD;

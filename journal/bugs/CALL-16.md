@@ -1,0 +1,20 @@
+# A hang-up's fence was lost with the coordinators
+
+**Found by** a model that read the code, while 0.5.0 was being made.
+
+**How it showed.** By reading. A node that stops waiting for a request fences it. That fence was repeated across failovers for 10 s, and then dropped, as it was at a 429. A worker that still had the write could save it over a later one.
+
+**Cause.** Nobody awaited the fence.
+
+**Fix.** A node owes the fence until it arrives (`OwedFences`), and meanwhile passes on no call of that collection.
+
+| also weighed | why not |
+| --- | --- |
+| Repeat each fence by itself, and take calls meanwhile. | Every retry of a long outage would add a fence, and a new leader would be met with them all. A later write could overtake them. |
+| One fence for all of a node's requests so far. | It would stop requests that are still awaited, whose refusal would wrongly speak for their whole call. |
+
+A later write through another node can still overtake the fence, and a node that dies forgets it. So a caller that must be sure fences the key itself, as the manual says and our clients do.
+
+**Test.** `OwedFencesTest`.
+
+**Cost.** After an outage, a node refuses a collection's changes until it has sent that collection's fences, one at a time.
