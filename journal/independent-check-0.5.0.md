@@ -73,6 +73,11 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 | A publish beside patches may never fit its 10 s. | Open: ROW-30 |
 | A forgotten draft's trail, and some tombstones, are never dropped. | True by reading, and left so. A trail is what lets its draft be published, and stops growing once it cannot be. A deleted row's revision goes only after later writes with revisions, and is charged to its node until then. |
 | The mutant that never tells jobs of edits survives. | Fixed: `DraftJobsTest.jobsAreToldThatThereAreEdits` |
+| A hang-up's fence is not sent again across a failover. | It was, but only for 10 s. Fixed: CALL-16 |
+| A retry that gets 429 from the planner may leave a hung-up attempt to be saved under its token. | Fixed: CALL-17 |
+| A pinned cursor may get a false 410 just after an election. | Only if its node was also out of reach. Fixed: CALL-18 |
+| An opaque collection's settings pass through a `double`. | Fixed: ENGINE-18 |
+| A merge on another node may fail if its parts pass 32 MiB. | Not reproduced. On two nodes, of which one's engine refused every merge, parts of 20, 36 and 44 MiB were merged through both. Parts of 60 MiB from one node got a retryable 429 for the room of large answers, before any merge. One message holds 128 MiB, which parts from many nodes could pass: that was not tried. |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
@@ -81,11 +86,8 @@ These came up in the checks, and have not been tried:
 - 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
 - Attendance entries have no fence.
-- A hang-up's fence is not sent again across a failover. A retry that gets 429 from the planner may leave a hung-up attempt to be saved under its token.
-- A pinned cursor may get a false 410 just after an election.
 - Patches of rows that still wait behind next may be underestimated.
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
-- An opaque collection's settings pass through a `double`, so `1e400` reaches its engine as a string. A merge on another node may fail if its parts pass 32 MiB.
 - A full backup volume may fail `restore` after the old cluster has been evicted.
 - Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence.
 

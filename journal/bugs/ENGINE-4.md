@@ -15,8 +15,12 @@
 | Tell all nodes the suspects, and try them only where they were open. | A plain `kill -9` of one engine would then stop the popular queries everywhere, until it had loaded again. |
 | Make the refusal final. | An unlucky query would be lost to its caller, where another copy can answer it. |
 
-**Still open.** The query ends each copy's engine twice before it is refused. After one end it looks exactly like a search that was open at a `kill -9`, and the manual promises that one another copy. So the first end on each copy cannot be prevented while that promise stands. Placement still does not know which nodes have an engine. Status names such a node, and its flag.
+A node also tells the collection's other nodes which calls its engine had when it ended by itself (`CrashNews`). They run those alone at once, and one that then crashes a second node's engine is refused by all. An end by a signal, or at the node's own hand, is not passed on, and neither is a verdict that rests on one node.
 
-**Tests.** `OwnEngineTest.aQueryThatKillsEnginesStopsBeingRunHoweverOftenItIsSent` counted 12 ends without the fix, and allows 4. `aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs` got "is being replaced" for three minutes. `aQueryThatKillsOneEngineLeavesTheOtherCopyAlone` is expected to fail.
+Each node says which engines it runs, and placement passes over those that lack a collection's.
+
+**Still open.** The query ends two engines before it is refused, and each copy's twice if it hangs them or has them killed for memory. After one end it looks exactly like a search that was open at another call's crash, and the manual promises that one another copy. So the second end cannot be prevented while that promise stands. To refuse at once a query that was the only open call was weighed: a crash of the engine's own background work would then ban a popular query, and with one copy nothing else could answer it.
+
+**Tests.** `OwnEngineTest.aQueryThatKillsEnginesStopsBeingRunHoweverOftenItIsSent` counted 12 ends without the fix, and allows 4, since the news is not awaited. With the news it counted 2 in each of three runs. `aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs` got "is being replaced" for three minutes. `aQueryThatKillsOneEngineLeavesTheOtherCopyAlone` is expected to fail. `SuspectsTest` has the news, and `EnginePlacementTest` the placement.
 
 **Cost.** After an end, each query that was open runs once with no other beside it.

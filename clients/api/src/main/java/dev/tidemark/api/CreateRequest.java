@@ -36,7 +36,8 @@ public record CreateRequest(
     long expectedBytes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String cell,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String engine,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object settings) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonDeserialize(using = OpaqueReader.class)
+        @Nullable Object settings) {
 
   public CreateRequest {
     fields =

@@ -1,6 +1,7 @@
 package dev.tidemark.api;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
 import java.nio.ByteBuffer;
@@ -70,7 +71,8 @@ public final class Json {
     return JsonMapper.builder(factory)
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-        .addMixIn(CollectionStatus.class, FieldsJson.InStatus.class);
+        .addMixIn(CollectionStatus.class, FieldsJson.InStatus.class)
+        .addMixIn(IndexSettings.Opaque.class, OpaqueReader.InIndex.class);
   }
 
   /**

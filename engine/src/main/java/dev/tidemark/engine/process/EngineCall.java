@@ -2,6 +2,7 @@ package dev.tidemark.engine.process;
 
 import dev.tidemark.api.RawJson;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
@@ -30,7 +31,17 @@ public sealed interface EngineCall {
   }
 
   /** Joins loaded objects into a view, which never changes. No view's name is used twice. */
-  record Open(String view, RawJson settings, List<Segment> segments) implements EngineCall {}
+  record Open(String view, RawJson settings, List<Segment> segments) implements EngineCall {
+    /** The names of its segments and their indexes. */
+    public List<String> objects() {
+      var names = new ArrayList<String>();
+      for (Segment segment : segments) {
+        names.add(segment.object());
+        segment.indexes().forEach(index -> names.add(index.object()));
+      }
+      return names;
+    }
+  }
 
   /**
    * One segment of a view.

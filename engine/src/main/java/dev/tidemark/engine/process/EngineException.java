@@ -17,22 +17,34 @@ public final class EngineException extends RuntimeException {
     ENDED
   }
 
-  private final Kind kind;
-  private final boolean wasOpen;
-
-  EngineException(Kind kind, String message) {
-    this(kind, message, false);
+  /** How the process ended, for a call that it had then. */
+  enum End {
+    /** By its node, or by somebody's signal. */
+    KILLED,
+    CRASHED
   }
 
-  EngineException(Kind kind, String message, boolean wasOpen) {
+  private final Kind kind;
+  private final @Nullable End whileOpen;
+
+  EngineException(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  EngineException(Kind kind, String message, @Nullable End whileOpen) {
     super(message, null, false, false);
     this.kind = kind;
-    this.wasOpen = wasOpen;
+    this.whileOpen = whileOpen;
   }
 
   /** Whether the process had the call when it ended, and so may have ended of it. */
   public static boolean wasOpenAtTheEnd(Throwable failure) {
-    return causeOf(failure) instanceof EngineException e && e.wasOpen;
+    return causeOf(failure) instanceof EngineException e && e.whileOpen != null;
+  }
+
+  /** The same, if the process ended by itself. */
+  public static boolean wasOpenAtACrash(Throwable failure) {
+    return causeOf(failure) instanceof EngineException e && e.whileOpen == End.CRASHED;
   }
 
   /** The kind of a call's failure, as a future gives it. */

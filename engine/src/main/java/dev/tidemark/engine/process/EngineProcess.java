@@ -41,6 +41,9 @@ public final class EngineProcess implements AutoCloseable {
   /** How long its last replies may take to be read, if an unknown child holds its output open. */
   private static final long LAST_REPLIES_MS = 1_000;
 
+  /** The exit statuses after SIGHUP, SIGINT, SIGKILL and SIGTERM. */
+  private static final Set<Integer> STOPPED_BY_A_SIGNAL = Set.of(129, 130, 137, 143);
+
   static final RawJson NULL = new RawJson("null".getBytes(UTF_8));
 
   private record Request(String jsonrpc, long id, String method, EngineCall params) {}
@@ -283,7 +286,8 @@ public final class EngineProcess implements AutoCloseable {
     read.completeOnTimeout(false, LAST_REPLIES_MS, TimeUnit.MILLISECONDS).join();
     String why = Objects.requireNonNullElse(killedFor.get(), "exited with status " + status);
     endedFor = why;
-    failAll(why);
+    boolean killed = killedFor.get() != null || STOPPED_BY_A_SIGNAL.contains(status);
+    failAll(why, killed ? EngineException.End.KILLED : EngineException.End.CRASHED);
     ended.complete(why);
   }
 
@@ -300,9 +304,9 @@ public final class EngineProcess implements AutoCloseable {
     processes().reversed().forEach(ProcessHandle::destroyForcibly);
   }
 
-  private void failAll(String why) {
+  private void failAll(String why, EngineException.End end) {
     for (Map.Entry<Long, Unanswered> call; (call = unanswered.pollFirstEntry()) != null; ) {
-      call.getValue().reply().completeExceptionally(new EngineException(Kind.ENDED, why, true));
+      call.getValue().reply().completeExceptionally(new EngineException(Kind.ENDED, why, end));
     }
   }
 

@@ -294,7 +294,7 @@ public final class SupervisedEngine implements AutoCloseable {
   private void failOpensOf(Run to, Repeat stuck, String why) {
     for (String view : List.copyOf(to.awaited)) {
       EngineCall.Open open = views.get(view);
-      if (open != null && !Collections.disjoint(objectsOf(open), stuck.objects())) {
+      if (open != null && !Collections.disjoint(open.objects(), stuck.objects())) {
         Objects.requireNonNull(to.gates.get(view))
             .completeExceptionally(new EngineException(Kind.FAILED, why));
       }
@@ -308,20 +308,11 @@ public final class SupervisedEngine implements AutoCloseable {
 
   private CompletableFuture<?> opened(
       EngineCall.Open open, Function<EngineCall, CompletableFuture<RawJson>> send) {
-    CompletableFuture<?> gate = all(objectsOf(open).stream().map(this::loaded).toList());
+    CompletableFuture<?> gate = all(open.objects().stream().map(this::loaded).toList());
     CompletableFuture<?> opened = gate.thenCompose(_ -> send.apply(open));
     run.gates.put(open.view(), gate);
     run.opens.put(open.view(), opened);
     return opened;
-  }
-
-  private static List<String> objectsOf(EngineCall.Open open) {
-    var names = new ArrayList<String>();
-    for (EngineCall.Segment segment : open.segments()) {
-      names.add(segment.object());
-      segment.indexes().forEach(index -> names.add(index.object()));
-    }
-    return names;
   }
 
   /** An exception would cancel the task, and with it every later restart. */
@@ -416,7 +407,7 @@ public final class SupervisedEngine implements AutoCloseable {
 
   private synchronized CompletableFuture<RawJson> reopened(Run to, EngineCall.Open open) {
     return views.containsKey(open.view())
-        ? repeated(to, open, () -> {}, objectsOf(open))
+        ? repeated(to, open, () -> {}, open.objects())
         : CompletableFuture.failedFuture(new EngineException(Kind.ENDED, "no longer needs it"));
   }
 

@@ -100,7 +100,8 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
             config.machine(),
             config.zone(),
             config.budgetBytes(),
-            config.cores());
+            config.cores(),
+            engines.names());
     keeper = new ViewKeeper<>(self, config.pinDiskQuota(), incarnation, entry, this, wire.nowMs());
     tokens = new CellTokens(wire);
     link = new CoordinatorLink(wire, config.coordinators(), this::received);

@@ -9,6 +9,7 @@ import dev.tidemark.model.NodeInfo;
 import dev.tidemark.node.cells.CellRouter;
 import dev.tidemark.node.cells.Gateway;
 import dev.tidemark.node.http.HttpServer;
+import dev.tidemark.node.load.CrashNews;
 import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
@@ -97,6 +98,7 @@ public final class NodeProcess implements AutoCloseable {
         new SearchService(wire, entry, directory, shards, threads, forwarder, shell::watchSearches);
 
     var writes = new WriteRelay(wire, directory, shell.traces);
+    var crashes = new CrashNews(wire, directory, engines);
     var isolation = new Isolation(wire, shell.link, directory);
     var local =
         new NodeService(config, shell, loader, entry, searches, writes, isolation, wire.health());
@@ -104,7 +106,7 @@ public final class NodeProcess implements AutoCloseable {
         wire.listen(
             config.listen(),
             new Gateway(local, writes, shell.link, directory)
-                .addTo(isolation.addTo(new Handlers()))
+                .addTo(isolation.addTo(crashes.addTo(new Handlers())))
                 .serve(
                     StampQuestion.METHOD,
                     (_, asked) -> storeCheck.hasStamp(wire.cluster(), asked.stamp()))

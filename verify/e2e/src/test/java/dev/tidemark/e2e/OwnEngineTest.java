@@ -285,7 +285,13 @@ class OwnEngineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"no number", "" + SumEngine.FAILS_AN_OPEN, "" + SumEngine.CRASHES_A_LOAD})
+  @ValueSource(
+      strings = {
+        "no number",
+        "" + SumEngine.FAILS_AN_OPEN,
+        "" + SumEngine.CRASHES_A_LOAD,
+        "" + SumEngine.CRASHES_AN_OPEN
+      })
   void aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs(String text) throws IOException {
     create("refuses");
     seal("refuses", segment("refuses", 0, 1));

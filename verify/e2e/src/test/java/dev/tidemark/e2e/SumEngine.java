@@ -40,6 +40,7 @@ public final class SumEngine {
   static final long FAILS_AN_OPEN = 666_666_666_001L;
 
   static final long CRASHES_A_LOAD = 666_666_666_002L;
+  static final long CRASHES_AN_OPEN = 666_666_666_003L;
 
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -102,6 +103,9 @@ public final class SumEngine {
             .forEach(each -> Objects.requireNonNull(sums.get(each), each));
         if (objectsOf(call.get("segments")).anyMatch(each -> sums.get(each) == FAILS_AN_OPEN)) {
           throw new IllegalStateException("a bad file");
+        }
+        if (objectsOf(call.get("segments")).anyMatch(each -> sums.get(each) == CRASHES_AN_OPEN)) {
+          Runtime.getRuntime().halt(9);
         }
         views.put(view, call.get("segments"));
       }

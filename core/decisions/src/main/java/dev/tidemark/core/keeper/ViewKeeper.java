@@ -133,7 +133,14 @@ public final class ViewKeeper<S> {
   public void listensAt(String address, String url) {
     self =
         new NodeInfo(
-            id, address, url, self.machine(), self.zone(), self.budgetBytes(), self.cores());
+            id,
+            address,
+            url,
+            self.machine(),
+            self.zone(),
+            self.budgetBytes(),
+            self.cores(),
+            self.engines());
   }
 
   public void receive(String coordinator, ToPeer message) {

@@ -135,6 +135,10 @@ final class Rig implements Planner.Io {
                         field,
                         settings,
                         new StoredObject(file.toString(), bytes + indexes.size(), 1, 0))));
+    if (state(name).spec().opaque()) {
+      return new Content(
+          shards, 0, 0, new StoredObject(file.toString(), 0, bytes, 0, null, bytes), indexes);
+    }
     var object = new StoredObject(file.toString(), 0, bytes, 0);
     return new Content(shards, rows, 0, object, indexes, 0, false, List.of(), 0L, null);
   }

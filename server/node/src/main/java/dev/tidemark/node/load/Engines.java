@@ -45,6 +45,10 @@ public final class Engines implements Closeable {
     return engine;
   }
 
+  Map<String, ProcessEngine> beside() {
+    return beside;
+  }
+
   public String inProcessName() {
     return builtIn.engine.name();
   }

@@ -28,14 +28,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -53,17 +57,26 @@ public final class ProcessEngine implements ServingEngine {
    */
   private static final int MAX_SEARCHES = 256;
 
+  /** Half of this is ample for the searches in hand to be answered, or their engine replaced. */
+  private static final long SUSPECT_FILE_MS = 120_000;
+
   private final String name;
   private final SupervisedEngine engine;
   private final SearchWindow window;
   private final Suspects suspects;
 
-  /** A load that is suspect has it to itself. */
+  /** A load or open that is suspect has it to itself. */
   private final ReadWriteLock loading = new ReentrantReadWriteLock(true);
 
   private final Map<String, StoredObject> given = new ConcurrentHashMap<>();
+
+  /** The names of the objects that have been in an open view. */
+  private final Set<String> viewed = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong views = new AtomicLong();
   private final Map<Long, Integer> searches = new ConcurrentHashMap<>();
+
+  private volatile BiConsumer<CollectionSpec, CrashNews.Crash> crashed = (_, _) -> {};
 
   ProcessEngine(SupervisedEngine.Settings settings) throws IOException {
     this.name = settings.name();
@@ -72,6 +85,14 @@ public final class ProcessEngine implements ServingEngine {
     this.suspects = new Suspects(name, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     this.engine =
         new SupervisedEngine(settings, line -> LOG.info("Engine {}: {}", settings.name(), line));
+  }
+
+  void onCrash(BiConsumer<CollectionSpec, CrashNews.Crash> listener) {
+    crashed = listener;
+  }
+
+  void heard(CrashNews.Crash crash) {
+    suspects.heard(crash.query(), crash.banMs());
   }
 
   @Override
@@ -89,23 +110,36 @@ public final class ProcessEngine implements ServingEngine {
           }
         };
     var load = new EngineCall.Load(nameOf(object), path, object.charge(), settingsOf(spec));
-    var query = new Suspects.Query(spec.id(), List.of(), new RawJson(Json.write(load.object())));
-    Lock turn = isSuspectLoad(query) ? loading.writeLock() : loading.readLock();
-    turn.lock();
-    try {
-      boolean alone = turn.equals(loading.writeLock());
-      await(refusable(noted(query, alone, engine.load(load, mender))));
-    } finally {
-      turn.unlock();
-    }
+    giveNewFiles(spec, load.object(), () -> engine.load(load, mender));
     given.put(nameOf(object), object);
     return new Held(() -> release(object), Home.ENGINE, null, null);
   }
 
-  /** A file may end the engine just as a query may, and is then taken for refused. */
-  private boolean isSuspectLoad(Suspects.Query load) throws RefusedObjectException {
+  /**
+   * Waits for a load or an open. A file may end the engine in either, just as a query may, and is
+   * then taken for refused. A suspect runs with no search beside it, or it would be refused for the
+   * crash of a query ({@code ProcessEngineTest}).
+   *
+   * @param files names the call, so that its repeats are known
+   */
+  private void giveNewFiles(CollectionSpec spec, Object files, Supplier<CompletableFuture<?>> call)
+      throws IOException {
+    var query = new Suspects.Query(spec.id(), List.of(), new RawJson(Json.write(List.of(files))));
+    boolean alone = areSuspect(query);
+    Lock turn = alone ? loading.writeLock() : loading.readLock();
+    turn.lock();
     try {
-      return suspects.isSuspect(load);
+      LongFunction<CompletableFuture<Object>> run =
+          _ -> refusable(noted(spec, query, alone, call.get())).thenApply(_ -> files);
+      await(alone ? window.runAlone(SUSPECT_FILE_MS, run) : run.apply(0));
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private boolean areSuspect(Suspects.Query files) throws RefusedObjectException {
+    try {
+      return suspects.isSuspect(files);
     } catch (TidemarkException banned) {
       throw new RefusedObjectException("it has ended the engine " + name + " twice in a row");
     }
@@ -125,6 +159,7 @@ public final class ProcessEngine implements ServingEngine {
   private void release(StoredObject object) throws IOException {
     await(named(engine.free(nameOf(object)), ErrorCode.UNAVAILABLE));
     given.remove(nameOf(object));
+    viewed.remove(nameOf(object));
   }
 
   /** Two objects may start at one byte of a file, so the length is part of the name. */
@@ -149,8 +184,44 @@ public final class ProcessEngine implements ServingEngine {
     String view = snapshot.spec().name() + "#" + views.incrementAndGet();
     List<EngineCall.Segment> segments =
         snapshot.pieces().stream().map(ProcessEngine::segment).toList();
-    return refusable(engine.open(new EngineCall.Open(view, settingsOf(snapshot.spec()), segments)))
-        .thenApply(_ -> new Opened<>(new View.Named(view), List.of()));
+    var open = new EngineCall.Open(view, settingsOf(snapshot.spec()), segments);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            open(snapshot.spec(), open);
+            return new Opened<View>(new View.Named(view), List.of());
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  /**
+   * An open is known by the objects that no view has had. A crash counts as its refusal at once, so
+   * that the planner tries their changes apart, and the same ones come again.
+   */
+  private void open(CollectionSpec spec, EngineCall.Open open) throws IOException {
+    List<String> fresh = open.objects().stream().filter(it -> !viewed.contains(it)).toList();
+    Supplier<CompletableFuture<?>> call = () -> engine.open(open);
+    if (fresh.isEmpty()) {
+      await(refusable(call.get()));
+      return;
+    }
+    var crashed = new AtomicBoolean();
+    try {
+      giveNewFiles(
+          spec,
+          fresh,
+          () ->
+              call.get()
+                  .whenComplete(
+                      (_, why) ->
+                          crashed.set(why != null && EngineException.wasOpenAtACrash(why))));
+    } catch (IOException e) {
+      throw crashed.get() ? new RefusedObjectException(String.valueOf(e.getMessage())) : e;
+    }
+    viewed.addAll(fresh);
   }
 
   /** The view must stay open until this has ended. */
@@ -164,8 +235,9 @@ public final class ProcessEngine implements ServingEngine {
         spec,
         () ->
             suspects.isSuspect(query)
-                ? alone(query, search.timeoutMs(), call)
-                : window.run(search.timeoutMs(), left -> judged(query, false, call.apply(left))));
+                ? alone(spec, query, search.timeoutMs(), call)
+                : window.run(
+                    search.timeoutMs(), left -> judged(spec, query, false, call.apply(left))));
   }
 
   public CompletableFuture<RawJson> merge(
@@ -176,30 +248,36 @@ public final class ProcessEngine implements ServingEngine {
         spec,
         () ->
             suspects.isSuspect(query)
-                ? alone(query, timeoutMs, _ -> engine.merge(merge))
-                : judged(query, false, engine.merge(merge)));
+                ? alone(spec, query, timeoutMs, _ -> engine.merge(merge))
+                : judged(spec, query, false, engine.merge(merge)));
   }
 
   /** It is asked for again at its turn, as another of its callers may have ended the engine. */
   private CompletableFuture<RawJson> alone(
-      Suspects.Query query, long timeoutMs, LongFunction<CompletableFuture<RawJson>> call) {
+      CollectionSpec spec,
+      Suspects.Query query,
+      long timeoutMs,
+      LongFunction<CompletableFuture<RawJson>> call) {
     return window.runAlone(
-        timeoutMs, leftMs -> judged(query, suspects.isSuspect(query), call.apply(leftMs)));
+        timeoutMs, leftMs -> judged(spec, query, suspects.isSuspect(query), call.apply(leftMs)));
   }
 
   private CompletableFuture<RawJson> judged(
-      Suspects.Query query, boolean alone, CompletableFuture<RawJson> call) {
-    return named(noted(query, alone, call), ErrorCode.BAD_REQUEST);
+      CollectionSpec spec, Suspects.Query query, boolean alone, CompletableFuture<RawJson> call) {
+    return named(noted(spec, query, alone, call), ErrorCode.BAD_REQUEST);
   }
 
   private <T> CompletableFuture<T> noted(
-      Suspects.Query query, boolean alone, CompletableFuture<T> call) {
+      CollectionSpec spec, Suspects.Query query, boolean alone, CompletableFuture<T> call) {
     return call.whenComplete(
         (_, failure) -> {
           if (failure == null || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
             suspects.answered(query);
           } else if (EngineException.wasOpenAtTheEnd(failure)) {
-            suspects.wasOpenAtTheEnd(query, alone);
+            long banMs = suspects.wasOpenAtTheEnd(query, alone);
+            if (EngineException.wasOpenAtACrash(failure)) {
+              crashed.accept(spec, new CrashNews.Crash(name, query, banMs));
+            }
           }
         });
   }

@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
  * <p>Nobody can tell which of the open calls ended a process. So each is a suspect, and runs alone
  * until it is answered. One that ends the engine alone is refused for a time that doubles. The
  * refusal is retryable and this node's own, so a query that was only unlucky goes to other copies.
- * See {@code SuspectsTest}.
+ * Only one that has crashed the engines of two nodes is refused by all ({@link CrashNews}). See
+ * {@code SuspectsTest}.
  */
 final class Suspects {
   static final long FIRST_BAN_MS = 60_000;
@@ -21,8 +22,8 @@ final class Suspects {
   private static final int MAX_KNOWN = 4_096;
 
   /**
-   * Names a call by what it asks, whatever the version. A merge has no shards, and a load asks for
-   * its name.
+   * Names a call by what it asks, whatever the version. A merge has no shards, and a load or open
+   * asks for its new objects.
    */
   record Query(long collection, List<Integer> shards, int length, int hash) {
     Query(long collection, List<Integer> shards, RawJson query) {
@@ -30,7 +31,7 @@ final class Suspects {
     }
   }
 
-  private record Verdict(long banMs, long sinceMs) {}
+  private record Verdict(long banMs, long sinceMs, boolean elsewhere) {}
 
   private final String engine;
   private final LongSupplier clockMs;
@@ -61,14 +62,34 @@ final class Suspects {
     known.remove(query);
   }
 
-  /** The engine ended while it had the query. */
-  synchronized void wasOpenAtTheEnd(Query query, boolean alone) {
+  /**
+   * The engine ended while it had the query. Gives the ban that other copies should hear of, which
+   * is 0 unless the query has crashed another's engine before.
+   */
+  synchronized long wasOpenAtTheEnd(Query query, boolean alone) {
     Verdict before = known.get(query);
-    if (before == null || alone) {
-      long banMs =
-          before == null ? 0 : Math.clamp(2 * before.banMs(), FIRST_BAN_MS, LONGEST_BAN_MS);
-      known.put(query, new Verdict(banMs, clockMs.getAsLong()));
+    if (before == null) {
+      note(query, 0, false);
+    } else if (alone) {
+      long banMs = Math.clamp(2 * before.banMs(), FIRST_BAN_MS, LONGEST_BAN_MS);
+      note(query, banMs, before.elsewhere());
+      return before.elsewhere() ? banMs : 0;
     }
+    return 0;
+  }
+
+  /** Another node's engine crashed while it had the query. */
+  synchronized void heard(Query query, long banMs) {
+    Verdict before = known.get(query);
+    if (before == null || banMs > 0) {
+      note(query, banMs, true);
+    } else {
+      known.put(query, new Verdict(before.banMs(), before.sinceMs(), true));
+    }
+  }
+
+  private void note(Query query, long banMs, boolean elsewhere) {
+    known.put(query, new Verdict(banMs, clockMs.getAsLong(), elsewhere));
     if (known.size() > MAX_KNOWN) {
       known.pollFirstEntry();
     }

@@ -27,6 +27,20 @@ class SuspectsTest {
   }
 
   @Test
+  void onlyOneThatHasCrashedTwoNodesEnginesIsRefusedByAThird() {
+    suspects.wasOpenAtTheEnd(QUERY, false);
+    assertThat(suspects.wasOpenAtTheEnd(QUERY, true)).as("this node may be at fault").isZero();
+
+    var second = new Suspects("sales", () -> nowMs);
+    second.heard(QUERY, 0);
+    assertThat(second.isSuspect(QUERY)).isTrue();
+    var third = new Suspects("sales", () -> nowMs);
+    third.heard(QUERY, second.wasOpenAtTheEnd(QUERY, true));
+    third.heard(QUERY, 0);
+    assertThatThrownBy(() -> third.isSuspect(QUERY)).hasMessageContaining("has ended the engine");
+  }
+
+  @Test
   void oneThatEndsTheEngineAloneIsRefusedForATimeThatDoubles() {
     suspects.wasOpenAtTheEnd(QUERY, false);
     for (long banMs : List.of(Suspects.FIRST_BAN_MS, 2 * Suspects.FIRST_BAN_MS)) {

@@ -126,7 +126,7 @@ final class Clearing {
   private ShardSet allowed(
       CollectionPlan collection, ShardSet shards, @Nullable NodePlan from, NodePlan to) {
     boolean apart = collection.copies() <= cluster.count(Domain.MACHINE);
-    ShardSet allowed = shards;
+    ShardSet allowed = to.canServe(collection) ? shards : ShardSet.EMPTY;
     for (Copy copy : collection.serving()) {
       NodePlan node = cluster.node(copy);
       boolean shares = !node.equals(from) && Domain.MACHINE.of(node).equals(Domain.MACHINE.of(to));

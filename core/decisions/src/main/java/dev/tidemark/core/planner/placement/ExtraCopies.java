@@ -151,7 +151,7 @@ final class ExtraCopies {
     Set<NodePlan> taken = new HashSet<>(own);
     return cluster.byFill().stream()
         .filter(node -> node.isOpen() && !taken.contains(node) && !node.isSaturated())
-        .filter(cluster::takesOptionalCopies)
+        .filter(node -> cluster.takesOptionalCopies(node) && node.canServe(collection))
         .sorted(
             Comparator.comparing(heat::isBusy)
                 .thenComparing(node -> machines.contains(Domain.MACHINE.of(node))))

@@ -80,7 +80,8 @@ final class MoveRules {
     if (to == null) {
       return !gain.isBalance(); // Heat would only place that copy again.
     }
-    return !sharesAMachine(weighed)
+    return to.canServe(collection)
+        && !sharesAMachine(weighed)
         && !(gain == Cost.Term.MISSING && cluster.isKeptForCornered(to))
         && (gain.room != Room.OPTIONAL || isCalm(from, to))
         && !(from != null && (drainCannotFinish(from, gain) || splitsInVain(move, from, gain)))

@@ -128,6 +128,10 @@ final class NodePlan {
     return isLive() && !view.draining();
   }
 
+  boolean canServe(CollectionPlan collection) {
+    return view.info().canServe(collection.spec());
+  }
+
   Booking total() {
     return total;
   }

@@ -116,9 +116,13 @@ public final class Losses {
   public List<Waiting> supersededBy(Change fresh) {
     return collection.state().waiting().stream()
         .filter(change -> ChangeRules.replacesAllOf(fresh, change))
-        .filter(change -> change.objects().stream().anyMatch(it -> isGone(it) || isRefused(it)))
-        .filter(change -> stallsShard(change::objectsFor))
+        .filter(change -> promotion.wasRefusedAlone(change) || isBlocked(change))
         .toList();
+  }
+
+  private boolean isBlocked(Waiting change) {
+    return change.objects().stream().anyMatch(it -> isGone(it) || isRefused(it))
+        && stallsShard(change::objectsFor);
   }
 
   private boolean isRefused(StoredObject object) {
@@ -240,6 +244,9 @@ public final class Losses {
         collection.backlog().inNext().stream()
             .filter(change -> stallsShard(change::objectsFor))
             .toList();
+    if (culprits.stream().flatMap(it -> it.objects().stream()).anyMatch(this::isRefused)) {
+      promotion.refused();
+    }
     if (!culprits.isEmpty()
         || reservations.reservedReplacements().stream().anyMatch(promotion::isResident)) {
       promotion.abandon(culprits);

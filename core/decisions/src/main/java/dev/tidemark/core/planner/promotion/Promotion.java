@@ -55,6 +55,7 @@ public final class Promotion {
   private final Reservations reservations;
   private final ShardLeaders leaders;
   private final Map<Long, Mark> marks = new HashMap<>();
+  private final Trials trials = new Trials();
 
   /** The last spec whose definition current was found to name. */
   private @Nullable CollectionSpec servedSpec;
@@ -90,8 +91,9 @@ public final class Promotion {
       }
       step.add(seal.number());
     }
-    if (!step.isEmpty() || awaitsDefinition()) {
-      collection.record(new CatalogRecord.NextChosen(collection.name(), step));
+    List<Long> chosen = trials.choose(step);
+    if (!chosen.isEmpty() || awaitsDefinition()) {
+      collection.record(new CatalogRecord.NextChosen(collection.name(), chosen));
       chosenAt = collection.now();
       collection.wakeAtNextTick(); // A next that changes no view brings no report.
     }
@@ -147,8 +149,9 @@ public final class Promotion {
     collection.record(new CatalogRecord.Promoted(collection.name(), leaders.handedTo(copies)));
     promotedAt = now;
     awaitFollowers();
-    if (!marks.isEmpty()) {
+    if (!marks.isEmpty() || !trials.isEmpty()) {
       marks.keySet().retainAll(collection.waitingNumbers());
+      trials.retainAll(collection.waitingNumbers());
     }
   }
 
@@ -215,6 +218,19 @@ public final class Promotion {
       }
       collection.record(new CatalogRecord.NextAbandoned(collection.name()));
     }
+  }
+
+  /** To be called before a next that an engine has refused is given up. */
+  void refused() {
+    List<Waiting> all = collection.backlog().inNext();
+    trials.refused(
+        all.stream().filter(it -> !(it instanceof Waiting.Seal)).map(Waiting::number).toList(),
+        all.size());
+  }
+
+  /** Whether an engine has refused a next that had no other change. */
+  boolean wasRefusedAlone(Waiting change) {
+    return trials.wasRefusedAlone(change.number());
   }
 
   /** Takes a change's room away, and with it all that the nodes have loaded of it. */

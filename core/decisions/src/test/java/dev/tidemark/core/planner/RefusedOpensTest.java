@@ -1,0 +1,78 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.StoredObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An engine opens no view that has a bad file, and its node blames the last that is new. */
+class RefusedOpensTest {
+  private static final String SHOP = "shop";
+
+  private final Rig rig = new Rig();
+  private final List<StoredObject> bad = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8})
+  void sealsPassRefusedCompactionsAndEachGivesWay(int count) {
+    rig.addNodes(1, 1_000 * MB);
+    var spec = new CollectionSpec(SHOP, 0, count, 1, List.of(), Map.of());
+    rig.call(new Call.Create(spec.withEngine("sum").withSettings(Map.of()), 0));
+    rig.write(SHOP, MB);
+    List<Piece> inputs = rig.state(SHOP).current().pieces();
+    rig.nodes.get("n1").loadsBefore = rig.state(SHOP).current().number() + 1;
+    inputs.forEach(input -> bad.add(compact(input)));
+    pass(2_000);
+
+    long change = rig.call(rig.submit(SHOP, rig.seal(SHOP, 100))).change();
+    pass(2_000);
+    assertThat(rig.state(SHOP).current().through()).isEqualTo(change);
+
+    pass(count * 1_000L);
+    inputs.forEach(this::compact);
+    pass(2_000);
+    assertThat(rig.state(SHOP).waiting()).isEmpty();
+  }
+
+  private StoredObject compact(Piece piece) {
+    Content output = rig.content(SHOP, piece.shards(), 100, MB);
+    var inputs = List.of(new Change.Input(piece.id(), piece.shards()));
+    var change = new Change.Compact(inputs, List.of(output), false);
+    rig.call(Call.Submit.of(rig.state(SHOP).spec(), List.of(), change, true));
+    return output.rows();
+  }
+
+  private void pass(long ms) {
+    FakeNode node = rig.nodes.get("n1");
+    for (long passed = 0; passed < ms; passed += Timing.TICK_MS) {
+      List<StoredObject> fresh =
+          rig.state(SHOP).waiting().stream()
+              .filter(rig.state(SHOP)::inNext)
+              .map(Waiting::objects)
+              .flatMap(List::stream)
+              .toList();
+      node.troubles = List.of();
+      if (fresh.stream().anyMatch(bad::contains)) {
+        node.troubles = List.of(new ReplicaReport.Trouble(fresh.getLast(), false, "no", 0, true));
+      } else if (rig.state(SHOP).next() != null) {
+        node.loadsBefore = rig.state(SHOP).next().version().number() + 1;
+      }
+      rig.report(node);
+      node.troubles = List.of();
+      rig.pass(Timing.TICK_MS);
+    }
+  }
+}

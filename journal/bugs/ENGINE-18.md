@@ -1,0 +1,13 @@
+# Numbers in an engine's settings passed through a double
+
+**Found by** a model that read the code, while 0.5.0 was being made.
+
+**How it showed.** `1e400` reached the engine as the string `"Infinity"`, and a long fraction lost its digits. An index's settings did the same.
+
+**Cause.** They were read as plain objects.
+
+**Fix.** A number that a double would change is kept as a decimal (`OpaqueReader`). Any other stays a double, so that a repeated create equals what 0.4.0 stored.
+
+**Test.** `OpaqueSettingsTest`.
+
+**Cost.** Settings that 0.4.0 rounded stay so, and to repeat their create gets 409.
