@@ -53,7 +53,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | --- | --- | --- |
 | Y1 | that only lost disks or files lose a write, and that a replaced cell does | The promise stays, and is **open** as X1 is. `failures.md` now names the commands by which an operator gives writes up. |
 | Y2 | that data never goes backwards, and that a restore takes it back | The README now gives the promise as `promotion.md` does, and lists the restore as a limit. Numbers that are used again are **open**, as in X2 and X11. |
-| Y3 | that only vectors depend on segments, and that analyzers and format 2 do | `search.md` lists all three. Format 2 is **open** in FIND-8. |
+| Y3 | that only vectors depend on segments, and that analyzers and format 2 do | `search.md` lists the first two. Format 2 is fixed in FIND-8. |
 | Y4 | that a key with another body gets 409, or may be carried out | The stronger holds on one path (`CallRules`), and both documents say so. |
 | Y5 | that a key is new after a drop, and that it still counts | Both, for different calls (`CallRules`). `api.md` has the table. |
 | Y6 | that a failed condition gets 409, and that it is ignored | The 409 is for `after` and a publish's conditions, as `api.md` now says. |

@@ -10,7 +10,6 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -66,7 +65,6 @@ class FormatSamplesTest extends ShelfTest {
   }
 
   @Test
-  @KnownBug(id = "FIND-8", fails = "the scores after a compaction")
   void aCompactionChangesNoScore() throws IOException {
     shelf.seal(rows("{'id':'desk','title':'Oak desk'}"));
     shelf.summarize();

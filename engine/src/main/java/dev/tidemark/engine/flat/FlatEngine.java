@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The built-in engine. It was released under the name {@code lucene}, and keeps it. */
 public final class FlatEngine implements Engine {
-  private final KeywordWords keywords = new KeywordWords();
+  private final SearchCache cache = new SearchCache();
 
   @Override
   public String name() {
@@ -173,12 +173,7 @@ public final class FlatEngine implements Engine {
       @Nullable Slice previous,
       PatchStore patched) {
     return new FlatSlice(
-        new FlatPatcher(this, spec, patched),
-        keywords,
-        shards,
-        pieces,
-        objects,
-        (FlatSlice) previous);
+        new FlatPatcher(this, spec, patched), cache, shards, pieces, objects, (FlatSlice) previous);
   }
 
   @Override
@@ -199,7 +194,7 @@ public final class FlatEngine implements Engine {
             .map(piece -> OpenSegment.of(spec, piece, objects, null))
             .toList();
     var vocabulary =
-        new Vocabulary(Segments.summaryOf(pieces, objects), spec.synonyms(), keywords, null);
+        new Vocabulary(Segments.summaryOf(pieces, objects), spec.synonyms(), cache, null);
     return new Segments(shards, vocabulary, segments, dead);
   }
 }

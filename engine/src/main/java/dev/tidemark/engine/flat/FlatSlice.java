@@ -33,7 +33,7 @@ final class FlatSlice implements Slice {
 
   FlatSlice(
       FlatPatcher patcher,
-      KeywordWords keywords,
+      SearchCache cache,
       ShardSet shards,
       List<Piece> pieces,
       Function<StoredObject, OpenObject> objects,
@@ -53,7 +53,7 @@ final class FlatSlice implements Slice {
         new Vocabulary(
             Segments.summaryOf(pieces, objects),
             spec.synonyms(),
-            keywords,
+            cache,
             previous == null ? null : previous.vocabulary);
     List<PieceRows> rows = segments.stream().map(OpenSegment::rows).toList();
     live = LiveRows.of(rows, previous == null ? null : previous.live, patcher);

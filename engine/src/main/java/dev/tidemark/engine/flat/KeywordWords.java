@@ -8,29 +8,19 @@ import dev.tidemark.engine.flat.SearchedFields.Searched;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The indexes of the words in keywords' values. No segment stores one: each is built when a query
- * first looks in that field. They share a fixed part of a node's allowance, and the one that has
- * gone unused for longest makes room for the next.
+ * first looks in that field. They are kept in the {@link SearchCache}.
  */
 final class KeywordWords {
-  private static final long ROOM_BYTES = 48 << 20;
-
   /** Larger values are indexed one segment at a time, where a search may take much heap. */
   private static final int SMALL_BYTES = 32 << 10;
 
-  private static final int ENTRY_BYTES = 512;
-
   private record Key(StoredObject rows, int place) {}
 
-  private final SequencedMap<Key, TextIndex> built = new LinkedHashMap<>(16, 0.75f, true);
-  private final Object largeBuild = new Object();
-  private long heldBytes;
+  private KeywordWords() {}
 
   /** Refuses a query whose indexes would take seconds to build, judging all shards by these. */
   static void checkLimit(Query query, ShardSet shards, List<OpenSegment> segments) {
@@ -55,39 +45,26 @@ final class KeywordWords {
   }
 
   /** An index of a keyword's values, whose row 0 is ordinal 1. */
-  TextIndex of(OpenSegment segment, int place, HeapAllowance heap) {
+  static TextIndex of(OpenSegment segment, int place, SearchCache cache, HeapAllowance heap) {
     var key = new Key(segment.piece.content().rows(), place);
-    TextIndex known = find(key);
+    TextIndex known = cache.find(key, TextIndex.class);
     if (known != null) {
       return known;
     }
     Column column = segment.rows.column(place);
     if (column.values().totalLength() <= SMALL_BYTES) {
-      return build(key, column);
+      return build(key, column, cache);
     }
     heap.requireUnlimited();
-    synchronized (largeBuild) {
-      known = find(key);
-      return known != null ? known : build(key, column);
+    synchronized (cache.largeBuild) {
+      known = cache.find(key, TextIndex.class);
+      return known != null ? known : build(key, column, cache);
     }
   }
 
-  private TextIndex build(Key key, Column column) {
+  private static TextIndex build(Key key, Column column, SearchCache cache) {
     TextIndex index = TextIndexWriter.ofValues(column);
-    keep(key, index);
+    cache.keep(key, index, index.byteSize());
     return index;
-  }
-
-  private synchronized @Nullable TextIndex find(Key key) {
-    return built.get(key);
-  }
-
-  private synchronized void keep(Key key, TextIndex index) {
-    if (built.putIfAbsent(key, index) == null) {
-      heldBytes += ENTRY_BYTES + index.byteSize();
-    }
-    while (heldBytes > ROOM_BYTES) {
-      heldBytes -= ENTRY_BYTES + built.pollFirstEntry().getValue().byteSize();
-    }
   }
 }

@@ -173,11 +173,16 @@ final class QueryPlan {
       return;
     }
     Variants variants = each.wanted.terms().getFirst();
+    Recount recount = context.recountOf(segment, index);
     variants.open(
         index,
         (closeness, rows) -> {
           float factor = share * closeness.share * variants.rarity(closeness);
-          add(new Postings(rows.scoredBy(norms), closeness, factor, keeps), rows, values, postings);
+          add(
+              new Postings(rows.scoredBy(norms, recount), closeness, factor, keeps),
+              rows,
+              values,
+              postings);
         });
   }
 

@@ -45,7 +45,7 @@ final class Search implements SegmentSearch {
         : found.length == 0) {
       return;
     }
-    RowSource source = text == null ? RowSource.ALL : text.matcher(segment);
+    RowSource source = text == null ? RowSource.ALL : text.matcher(segment, context);
     if (source == null) {
       return;
     }

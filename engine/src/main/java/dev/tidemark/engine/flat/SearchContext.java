@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
+import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
@@ -10,6 +11,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class SearchContext {
   @SuppressWarnings("ArrayRecordComponent")
   private record WantedId(int shard, byte[] id) {}
+
+  private record Lengths(StoredObject rows, IndexLabel index) {}
 
   final Query query;
   final HeapAllowance heap;
@@ -67,7 +71,30 @@ final class SearchContext {
   @Nullable TextIndex wordsOf(OpenSegment segment, Field field, int place) {
     return field.type() == FieldType.TEXT
         ? segment.textOf(field)
-        : vocabulary.keywords.of(segment, place, heap);
+        : KeywordWords.of(segment, place, vocabulary.cache, heap);
+  }
+
+  /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */
+  @Nullable Recount recountOf(OpenSegment segment, TextIndex index) {
+    if (index.hasLengths()) {
+      return null;
+    }
+    var key = new Lengths(segment.piece.content().rows(), index.label());
+    int[] lengths = vocabulary.cache.find(key, int[].class);
+    if (lengths == null) {
+      heap.requireUnlimited();
+      lengths = new int[index.rows()];
+      vocabulary.cache.keep(key, lengths, (long) Integer.BYTES * lengths.length);
+    }
+    return new Recount(
+        query.spec(),
+        segment.rows,
+        index,
+        lengths,
+        () -> {
+          heap.requireUnlimited();
+          checkDeadline();
+        });
   }
 
   /** The rows of a segment that have the search's ids, in order, or null if it names none. */

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefHash;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds {@link TermCounts} by adding up the counts that indexes and keyword columns already hold.
@@ -105,7 +106,8 @@ final class TermCountsWriter {
 
   private void add(Content content) throws IOException {
     for (Index each : textIndexesOf(content)) {
-      addText(each.field(), (TextIndex) IndexObject.read(read(each.object())));
+      var index = (TextIndex) IndexObject.read(read(each.object()));
+      addText(each.field(), index, index.hasLengths() ? null : recountOf(content, index));
     }
     if (readsKeywords()) {
       var rows = new RowsObject(spec, read(content.rows()));
@@ -125,14 +127,20 @@ final class TermCountsWriter {
     return requireIntact(object, source.read(object));
   }
 
-  private void addText(String field, TextIndex index) {
+  private Recount recountOf(Content content, TextIndex index) throws IOException {
+    var rows = new RowsObject(spec, read(content.rows()));
+    return new Recount(spec, rows, index, new int[0], () -> {});
+  }
+
+  private void addText(String field, TextIndex index, @Nullable Recount recount) {
     for (int t = 0; t < index.size(); t++) {
       note(index.term(t), index.count(t));
     }
     long[] sums = lengths.computeIfAbsent(field, _ -> new long[2]);
     for (int row = 0; row < index.rows(); row++) {
-      sums[0] += index.length(row);
-      sums[1] += Math.min(1, index.length(row));
+      int length = index.length(row, recount);
+      sums[0] += length;
+      sums[1] += Math.min(1, length);
     }
   }
 

@@ -101,9 +101,14 @@ final class TextIndex implements IndexObject, Dictionary {
     return rows;
   }
 
-  /** How many words a row has, or 0 if that is not known. */
+  /** How many words a row has, in an index that {@link #hasLengths}. */
   int length(int row) {
-    return lengths == null ? 0 : lengths.get(row);
+    return Objects.requireNonNull(lengths).get(row);
+  }
+
+  /** The same in any index. {@code recount} is null if it has them. */
+  int length(int row, @Nullable Recount recount) {
+    return recount == null ? length(row) : recount.length(row);
   }
 
   /** The rows that have a term, or null if none has. */
@@ -119,7 +124,7 @@ final class TextIndex implements IndexObject, Dictionary {
   }
 
   /** The same, and as having it once, the other rows that have it with a digit after it. */
-  @Nullable TextMatcher rowsOfStart(byte[] term) {
+  @Nullable TextMatcher rowsOfStart(byte[] term, @Nullable Recount recount) {
     var longer = new BitSet();
     scanDigitsAfter(term, t -> rowsOf(t).forEach(longer::set));
     TextMatcher exact = rowsOf(term);
@@ -132,7 +137,7 @@ final class TextIndex implements IndexObject, Dictionary {
       parts.add(Objects.requireNonNull(rowsOf(term)));
     }
     if (!longer.isEmpty()) {
-      parts.add(TextMatcher.marked(longer, row -> weight(1, length(row))));
+      parts.add(TextMatcher.marked(longer, row -> weight(1, length(row, recount))));
     }
     return TextMatcher.anyOf(parts);
   }
@@ -150,7 +155,7 @@ final class TextIndex implements IndexObject, Dictionary {
     return rowsAt(placeOf(number));
   }
 
-  /** False for format 2. */
+  /** False for format 2, whose lengths take a {@link Recount}. */
   boolean hasLengths() {
     return lengths != null;
   }
@@ -265,8 +270,10 @@ final class TextIndex implements IndexObject, Dictionary {
   private TextMatcher rowsAt(int at) {
     int count = bytes.getInt(at);
     var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
-    return TextMatcher.of(
-        count, listed, new Numbers(bytes, listed.end(count), repeatsWidth(at)), lengths);
+    var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
+    return lengths == null
+        ? TextMatcher.weighed(count, listed, repeats, () -> textAt(at))
+        : TextMatcher.of(count, listed, repeats, lengths);
   }
 
   byte[] textAt(int at) {

@@ -115,14 +115,7 @@ final class TextIndexWriter {
 
   /** Adds the row whose text, or array of texts, is in {@link #text}. */
   private void addText() {
-    byte[] bytes = text.bytes();
-    for (int from = 0, to; from < text.length(); from = to + 1) {
-      to = from;
-      while (to < text.length() && bytes[to] != Texts.END_OF_ITEM) {
-        to++;
-      }
-      lengths[row] += analysed.count(bytes, from, to);
-    }
+    lengths[row] = analysed.count(text);
     text.clear();
     starts[++row] = postings;
   }

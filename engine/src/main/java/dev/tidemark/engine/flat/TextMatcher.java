@@ -5,8 +5,10 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.RoaringDocIdSet;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +18,13 @@ abstract sealed class TextMatcher implements RowSource {
   /** The match that it is on. */
   private int row = -1;
 
-  /** Without {@code lengths}, which format 2 lacks, {@code repeats} are the weights themselves. */
-  static TextMatcher of(int count, Numbers rows, Numbers repeats, @Nullable Numbers lengths) {
-    return new Term(count, rows, repeats, lengths);
+  static TextMatcher of(int count, Numbers rows, Numbers repeats, Numbers lengths) {
+    return new Term(count, rows, repeats, lengths, null);
+  }
+
+  /** A term of format 2, which has no lengths. */
+  static TextMatcher weighed(int count, Numbers rows, Numbers weights, Supplier<byte[]> text) {
+    return new Term(count, rows, weights, null, text);
   }
 
   static TextMatcher allOf(List<TextMatcher> parts) {
@@ -62,8 +68,12 @@ abstract sealed class TextMatcher implements RowSource {
     return next;
   }
 
-  /** Its rows for empty blocks, scored for a {@code query}. Several terms count as a usual one. */
-  RowSource scoredBy(LengthNorms norms) {
+  /**
+   * Its rows for empty blocks, scored for a {@code query}. Several terms count as a usual one.
+   *
+   * @param recount null unless its index has format 2
+   */
+  RowSource scoredBy(LengthNorms norms, @Nullable Recount recount) {
     return RowSource.scoredAlike(this);
   }
 
@@ -93,10 +103,20 @@ abstract sealed class TextMatcher implements RowSource {
   private static final class Term extends TextMatcher {
     private final int count;
     private final RowList rows;
-    private final Numbers repeats;
-    private final @Nullable Numbers lengths;
 
-    Term(int count, Numbers rows, Numbers repeats, @Nullable Numbers lengths) {
+    /** Without {@link #lengths}, they are the weights themselves. */
+    private final Numbers repeats;
+
+    private final @Nullable Numbers lengths;
+    private final @Nullable Supplier<byte[]> text;
+
+    Term(
+        int count,
+        Numbers rows,
+        Numbers repeats,
+        @Nullable Numbers lengths,
+        @Nullable Supplier<byte[]> text) {
+      this.text = text;
       this.count = count;
       this.rows = new RowList(rows, 0, count);
       this.repeats = repeats;
@@ -121,9 +141,9 @@ abstract sealed class TextMatcher implements RowSource {
     }
 
     @Override
-    RowSource scoredBy(LengthNorms norms) {
+    RowSource scoredBy(LengthNorms norms, @Nullable Recount recount) {
       if (lengths == null) {
-        return this;
+        return recounted(norms, Objects.requireNonNull(recount), Objects.requireNonNull(text));
       }
       return (block, from, to) -> {
         int next = rows.fill(block, from, to);
@@ -131,6 +151,19 @@ abstract sealed class TextMatcher implements RowSource {
         int place = rows.place() - block.size;
         for (int i = 0; i < block.size; i++) {
           block.scores[i] = norms.score(repeats.get(place + i), block.scratch[i]);
+        }
+        return next;
+      };
+    }
+
+    private RowSource recounted(LengthNorms norms, Recount recount, Supplier<byte[]> term) {
+      return (block, from, to) -> {
+        int next = rows.fill(block, from, to);
+        int place = rows.place() - block.size;
+        for (int i = 0; i < block.size; i++) {
+          int length = recount.length(block.rows[i]);
+          int repeated = recount.repeats(block.rows[i], length, repeats.get(place + i), term);
+          block.scores[i] = norms.score(repeated, length);
         }
         return next;
       };

@@ -65,8 +65,10 @@ final class TextPlans {
   }
 
   /** The rows of a segment that match, or null if it is plain that none does. */
-  @Nullable TextMatcher matcher(OpenSegment segment) {
-    return open(planFor(segment.analyzers), term -> rowsOf(term, segment.texts[term.field]));
+  @Nullable TextMatcher matcher(OpenSegment segment, SearchContext context) {
+    return open(
+        planFor(segment.analyzers),
+        term -> rowsOf(term, segment.texts[term.field], segment, context));
   }
 
   /**
@@ -88,15 +90,18 @@ final class TextPlans {
         term -> {
           context.checkDeadline();
           return term.field < texts.size()
-              ? rowsOf(term, segment.textOf(texts.get(term.field).field()))
+              ? rowsOf(term, segment.textOf(texts.get(term.field).field()), segment, context)
               : rowsInKeywords(term, segment, keywords, context);
         });
   }
 
-  private static @Nullable TextMatcher rowsOf(Term term, @Nullable TextIndex index) {
+  private static @Nullable TextMatcher rowsOf(
+      Term term, @Nullable TextIndex index, OpenSegment segment, SearchContext context) {
     return index == null
         ? null
-        : term.startsSizes ? index.rowsOfStart(term.term) : index.rowsOf(term.term);
+        : term.startsSizes
+            ? index.rowsOfStart(term.term, context.recountOf(segment, index))
+            : index.rowsOf(term.term);
   }
 
   /** A keyword's index lists its values, each of which has rows of its own. */
@@ -104,7 +109,9 @@ final class TextPlans {
       Term term, OpenSegment segment, List<Searched> keywords, SearchContext context) {
     var rows = new BitSet();
     for (Searched keyword : keywords) {
-      TextMatcher values = rowsOf(term, context.wordsOf(segment, keyword.field(), keyword.place()));
+      TextMatcher values =
+          rowsOf(
+              term, context.wordsOf(segment, keyword.field(), keyword.place()), segment, context);
       Column column = segment.rows.column(keyword.place());
       if (values != null) {
         values.forEach(

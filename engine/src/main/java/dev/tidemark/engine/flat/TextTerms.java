@@ -43,8 +43,21 @@ final class TextTerms implements Analysis.Sink {
     this.counter = counter;
   }
 
-  /** Counts the terms of a text, and returns how many words it has. */
-  int count(byte[] utf8, int from, int to) {
+  /** Counts the terms of a row's text or array of texts, and returns how many words it has. */
+  int count(BytesRefBuilder text) {
+    byte[] bytes = text.bytes();
+    int length = 0;
+    for (int from = 0, to; from < text.length(); from = to + 1) {
+      to = from;
+      while (to < text.length() && bytes[to] != Texts.END_OF_ITEM) {
+        to++;
+      }
+      length += count(bytes, from, to);
+    }
+    return length;
+  }
+
+  private int count(byte[] utf8, int from, int to) {
     int length = 0;
     for (int start = from, end; start < to; start = end + 1) {
       end = Phrases.end(utf8, start, to);

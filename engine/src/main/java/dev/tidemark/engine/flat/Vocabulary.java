@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What a version knows of words, beside its segments' text indexes. */
 final class Vocabulary {
   final TermCounts table;
-  final KeywordWords keywords;
+  final SearchCache cache;
   private final List<List<String>> groups;
 
   /** Made for the first query, since a long list would hold up the thread that opens a seal. */
@@ -16,11 +16,11 @@ final class Vocabulary {
   Vocabulary(
       TermCounts table,
       List<List<String>> groups,
-      KeywordWords keywords,
+      SearchCache cache,
       @Nullable Vocabulary earlier) {
     this.table = table;
     this.groups = groups;
-    this.keywords = keywords;
+    this.cache = cache;
     synonyms = earlier != null && earlier.groups.equals(groups) ? earlier.synonyms : null;
   }
 
