@@ -1909,6 +1909,9 @@ components:
           description: Missing, for a lack of memory. Otherwise still to load or free.
           $ref: '#/components/schemas/Count'
         waiting_ms: {$ref: '#/components/schemas/Count'}
+        permanent:
+          description: Present if no retry will end it, as for a row that does not fit a draft.
+          type: boolean
 
     CopyStatus:
       type: object

@@ -309,7 +309,6 @@ class RebuildTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-29", fails = "cannot be carried over")
   void itLeavesThoseOfAFollowingCopyWithinReach() {
     beginBesideALineThatDoesNotFit(DraftRequest.CURRENT.following());
     client.write(DRAFT, puts(2, "own"));
@@ -319,19 +318,50 @@ class RebuildTest {
     assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 1L));
   }
 
+  /** The later write is converted, since the copy's own parts it from the one that fails. */
   @Test
   void aBlockedCopyIsNotPublishedWithAHoleInItsFeed() {
     beginBesideALineThatDoesNotFit(DraftRequest.CURRENT.following());
-    client.write(DRAFT, puts(2, "own"));
+    client.write(DRAFT, puts(2, "own"), SourcePosition.parse("mine=7"));
     client.write(NAME, puts(3, "later"), SourcePosition.parse("feed=3"));
+    client.write(NAME, puts(4, "a"), SourcePosition.parse("new=1"));
 
-    for (PublishRequest request : List.of(ANY_SHARE.discardingChanges(), ANY_SHARE)) {
-      assertThatThrownBy(() -> admin.publish(NAME, "next", request))
-          .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
-          .hasMessageEndingWith("make the draft again");
-    }
+    assertThatThrownBy(() -> admin.publish(NAME, "next", ANY_SHARE))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("discard_changes");
     assertThat(prices()).containsOnlyKeys("a", "odd", "later");
-    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 3L));
+    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 3L, "new", 1L));
+
+    admin.publish(NAME, "next", ANY_SHARE.discardingChanges());
+    assertThat(prices()).isEqualTo(Map.of("a", 1L, "own", 2L));
+    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 1L, "mine", 7L));
+  }
+
+  @Test
+  void aCopyThatHasGivenUpWritesIsPublishedOnlyByDiscarding() {
+    beginBesideALineThatDoesNotFit(DraftRequest.CURRENT.following());
+    client.write(DRAFT, new Batch().delete("a"));
+    assertThatThrownBy(() -> admin.publish(NAME, "next", PublishRequest.DEFAULTS.discardingChanges()))
+        .hasMessageContaining("min_rows_share");
+    client.write(NAME, puts(3, "later"), SourcePosition.parse("feed=3"));
+    client.write(DRAFT, puts(2, "own", "gone").put("gone", price(3)));
+    client.delete(DRAFT, List.of(Filter.eq("price", 3)));
+
+    assertThatThrownBy(() -> admin.publish(NAME, "next", ANY_SHARE))
+        .hasMessageContaining("would be lost");
+    admin.publish(NAME, "next", ANY_SHARE.discardingChanges());
+    assertThat(prices()).isEqualTo(Map.of("own", 2L));
+    assertThat(admin.status(NAME).sources()).isEqualTo(Map.of("feed", 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteByFilterInABlockedDraftIsRefused(boolean copy) {
+    beginBesideALineThatDoesNotFit((copy ? DraftRequest.CURRENT : DraftRequest.EMPTY).following());
+
+    assertThatThrownBy(() -> client.delete(DRAFT, List.of(Filter.eq("price", 1))))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+        .hasMessageContaining("odd");
   }
 
   private void beginBesideALineThatDoesNotFit(DraftRequest copy) {

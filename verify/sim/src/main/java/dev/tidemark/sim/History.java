@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -79,12 +80,24 @@ final class History {
 
     final Map<String, Map<Integer, Row>> checkpoints = new HashMap<>();
 
+    /** Of a following copy: its seals by number, and which of them were its collection's. */
+    @Nullable TreeMap<Long, Applied> applied;
+
+    final Set<Long> mirrored = new HashSet<>();
+
     /** Applies one seal's rows, and returns those that took effect. */
     List<Row> seal(long number, List<Row> rows) {
       long[] byShard = digests.lastEntry().getValue().clone();
       var effective = new ArrayList<Row>();
+      var replaced = new HashMap<Integer, Optional<Row>>();
+      if (applied != null) {
+        applied.put(number, new Applied(rows, replaced));
+      }
       for (Row row : rows) {
         Row before = latest.get(row.id());
+        if (applied != null) {
+          replaced.putIfAbsent(row.id(), Optional.ofNullable(before));
+        }
         Row after = row.after(before);
         if (row.takesEffectAfter(before)) {
           effective.addAll(row.carried(Objects.requireNonNull(after)));
@@ -99,6 +112,22 @@ final class History {
       return effective;
     }
 
+    /** Has only its own of the seals from that one on, and is owed the others again. */
+    void unfollow(long from) {
+      var undone = new TreeMap<>(Objects.requireNonNull(applied).tailMap(from));
+      for (Applied seal : undone.reversed().values()) {
+        seal.replaced.forEach((id, row) -> latest.compute(id, (_, _) -> row.orElse(null)));
+      }
+      digests.tailMap(from).clear();
+      undone.forEach(
+          (number, seal) -> {
+            if (mirrored.contains(number)) {
+              owed.add(seal.rows);
+            }
+            seal(number, mirrored.contains(number) ? List.of() : seal.rows);
+          });
+    }
+
     /** Has these rows, and no others, from the change of that number on. */
     void replace(long number, int shards, Collection<Row> rows) {
       latest.clear();
@@ -106,6 +135,8 @@ final class History {
       seal(number, List.copyOf(rows));
     }
   }
+
+  private record Applied(List<Row> rows, Map<Integer, Optional<Row>> replaced) {}
 
   private record Offer(List<Row> rows, long atMs) {}
 
@@ -154,6 +185,7 @@ final class History {
       case CatalogRecord.Carried r -> carry(state(r.collection()), r);
       case CatalogRecord.Skipped r -> skip(state(r.collection()));
       case CatalogRecord.Lifted r -> lift(state(r.collection()));
+      case CatalogRecord.Unfollowed r -> truth(state(r.collection()).spec()).unfollow(r.from());
       case CatalogRecord.Published r ->
           publish(state(r.collection()), state(r.draft()), r.discards());
       case CatalogRecord.RolledBack r -> rollBack(state(r.collection()), r.checkpoint());
@@ -265,7 +297,10 @@ final class History {
     Draft its = Objects.requireNonNull(draft.draft());
     truth(draft.spec()).followed += its.overrun() ? 0 : 1;
     if (its.mirrors() && !its.overrun()) {
-      truth(draft.spec()).seal(draft.counters().change(), truth(draft.spec()).owed.remove());
+      Truth truth = truth(draft.spec());
+      truth.applied = Objects.requireNonNullElseGet(truth.applied, TreeMap::new);
+      truth.mirrored.add(draft.counters().change());
+      truth.seal(draft.counters().change(), truth.owed.remove());
     }
   }
 

@@ -175,6 +175,12 @@ public sealed interface CatalogRecord {
    */
   record Upgraded(String collection, long began) implements OfTrail {}
 
+  /**
+   * A copy stops following, and does without its collection's writes from seal {@code from} on. Its
+   * own stay.
+   */
+  record Unfollowed(String collection, long from) implements OfTrail {}
+
   /** A draft's collection has acknowledged something that cannot be carried over. */
   record Missed(String collection, String what) implements OfTrail {}
 

@@ -296,6 +296,11 @@ public final class ChangeRules {
     }
     boolean converts =
         state.sealsBehindNext().stream().filter(isInput).allMatch(Waiting.Seal::needsConverting);
+    List<Waiting.Seal> uncertain =
+        state.sealsBehindNext().stream().dropWhile(seal -> !seal.needsConverting()).toList();
+    if (uncertain.stream().filter(isInput).map(Waiting.Seal::isFollowed).distinct().count() > 1) {
+      throw conflict("a draft's own writes cannot be merged with ones that it may yet give up");
+    }
     if (fold.outputs().isEmpty() && !converts) {
       throw bad("a fold keeps its deletes, so it has at least one output");
     }

@@ -131,7 +131,8 @@ final class CollectionEdit {
                     seal.segments().stream()
                         .map(each -> each.id() == swap.segment() ? each.with(swap.index()) : each)
                         .toList(),
-                    seal.transfer())
+                    seal.transfer(),
+                    seal.followed())
                 : change);
   }
 
@@ -223,6 +224,31 @@ final class CollectionEdit {
             new Transfer(kind, source, shards, spec.shards(), after)));
   }
 
+  /** Marks the seals that this record has added. */
+  void markFollowed(Followed mark) {
+    for (int at = before.waiting().size(); at < waiting.size(); at++) {
+      waiting.set(at, ((Waiting.Seal) waiting.get(at)).with(mark));
+    }
+  }
+
+  /**
+   * Takes back the collection's writes from seal {@code from} on, and their positions, but for those
+   * of the draft's {@code own} sources.
+   */
+  void unfollow(long from, List<String> own) {
+    List<Waiting.Seal> dropped =
+        before.sealsBehindNext().stream()
+            .filter(seal -> seal.number() >= from && seal.isFollowed())
+            .toList();
+    sources = Followed.ofAll(dropped).undo(sources, own);
+    waiting.removeIf(change -> change instanceof Waiting.Seal seal && seal.number() >= from && seal.isFollowed());
+    if (dropped.getLast().number() == lastSeal) {
+      // Searches and publishes wait for a version with that number.
+      waiting.add(new Waiting.Seal(lastSeal, List.of()));
+      waiting.sort(Comparator.comparingLong(Waiting::number));
+    }
+  }
+
   /** Has a worker find anew what the newest seal, a delete by filter, matches. */
   void refilter() {
     var seal = (Waiting.Seal) waiting.removeLast();
@@ -281,8 +307,13 @@ final class CollectionEdit {
                     change.added().stream().anyMatch(segment -> inputs.contains(segment.id())))
             .toList();
     waiting.removeAll(run);
+    var folded =
+        new Waiting.Seal(run.getLast().number(), admit(fold.outputs(), Segment.Origin.FOLD));
+    List<Waiting.Seal> seals = run.stream().map(Waiting.Seal.class::cast).toList();
     waiting.add(
-        new Waiting.Seal(run.getLast().number(), admit(fold.outputs(), Segment.Origin.FOLD)));
+        seals.stream().allMatch(Waiting.Seal::isFollowed)
+            ? folded.with(Followed.ofAll(seals))
+            : folded);
     waiting.sort(Comparator.comparingLong(Waiting::number));
   }
 
@@ -336,7 +367,7 @@ final class CollectionEdit {
     next = null;
     var entered = Set.copyOf(step.changes());
     if (!waiting.isEmpty()
-        && waiting.getFirst() instanceof Waiting.Seal(long number, var _, Transfer edition)
+        && waiting.getFirst() instanceof Waiting.Seal(long number, var _, Transfer edition, var _)
         && edition != null
         && entered.contains(number)) {
       placement = placement.scaled(spec.shards(), edition.spec().shards());

@@ -149,6 +149,10 @@ public record Draft(
     return new Draft(fromCurrent, follows, filled, lastOwn, overrun, leftOut, true, trail);
   }
 
+  Draft afterUnfollowing() {
+    return new Draft(fromCurrent, false, filled, lastOwn, overrun, leftOut, changed, trail);
+  }
+
   Draft afterOverrun() {
     return new Draft(fromCurrent, follows, filled, lastOwn, true, leftOut, changed, trail);
   }

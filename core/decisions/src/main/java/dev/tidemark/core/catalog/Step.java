@@ -24,7 +24,7 @@ public record Step(Version version, List<Long> changes) {
     List<Long> views = base.views();
     for (Waiting change : changes) {
       switch (change) {
-        case Waiting.Seal(long seal, var _, Transfer edition) when edition != null -> {
+        case Waiting.Seal(long seal, var _, Transfer edition, var _) when edition != null -> {
           through = seal;
           pieces = Pieces.NONE;
           views = Collections.nCopies(edition.spec().shards(), number);

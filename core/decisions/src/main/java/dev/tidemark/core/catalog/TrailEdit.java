@@ -37,6 +37,7 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       case CatalogRecord.Refiltered _ -> edit.refilter();
       case CatalogRecord.Inherited _ -> set(trail().withSource(collection.newestSpec(), true));
       case CatalogRecord.Upgraded upgraded -> set(trail().upgraded(upgraded.began()));
+      case CatalogRecord.Unfollowed unfollowed -> unfollow(unfollowed.from());
       case CatalogRecord.Missed missed -> set(trail().missing(missed.what()));
     }
   }
@@ -69,7 +70,16 @@ record TrailEdit(CollectionEdit edit, CollectionState before) {
       followed.keySet().removeAll(trail.ownSources());
       edit.advance(followed);
       carryEntries(trail().notCarried(), null, age);
+      if (trail.inFormat4()) {
+        edit.markFollowed(Followed.moving(followed.keySet(), before.sources()));
+      }
     }
+  }
+
+  private void unfollow(long from) {
+    edit.unfollow(from, trail().ownSources());
+    set(trail().missing("the writes from the one that blocked it on"));
+    edit.set(edit.draft().afterUnfollowing());
   }
 
   private static int filtersOn(Trail trail) {

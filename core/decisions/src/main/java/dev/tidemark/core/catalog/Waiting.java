@@ -22,12 +22,19 @@ public sealed interface Waiting {
    * A seal, or a folded run of seals under the number of its last.
    *
    * @param transfer null if its segments were built for it
+   * @param followed null unless it is only of its collection's writes, in a draft that {@link
+   *     Draft#mirrors}
    */
   record Seal(
       long number,
       List<Segment> segments,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer)
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Followed followed)
       implements Waiting {
+    public Seal(long number, List<Segment> segments, @Nullable Transfer transfer) {
+      this(number, segments, transfer, null);
+    }
+
     public Seal(long number, List<Segment> segments) {
       this(number, segments, null);
     }
@@ -42,6 +49,14 @@ public sealed interface Waiting {
           number,
           pieces.stream().map(Piece::segment).toList(),
           new Transfer(kind, spec, pieces.stream().map(Piece::shards).toList(), placedShards, 0));
+    }
+
+    Seal with(Followed mark) {
+      return new Seal(number, segments, transfer, mark);
+    }
+
+    public boolean isFollowed() {
+      return followed != null;
     }
 
     /** Whether it replaces all earlier rows. */

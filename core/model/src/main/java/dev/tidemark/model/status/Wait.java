@@ -1,5 +1,6 @@
 package dev.tidemark.model.status;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param remedy what would help
  * @param bytes missing, for a lack of memory; otherwise still to load or free
  * @param waitingMs for how long so far
+ * @param permanent whether no retry will end it, as for a row that does not fit a draft
  */
 public record Wait(
     Cause cause,
@@ -20,9 +22,22 @@ public record Wait(
     @Nullable String node,
     @Nullable String object,
     long bytes,
-    long waitingMs) {
+    long waitingMs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean permanent) {
   /** In a message, comes before words that may quote a row. */
   public static final String UNCONVERTED = "rows cannot be converted for the draft: ";
+
+  public Wait(
+      Cause cause,
+      String message,
+      String remedy,
+      @Nullable Integer shard,
+      @Nullable String node,
+      @Nullable String object,
+      long bytes,
+      long waitingMs) {
+    this(cause, message, remedy, shard, node, object, bytes, waitingMs, false);
+  }
 
   public enum Cause {
     /** A step does not fit on a node. */

@@ -10,10 +10,12 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.write.Arrival;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.SourcePosition;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.Wait;
 import dev.tidemark.node.search.ClientSearch;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Lines;
@@ -22,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Deletes by filter. It finds the matches among all rows that were saved before the call, and saves
@@ -33,6 +37,8 @@ final class FilteredDeletes {
   private static final String ANY_ID = "-";
 
   private static final int WAIT_FOR_SAVED_MS = 30_000;
+  private static final long MIN_PAUSE_MS = 10;
+  private static final long MAX_PAUSE_MS = 1_000;
 
   private final HttpService service;
 
@@ -53,7 +59,8 @@ final class FilteredDeletes {
           try {
             CollectionStatus status;
             try {
-              status = service.call(new Call.Status(request.collection())).join();
+              status = statusOf(request.collection());
+              awaitConversions(request.collection(), status);
               findLines(request.collection(), status.saved(), delete, lines);
             } catch (CompletionException | TidemarkException e) {
               var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source);
@@ -73,6 +80,37 @@ final class FilteredDeletes {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  private CollectionStatus statusOf(String collection) {
+    return service.call(new Call.Status(collection)).join();
+  }
+
+  /**
+   * A draft may never come to serve all that it has saved. A search would wait for that, and be
+   * repeated, for ever ({@code RebuildTest}).
+   */
+  private void awaitConversions(String collection, CollectionStatus first) {
+    CollectionStatus status = first;
+    long waitedMs = 0;
+    while (DraftName.isDraft(collection)
+        && status.id() == first.id()
+        && status.current().through() < first.saved()) {
+      Wait blocked = status.blocked();
+      if (blocked != null && blocked.permanent()) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            "the draft is blocked, so its matches cannot be found; delete by id. " + blocked.message());
+      }
+      if (waitedMs >= WAIT_FOR_SAVED_MS) {
+        throw new TidemarkException(
+            ErrorCode.BEHIND, "the draft does not serve change " + first.saved() + " yet");
+      }
+      long pauseMs = Math.clamp(waitedMs / 2, MIN_PAUSE_MS, MAX_PAUSE_MS);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMs));
+      waitedMs += pauseMs;
+      status = statusOf(collection);
+    }
   }
 
   /** As for any other call, a refusal stands only once it is fenced and no twin came before. */

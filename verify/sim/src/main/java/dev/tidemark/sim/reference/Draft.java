@@ -105,36 +105,52 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
    * @param tried whether a publish of it may have been tried
    */
   List<Table> views(boolean tried) {
+    return views(tried, true);
+  }
+
+  /**
+   * @param withBlocked whether to count a copy that a write has blocked, which still notes the
+   *     positions of later ones. No publish gives that.
+   */
+  private List<Table> views(boolean tried, boolean withBlocked) {
     Set<Table> following = starts(made.follow() || tried);
-    boolean stuck = false;
     Set<Table> stopped = new LinkedHashSet<>();
     Set<Table> lagging = new LinkedHashSet<>();
+    Set<Table> blocked = new LinkedHashSet<>();
     for (Entry entry : log) {
       if (entry.own) {
         following = afterOrWithout(following, entry);
         stopped = afterOrWithout(stopped, entry);
+        blocked = afterOrWithout(blocked, entry);
         lagging.clear();
       } else if (made.follow() || tried) {
         (entry.isWrite() ? lagging : stopped).addAll(following);
-        stuck |= isCopyThatFollows() && mayNotCarry(entry);
-        if (entry.isWrite() && stuck) {
-          // A publish that discards has it do without those that it has not taken yet.
-          Set<Table> taken = afterOrWithout(following, entry);
-          following.addAll(
-              afterOrWithout(following, new Entry(false, moveOf(entry), List.of(), 0)));
-          following.addAll(taken);
-        } else if (entry.isWrite()) {
-          following = afterOrWithout(following, entry);
+        if (entry.isWrite()) {
+          if (isCopyThatFollows() && mayNotCarry(entry)) {
+            // A publish that discards stops it at this write, or at an earlier one of the same job.
+            stopped.addAll(lagging);
+            blocked.addAll(following);
+          }
+          blocked = afterOrWithout(blocked, new Entry(false, moveOf(entry), List.of(), 0));
+          following = afterIfAble(following, entry);
         } else if (entry.action instanceof Action.Edit) {
           following.addAll(afterOrWithout(following, entry));
-        } else if (entry.isSwitch()) {
-          following.clear();
+        } else {
+          stopped.addAll(withBlocked ? blocked : Set.of());
+          following.removeIf(_ -> entry.isSwitch());
         }
       }
     }
     following.addAll(lagging);
     following.addAll(stopped);
+    following.addAll(withBlocked ? blocked : Set.of());
     return List.copyOf(following);
+  }
+
+  private Set<Table> afterIfAble(Set<Table> tables, Entry entry) {
+    var next = new LinkedHashSet<Table>();
+    tables.stream().map(table -> after(table, entry)).filter(Objects::nonNull).forEach(next::add);
+    return next;
   }
 
   private static Action moveOf(Entry write) {
@@ -179,7 +195,7 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
   List<Table> withoutChanges() {
     Map<String, Long> positions = Maps.overlaid(origin.sources(), ownPositions());
     return isCopyThatFollows()
-        ? base()
+        ? views(true, false)
         : base().stream().map(own -> own.withSources(positions).withTombstonesOf(origin)).toList();
   }
 
@@ -229,11 +245,6 @@ record Draft(Action.CreateDraft made, Table origin, List<Entry> log, boolean ove
     return !mayBeStuck()
         && !(origin.isOpaque() && (overtaken || !log.stream().allMatch(Entry::own)))
         && log.stream().allMatch(entry -> entry.own || entry.isWrite());
-  }
-
-  /** The same for one that discards changes, which a blocked following copy cannot do (ROW-29). */
-  boolean mustDiscard() {
-    return !(isCopyThatFollows() && mayBeStuck());
   }
 
   /** Whether one of the collection's writes may be impossible to carry over. */

@@ -45,9 +45,6 @@ final class Generator {
   /** The fields that the collection and each draft were last known to lack. */
   private final Map<String, Set<String>> dropped = new HashMap<>();
 
-  /** A delete by filter would wait for ever in one of these that is blocked. */
-  private final Set<String> mayFollow = new TreeSet<>();
-
   private int number;
   private int night;
 
@@ -164,7 +161,6 @@ final class Generator {
         if (made.fields() != null) {
           noteFields(request.draft(), made.fields());
         }
-        mayFollow.removeIf(draft -> draft.equals(request.draft()) && !made.follow());
       }
     } else if (code == Reply.Code.DONE) {
       learnDone(event, request);
@@ -289,10 +285,7 @@ final class Generator {
   }
 
   private Request deleteWhere(int user) {
-    String target = target();
-    boolean mayBlock = mayFollow.contains(target) && (has(Feature.FIELDS) || has(Feature.NIGHTS));
-    return request(
-        mayBlock ? LIVE : target, new Action.DeleteWhere(condition(), position(user), night));
+    return request(target(), new Action.DeleteWhere(condition(), position(user), night));
   }
 
   /** Each user has a source of its own, since a source has one write in flight. */
@@ -362,9 +355,6 @@ final class Generator {
       }
     }
     String name = pick(DRAFTS);
-    if (follow) {
-      mayFollow.add(name);
-    }
     return request(
         name,
         new Action.CreateDraft(

@@ -110,11 +110,17 @@ final class Reference {
       }
     }
     if (isFromPipeline(request.action())
+        || mayMeetBlockedDraft()
         || !earlier.isEmpty()
         || (request.reusesKey() && keyOutlivesDrop(request.action()))) {
       outcomes.add(unchanged(CONFLICT));
     }
     return outcomes;
+  }
+
+  private boolean mayMeetBlockedDraft() {
+    Draft draft = saved.drafts().get(request.draft());
+    return request.action() instanceof Action.DeleteWhere && draft != null && draft.mayBeStuck();
   }
 
   private List<Outcome> fresh() {
@@ -255,7 +261,7 @@ final class Reference {
     }
     if (counts.stream().anyMatch(count -> count < fewest)
         || expected != null
-        || !(publish.discardChanges() ? draft.mustDiscard() : draft.mustCarry())) {
+        || !(publish.discardChanges() || draft.mustCarry())) {
       outcomes.add(unchanged(CONFLICT));
     }
     return outcomes;

@@ -123,9 +123,8 @@ final class Publishes {
       throw new TidemarkException(ErrorCode.CONFLICT, "the draft cannot be published: " + failure);
     }
     String why = "the collection's changes cannot be carried over: " + failure;
-    // A following copy has later writes and their positions behind that one. Without it, they
-    // would be a state that the collection never had (RebuildTest).
-    throw Objects.requireNonNull(draft.state().draft()).mirrors()
+    // 0.4.0 did not note which of a copy's seals it followed, nor the positions before them.
+    throw Objects.requireNonNull(draft.state().draft()).mirrors() && !oldest.isFollowed()
         ? new TidemarkException(ErrorCode.CONFLICT, why + "; make the draft again")
         : PublishChecks.wouldLose(why);
   }

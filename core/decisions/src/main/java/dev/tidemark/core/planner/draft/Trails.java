@@ -197,7 +197,13 @@ public final class Trails {
       publishing.put(draft, its);
     }
     its.askedAt = planner.now();
-    if (discards && cannotReadTombstones(draft)) {
+    Conversions conversions = draft.jobs().conversions();
+    Waiting.Seal oldest = conversions.oldest().orElse(null);
+    if (discards && oldest != null && oldest.isFollowed() && conversions.failsForGood()) {
+      // A following copy has no top to lift off, and its own writes wait behind that one.
+      draft.replicas().record(new CatalogRecord.Unfollowed(draft.name(), oldest.number()));
+      draft.replicas().wake();
+    } else if (discards && cannotReadTombstones(draft)) {
       // A publish that discards is how a collection whose files are lost gets replaced.
       its.forgets = true;
       its.bulk = UNKNOWN;

@@ -90,7 +90,7 @@ public final class Conversions {
           && !readsDraft
           && at < seals.size()
           && rows < RUN_ROWS
-          && joins(seals.get(at), transfer, taken)) {
+          && joins(seals.get(at), first, taken)) {
         rows += rowsOf(seals.get(at));
         run.add(seals.get(at++));
       }
@@ -181,11 +181,13 @@ public final class Conversions {
         });
   }
 
-  private static boolean joins(Waiting.Seal seal, Transfer run, Set<Long> taken) {
+  private static boolean joins(Waiting.Seal seal, Waiting.Seal first, Set<Long> taken) {
+    Transfer run = Objects.requireNonNull(first.transfer());
     Transfer its = seal.transfer();
     return its != null
         && its.kind() == run.kind()
         && its.spec().equals(run.spec())
+        && seal.isFollowed() == first.isFollowed()
         && !taken.contains(idOf(seal));
   }
 
@@ -244,9 +246,14 @@ public final class Conversions {
     return lastFailure().filter(FromPeer.JobEnded::failedForGood).isPresent();
   }
 
+  /** Whether it is for what the rows say. A file that is lost might yet be put back. */
+  public boolean isStuck() {
+    return lastFailure().filter(end -> end.failedForGood() && end.lost() == null).isPresent();
+  }
+
   /** Whether it is one of the collection's later writes, which can never be given to the draft. */
   public boolean isStuckAtAWrite() {
-    return lastFailure().filter(end -> end.failedForGood() && end.lost() == null).isPresent()
+    return isStuck()
         && oldest().map(Waiting.Seal::transfer).orElseThrow().kind() != Transfer.Kind.COPY;
   }
 
@@ -254,15 +261,22 @@ public final class Conversions {
     return oldest().map(seal -> failures.get(idOf(seal)));
   }
 
-  /** The newest run of waiting seals that can be merged, which is all of them outside a draft. */
+  /**
+   * The newest run of waiting seals that can be merged, which is all of them outside a draft. Behind
+   * one that may yet fail, a copy's own stay apart from its collection's, which it would give up.
+   */
   static List<Waiting.Seal> lastConvertedRun(ReplicaSet collection) {
     List<Waiting.Seal> seals = collection.backlog().seals();
-    return !collection.isDraft()
-        ? seals
-        : seals.reversed().stream()
-            .dropWhile(Waiting.Seal::needsConverting)
-            .takeWhile(seal -> !seal.needsConverting())
-            .toList()
-            .reversed();
+    if (!collection.isDraft()) {
+      return seals;
+    }
+    List<Waiting.Seal> newestFirst =
+        seals.reversed().stream().dropWhile(Waiting.Seal::needsConverting).toList();
+    boolean certain = newestFirst.stream().noneMatch(Waiting.Seal::needsConverting);
+    return newestFirst.stream()
+        .takeWhile(seal -> !seal.needsConverting())
+        .takeWhile(seal -> certain || seal.isFollowed() == newestFirst.getFirst().isFollowed())
+        .toList()
+        .reversed();
   }
 }

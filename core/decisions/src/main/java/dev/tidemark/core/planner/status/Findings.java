@@ -62,6 +62,13 @@ final class Findings {
                 waitingMs));
   }
 
+  /** It comes before all others. */
+  void addPermanent(Cause cause, String message, String remedy) {
+    waits
+        .computeIfAbsent(Weight.BLOCKING, _ -> new ArrayList<>())
+        .addFirst(new Wait(cause, message, remedy, null, null, null, 0, 0, true));
+  }
+
   State state() {
     return waits.containsKey(Weight.BLOCKING)
         ? State.BLOCKED

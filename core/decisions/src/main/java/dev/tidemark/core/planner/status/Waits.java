@@ -7,6 +7,7 @@ import dev.tidemark.core.planner.jobs.CollectionJobs;
 import dev.tidemark.core.planner.jobs.Setbacks;
 import dev.tidemark.core.planner.memory.Ledger;
 import dev.tidemark.core.planner.memory.Shortage;
+import dev.tidemark.core.planner.jobs.Conversions;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
@@ -50,17 +51,15 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
     if (draft != null && draft.overrun()) {
       findings.add(Weight.BLOCKING, Cause.BUILDING, Draft.OVERRUN, "discard it, and make another");
     }
-    runtime
-        .jobs()
-        .conversions()
-        .failure()
-        .ifPresent(
-            why ->
-                findings.add(
-                    Weight.BLOCKING,
-                    Cause.BUILDING,
-                    Wait.UNCONVERTED + why,
-                    "make the draft again, and if a row does not fit, first mend it in the collection"));
+    Conversions conversions = runtime.jobs().conversions();
+    String why = conversions.failure().orElse(null);
+    String remedy =
+        "make the draft again, and if a row does not fit, first mend it in the collection";
+    if (conversions.isStuck()) {
+      findings.addPermanent(Cause.BUILDING, Wait.UNCONVERTED + why, remedy);
+    } else if (why != null) {
+      findings.add(Weight.BLOCKING, Cause.BUILDING, Wait.UNCONVERTED + why, remedy);
+    }
   }
 
   private void lost(StoredObject object, long since) {
