@@ -10,6 +10,11 @@ import java.util.List;
 public interface ObjectSource {
   ByteBuffer read(StoredObject object) throws IOException;
 
+  /** The same, once they have been checked against the object's length and checksum. */
+  default ByteBuffer readIntact(StoredObject object) throws IOException {
+    return InvalidObjectException.requireIntact(object, read(object));
+  }
+
   /** Says that all of these are about to be read, so that they can be fetched side by side. */
   default void prefetch(List<StoredObject> objects) throws IOException {}
 }

@@ -230,7 +230,7 @@ final class RowMerge {
   private RowTable table(StoredObject object) throws IOException {
     RowTable table = tables.get(object);
     if (table == null) {
-      table = engine.readRows(rules.spec(), requireIntact(object, source.read(object)));
+      table = engine.readRows(rules.spec(), source.readIntact(object));
       tables.put(object, table);
     }
     return table;

@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -51,8 +53,12 @@ final class ChangeBuilder implements AutoCloseable {
 
     this.store = store;
     this.uploader = new Uploader(store, names, threads, recent);
-    this.fetcher = new Fetcher(store, threads, recent, scratch);
-    this.uncachedFetcher = new Fetcher(store, threads, new RecentObjects(0), scratch);
+    var kept =
+        new KeptInputs(
+            CompletableFuture.delayedExecutor(Job.Carry.KEPT_MS, TimeUnit.MILLISECONDS),
+            scratch.toFile()::getUsableSpace);
+    this.fetcher = new Fetcher(store, threads, recent, scratch, kept);
+    this.uncachedFetcher = new Fetcher(store, threads, new RecentObjects(0), scratch, kept);
     this.refresh = refresh;
   }
 
@@ -135,6 +141,7 @@ final class ChangeBuilder implements AutoCloseable {
                     : uploader.uploadSeal(refresh.apply(job.rules()), built));
     fetcher.with(
         List.of(),
+        job.keptObjects(),
         source -> {
           convert(job, source, outputs);
           return outputs;

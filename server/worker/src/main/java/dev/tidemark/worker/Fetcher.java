@@ -1,5 +1,7 @@
 package dev.tidemark.worker;
 
+import static dev.tidemark.engine.InvalidObjectException.requireIntact;
+
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
@@ -36,8 +38,10 @@ final class Fetcher {
 
   private final RecentObjects recent;
   private final Path scratch;
+  private final KeptInputs kept;
 
-  Fetcher(ObjectStore store, Threads threads, RecentObjects recent, Path scratch) {
+  Fetcher(ObjectStore store, Threads threads, RecentObjects recent, Path scratch, KeptInputs kept) {
+    this.kept = kept;
     this.store = store;
     this.threads = threads;
 
@@ -47,8 +51,14 @@ final class Fetcher {
 
   /** Fetches {@code objects} and passes them to {@code use}, which may also ask for others. */
   <T> T with(List<StoredObject> objects, Use<T> use) throws IOException {
-    try (Arena mappings = Arena.ofShared()) {
-      var source = new Fetched(mappings);
+    return with(objects, List.of(), use);
+  }
+
+  /** The same, and those of {@code shared} that it reads are {@link KeptInputs kept} for others. */
+  <T> T with(List<StoredObject> objects, List<StoredObject> shared, Use<T> use) throws IOException {
+    try (KeptInputs.Lease lease = kept.lease(shared);
+        Arena mappings = Arena.ofShared()) {
+      var source = new Fetched(mappings, lease);
       source.prefetch(objects);
       return use.apply(source);
     }
@@ -57,10 +67,12 @@ final class Fetcher {
   /** What one build has read. */
   private final class Fetched implements ObjectSource {
     private final Arena mappings;
+    private final KeptInputs.Lease lease;
     private final Map<StoredObject, ByteBuffer> buffers = new ConcurrentHashMap<>();
     private final AtomicLong heapLeft = new AtomicLong(HEAP_BYTES_IN_ALL);
 
-    Fetched(Arena mappings) {
+    Fetched(Arena mappings, KeptInputs.Lease lease) {
+      this.lease = lease;
       this.mappings = mappings;
     }
 
@@ -70,7 +82,7 @@ final class Fetcher {
       for (StoredObject object : objects) {
         if (!buffers.containsKey(object)) {
           Optional.ofNullable(object.logged())
-              .or(() -> recent.get(object))
+              .or(() -> lease.has(object) ? Optional.empty() : recent.get(object))
               .ifPresentOrElse(
                   bytes -> buffers.put(object, ByteBuffer.wrap(bytes)), () -> missing.add(object));
         }
@@ -84,9 +96,17 @@ final class Fetcher {
       return Objects.requireNonNull(buffers.get(object)).duplicate();
     }
 
+    /** One that is kept was checked when it came, which takes too long to repeat. */
+    @Override
+    public ByteBuffer readIntact(StoredObject object) throws IOException {
+      return lease.has(object) ? read(object) : ObjectSource.super.readIntact(object);
+    }
+
     private ByteBuffer fetch(StoredObject object) throws IOException {
       ByteBuffer buffer;
-      if (object.length() > HEAP_BYTES || heapLeft.addAndGet(-object.length()) < 0) {
+      if (lease.has(object)) {
+        buffer = lease.read(object, (it, arena) -> requireIntact(it, map(it, arena)));
+      } else if (object.length() > HEAP_BYTES || heapLeft.addAndGet(-object.length()) < 0) {
         buffer = map(object, mappings);
       } else {
         byte[] bytes = store.read(object);
@@ -99,6 +119,7 @@ final class Fetcher {
   }
 
   private ByteBuffer map(StoredObject object, Arena mappings) throws IOException {
+    kept.makeRoom(object.length());
     Path file = Files.createTempFile(scratch, "input-", ".tmp");
     try {
       store.download(object, file, _ -> {});

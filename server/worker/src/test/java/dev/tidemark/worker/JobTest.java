@@ -105,6 +105,26 @@ class JobTest extends WorkerFixture {
   }
 
   @Test
+  void theNextJobOfAPublishDoesNotFetchTheCollectionsRowsAgain() throws Exception {
+    seal(rows(0, 1_000));
+    List<Piece> rows = List.copyOf(coordinator.pieces());
+    long after = rows.getLast().segment().change();
+    seal("{\"id\": \"r1\", \"_patch\": true, \"price\": 7}".getBytes(UTF_8));
+    List<Piece> patch = List.of(coordinator.pieces().getLast());
+    var carry = new Job.Carry(Job.Carry.Kind.OUTCOMES, 9, after, 0, rows);
+    BuildRules rules = coordinator.rules;
+    restart("");
+
+    run(new Job.Convert(rules, rules.spec(), patch, false, true, carry, true));
+    store.delete(rows.stream().map(piece -> piece.content().rows().file()).distinct().toList());
+    var again =
+        (Change.Fold) run(new Job.Convert(rules, rules.spec(), patch, false, true, carry, true));
+    assertThat(again.outputs()).extracting(Content::editCount).containsExactly(1);
+    assertThat(failureOf(new Job.Convert(rules, rules.spec(), patch, false, true, carry, false)))
+        .isNotNull();
+  }
+
+  @Test
   void aRebuildUsesTheJobsSettingsAndThePresentEpoch() throws Exception {
     seal(rows(0, 10));
     restart("");

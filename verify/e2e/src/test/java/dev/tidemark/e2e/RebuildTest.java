@@ -13,7 +13,6 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -341,7 +340,8 @@ class RebuildTest {
   void aCopyThatHasGivenUpWritesIsPublishedOnlyByDiscarding() {
     beginBesideALineThatDoesNotFit(DraftRequest.CURRENT.following());
     client.write(DRAFT, new Batch().delete("a"));
-    assertThatThrownBy(() -> admin.publish(NAME, "next", PublishRequest.DEFAULTS.discardingChanges()))
+    assertThatThrownBy(
+            () -> admin.publish(NAME, "next", PublishRequest.DEFAULTS.discardingChanges()))
         .hasMessageContaining("min_rows_share");
     client.write(NAME, puts(3, "later"), SourcePosition.parse("feed=3"));
     client.write(DRAFT, puts(2, "own", "gone").put("gone", price(3)));

@@ -13,9 +13,11 @@ import dev.tidemark.model.FileName;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -33,12 +35,15 @@ final class SimWorker extends Peer {
 
   boolean failsConversions;
 
-  /** What a job for patches takes to read the collection's rows. */
+  /** What a job for patches takes to fetch all the collection's rows. */
   long contextMs;
 
   /** If positive, it cannot reach the store: it beats as usual, and fails each job after this. */
   long storeTimeoutMs;
 
+  private record Kept(long readyMs, long untilMs) {}
+
+  private final Map<StoredObject, Kept> kept = new HashMap<>();
   private final Set<Long> given = new HashSet<>();
   private final Set<Long> running = new LinkedHashSet<>();
   private long jobsTerm;
@@ -52,6 +57,7 @@ final class SimWorker extends Peer {
   void boot() {
     super.boot();
     jobsTerm = -1;
+    kept.clear();
   }
 
   @Override
@@ -111,7 +117,7 @@ final class SimWorker extends Peer {
           Runnable convert =
               () -> build(work, job.rules(), inputs, rules -> engine.convert(rules, job));
           if (contextMs > 0 && !context.isEmpty()) {
-            after(contextMs, convert);
+            after(readingMs(job, context), convert);
           } else {
             convert.run();
           }
@@ -128,6 +134,29 @@ final class SimWorker extends Peer {
       case Job.Delete job -> delete(work, job.files());
       case Job.Sweep job -> sweep(work, job.uploadFloor());
     }
+  }
+
+  /** What is left of {@link #contextMs} for a job, given what earlier ones have fetched. */
+  private long readingMs(Job.Convert job, List<Piece> context) {
+    if (!job.keeps()) {
+      return contextMs;
+    }
+    kept.values().removeIf(each -> each.untilMs < nowMs());
+    List<StoredObject> read = context.stream().map(piece -> piece.content().rows()).toList();
+    long all = read.stream().mapToLong(StoredObject::length).sum();
+    long missing =
+        read.stream().filter(it -> !kept.containsKey(it)).mapToLong(StoredObject::length).sum();
+    long readyMs = nowMs() + contextMs * missing / all;
+    for (StoredObject object : read) {
+      readyMs = Math.max(readyMs, kept.containsKey(object) ? kept.get(object).readyMs : 0);
+    }
+    var fetched = new Kept(readyMs, readyMs + Job.Carry.KEPT_MS);
+    for (StoredObject object : job.keptObjects()) {
+      if (read.contains(object)) {
+        kept.merge(object, fetched, (old, _) -> new Kept(old.readyMs, fetched.untilMs));
+      }
+    }
+    return readyMs - nowMs();
   }
 
   private boolean canRead(ToPeer.Work work, List<Content> contents) {

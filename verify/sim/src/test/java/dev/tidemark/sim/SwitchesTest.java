@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;
@@ -99,13 +98,19 @@ class SwitchesTest {
   }
 
   @Test
-  @KnownBug(id = "ROW-30", fails = "the publishes in five minutes")
   void itIsPublishedIfTheirJobTakesLongerThanWritersMayWait() {
     assertThat(publishesBesidePatches(12_000)).as("the publishes in five minutes").isEqualTo(1);
   }
 
+  /** Each of them would take most of the five minutes to fetch the rows. */
+  @Test
+  void theJobsOfAPublishGoToTheWorkerThatHasItsRows() {
+    IntStream.range(0, 7).forEach(_ -> sim.addWorker());
+    assertThat(publishesBesidePatches(200_000)).isEqualTo(1);
+  }
+
   private long publishesBesidePatches(long jobMs) {
-    sim.workers.getFirst().contextMs = jobMs;
+    sim.workers.forEach(worker -> worker.contextMs = jobMs);
     sim.call(steering.creation(SHOP, "x", 4, false, false));
     put(DRAFT, 0, 100);
     for (int second = 0; second < 300 && sim.tally.publishes == 0; second++) {

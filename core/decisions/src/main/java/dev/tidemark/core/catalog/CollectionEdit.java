@@ -232,8 +232,8 @@ final class CollectionEdit {
   }
 
   /**
-   * Takes back the collection's writes from seal {@code from} on, and their positions, but for those
-   * of the draft's {@code own} sources.
+   * Takes back the collection's writes from seal {@code from} on, and their positions, but for
+   * those of the draft's {@code own} sources.
    */
   void unfollow(long from, List<String> own) {
     List<Waiting.Seal> dropped =
@@ -241,7 +241,9 @@ final class CollectionEdit {
             .filter(seal -> seal.number() >= from && seal.isFollowed())
             .toList();
     sources = Followed.ofAll(dropped).undo(sources, own);
-    waiting.removeIf(change -> change instanceof Waiting.Seal seal && seal.number() >= from && seal.isFollowed());
+    waiting.removeIf(
+        change ->
+            change instanceof Waiting.Seal seal && seal.number() >= from && seal.isFollowed());
     if (dropped.getLast().number() == lastSeal) {
       // Searches and publishes wait for a version with that number.
       waiting.add(new Waiting.Seal(lastSeal, List.of()));

@@ -43,7 +43,8 @@ public record Followed(@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, L
   /** The positions without it. Those of the draft's {@code own} sources are later, and stay. */
   Map<String, Long> undo(Map<String, Long> positions, List<String> own) {
     var undone = new TreeMap<>(positions);
-    earlier.forEach((source, at) -> undone.compute(source, (_, now) -> own.contains(source) ? now : at));
+    earlier.forEach(
+        (source, at) -> undone.compute(source, (_, now) -> own.contains(source) ? now : at));
     undone.values().removeIf(at -> at == NONE);
     return Collections.unmodifiableMap(undone);
   }

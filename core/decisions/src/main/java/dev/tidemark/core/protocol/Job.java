@@ -10,6 +10,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,8 @@ public sealed interface Job {
    *
    * @param whole whether the inputs are all the rows of their shards, so that edits are settled
    * @param carry null if they are rewritten line for line
+   * @param keeps whether a publish waits, whose next jobs will go to the same worker and read the
+   *     same rows
    */
   record Convert(
       BuildRules rules,
@@ -104,9 +107,33 @@ public sealed interface Job {
       List<Piece> inputs,
       boolean whole,
       boolean quick,
-      @Nullable Carry carry)
+      @Nullable Carry carry,
+      boolean keeps)
       implements Job {
     private static final long MAX_LOGGED_BYTES = 64 << 10;
+
+    public Convert(
+        BuildRules rules,
+        CollectionSpec source,
+        List<Piece> inputs,
+        boolean whole,
+        boolean quick,
+        @Nullable Carry carry) {
+      this(rules, source, inputs, whole, quick, carry, false);
+    }
+
+    /** What its worker keeps for {@link Carry#KEPT_MS} after it, as far as it has read them. */
+    public List<StoredObject> keptObjects() {
+      if (!keeps || carry == null) {
+        return List.of();
+      }
+      List<Piece> draftRows = carry.replay() == null ? List.of() : carry.replay().draftRows();
+      return Stream.of(inputs, carry.context(), draftRows)
+          .flatMap(List::stream)
+          .map(piece -> piece.content().rows())
+          .filter(rows -> rows.logged() == null)
+          .toList();
+    }
 
     /**
      * Whether an output of this length takes its inputs' place in the log. A publish holds writers
@@ -133,6 +160,8 @@ public sealed interface Job {
       long began,
       List<Piece> context,
       @Nullable Replay replay) {
+    public static final long KEPT_MS = 30_000;
+
     public Carry(Kind kind, long number, long after, long began, List<Piece> context) {
       this(kind, number, after, began, context, null);
     }

@@ -100,7 +100,8 @@ final class FilteredDeletes {
       if (blocked != null && blocked.permanent()) {
         throw new TidemarkException(
             ErrorCode.CONFLICT,
-            "the draft is blocked, so its matches cannot be found; delete by id. " + blocked.message());
+            "the draft is blocked, so its matches cannot be found; delete by id. "
+                + blocked.message());
       }
       if (waitedMs >= WAIT_FOR_SAVED_MS) {
         throw new TidemarkException(

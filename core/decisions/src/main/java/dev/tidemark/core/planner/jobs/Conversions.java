@@ -41,6 +41,10 @@ public final class Conversions {
   private final Map<Long, FromPeer.JobEnded> failures = new HashMap<>();
 
   private long hurriedUntil;
+
+  /** Until then a publish may be repeated, so its jobs keep what they read. */
+  private long keptUntil;
+
   private long lastJobMs;
 
   /** When the job for a seal started, by the seal's first segment. */
@@ -97,9 +101,10 @@ public final class Conversions {
       boolean due = collection.now() < hurriedUntil || collection.waitedMs(first) >= GATHER_MS;
       if (whole ? copying++ < MAX_COPYING : due && following++ < MAX_FOLLOWING) {
         List<Piece> inputs = run.stream().flatMap(seal -> seal.pieces().stream()).toList();
-        jobs.add(
-            new Job.Convert(
-                rules, sourceOf(transfer), inputs, whole, !whole && rows < RUN_ROWS, carryOf(run)));
+        boolean quick = !whole && rows < RUN_ROWS;
+        Job.Carry carry = carryOf(run);
+        boolean keeps = carry != null && collection.now() < keptUntil;
+        jobs.add(new Job.Convert(rules, sourceOf(transfer), inputs, whole, quick, carry, keeps));
       }
     }
     return jobs;
@@ -226,6 +231,7 @@ public final class Conversions {
   public boolean hurryUntil(long time) {
     boolean news = hurriedUntil != time;
     hurriedUntil = time;
+    keptUntil = time + Job.Carry.KEPT_MS;
     return news;
   }
 
@@ -262,8 +268,9 @@ public final class Conversions {
   }
 
   /**
-   * The newest run of waiting seals that can be merged, which is all of them outside a draft. Behind
-   * one that may yet fail, a copy's own stay apart from its collection's, which it would give up.
+   * The newest run of waiting seals that can be merged, which is all of them outside a draft.
+   * Behind one that may yet fail, a copy's own stay apart from its collection's, which it would
+   * give up.
    */
   static List<Waiting.Seal> lastConvertedRun(ReplicaSet collection) {
     List<Waiting.Seal> seals = collection.backlog().seals();

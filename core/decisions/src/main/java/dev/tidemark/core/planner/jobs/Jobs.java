@@ -231,7 +231,10 @@ public final class Jobs {
   }
 
   private boolean start(@Nullable CollectionJobs owner, Job job) {
-    Workers.Worker worker = workers.idlest(job.quick());
+    Workers.Worker worker =
+        owner != null && job instanceof Job.Convert convert && convert.keeps()
+            ? workers.usualFor(owner.collectionId(), job.quick())
+            : workers.idlest(job.quick());
     if (worker == null) {
       return false;
     }

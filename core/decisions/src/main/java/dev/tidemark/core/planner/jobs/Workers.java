@@ -5,6 +5,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,13 @@ public final class Workers {
       }
     }
     return idlest;
+  }
+
+  /** The same one for all of a collection's jobs, which has their inputs, unless it is full. */
+  @Nullable Worker usualFor(long collection, boolean quick) {
+    List<Worker> all = usable().stream().sorted(Comparator.comparing(worker -> worker.id)).toList();
+    Worker usual = all.isEmpty() ? null : all.get(Math.floorMod(collection, all.size()));
+    return usual != null && usual.freeSlots(quick) > 0 ? usual : idlest(quick);
   }
 
   /** The largest segment that every live worker can build. */
