@@ -1550,6 +1550,9 @@ components:
         skipped_epochs:
           description: The upload epochs that restores have jumped over. Revisions are dated without them.
           $ref: '#/components/schemas/Count'
+        keeps_deletes:
+          description: Present while a draft needs each delete, also of a row that its batch writes again.
+          type: boolean
 
     CollectionSpec:
       type: object

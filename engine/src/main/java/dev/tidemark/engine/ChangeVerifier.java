@@ -96,7 +96,7 @@ final class ChangeVerifier {
         var edit = new Edit(false, List.of(), Math.max(0, row.mark().revision()), List.of());
         lines.add(lineOf(row).with(edit));
       }
-      wanted = SealRows.of(lines, rules.inEpoch(epoch).skipping(0)).getFirst();
+      wanted = SealRows.of(lines, rules.inEpoch(epoch).skipping(0).keepingDeletes(true)).getFirst();
     } catch (IndexOutOfBoundsException | UncheckedIOException e) {
       throw new InvalidObjectException("a seal has a malformed edit", e);
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the lines of a batch into the rows of a seal, which has one for each id. */
@@ -100,11 +101,16 @@ final class SealRows {
 
   private static SealedRow join(List<Line> lines, BuildRules rules) {
     Line last = lines.getLast();
+    List<Line> kept = lines;
     if (lines.stream().allMatch(line -> line.row.edit().isNone())) {
-      return sealed(last, null, rules);
+      Optional<Line> delete = lines.stream().filter(line -> line.row.delete()).findAny();
+      if (!rules.keepsDeletes() || last.row.delete() || delete.isEmpty()) {
+        return sealed(last, null, rules);
+      }
+      kept = List.of(delete.get(), last);
     }
     List<Step> steps =
-        lines.stream()
+        kept.stream()
             .map(line -> new Step(SealedRow.UNNUMBERED, sealed(line, null, rules).mark(), line.row))
             .toList();
     return Step.pack(last.shard, last.id, steps);

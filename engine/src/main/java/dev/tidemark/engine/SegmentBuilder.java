@@ -59,7 +59,12 @@ public final class SegmentBuilder {
     if (!engine.takesEdits() && !batch.stream().allMatch(row -> row.edit().isNone())) {
       throw Checks.bad("the engine " + engine.name() + " takes only whole rows and deletes");
     }
-    return Parts.ofWrite(batch.size(), () -> sealInRuns(SealRows.of(batch, rules)));
+    return Parts.ofWrite(
+        batch.size(),
+        () ->
+            sealInRuns(
+                SealRows.of(
+                    batch, rules.keepingDeletes(rules.keepsDeletes() && engine.takesEdits()))));
   }
 
   /**

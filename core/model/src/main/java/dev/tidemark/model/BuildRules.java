@@ -11,6 +11,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
  * @param maxSpanningBytes a batch with a larger charge than this is split by shard
  * @param edits whether any segment of current has {@link Content#editCount edits}
  * @param skippedEpochs the upload epochs that restores have jumped over
+ * @param keepsDeletes whether a seal keeps the delete of a row that its batch writes again. That
+ *     takes the row's revision to a draft, which would otherwise lose it ({@code RebuildTest}).
  */
 public record BuildRules(
     CollectionSpec spec,
@@ -18,7 +20,8 @@ public record BuildRules(
     long maxSegmentBytes,
     long maxSpanningBytes,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean edits,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skippedEpochs) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skippedEpochs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsDeletes) {
   /** A day, at the default of a minute for each upload epoch. */
   public static final long DAY_EPOCHS = 24 * 60;
 
@@ -31,28 +34,37 @@ public record BuildRules(
   /** The rules of a collection without edits. */
   public BuildRules(
       CollectionSpec spec, long uploadEpoch, long maxSegmentBytes, long maxSpanningBytes) {
-    this(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, false, 0);
+    this(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, false, 0, false);
   }
 
   public BuildRules withSpec(CollectionSpec other) {
     return new BuildRules(
-        other, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs);
+        other, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs, keepsDeletes);
   }
 
   public BuildRules withEdits(boolean any) {
-    return new BuildRules(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, any, skippedEpochs);
+    return new BuildRules(
+        spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, any, skippedEpochs, keepsDeletes);
   }
 
   public BuildRules withMaxSegmentBytes(long bytes) {
-    return new BuildRules(spec, uploadEpoch, bytes, maxSpanningBytes, edits, skippedEpochs);
+    return new BuildRules(
+        spec, uploadEpoch, bytes, maxSpanningBytes, edits, skippedEpochs, keepsDeletes);
   }
 
   public BuildRules inEpoch(long epoch) {
-    return new BuildRules(spec, epoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs);
+    return new BuildRules(
+        spec, epoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs, keepsDeletes);
   }
 
   public BuildRules skipping(long epochs) {
-    return new BuildRules(spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, epochs);
+    return new BuildRules(
+        spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, epochs, keepsDeletes);
+  }
+
+  public BuildRules keepingDeletes(boolean keeps) {
+    return new BuildRules(
+        spec, uploadEpoch, maxSegmentBytes, maxSpanningBytes, edits, skippedEpochs, keeps);
   }
 
   /**

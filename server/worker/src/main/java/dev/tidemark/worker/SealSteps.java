@@ -17,6 +17,7 @@ import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.Requester;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WorkerProtocol;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -89,6 +90,19 @@ final class SealSteps implements Sealer.Io<SealSteps.Request, SealSteps.Parsed>,
     @Override
     public boolean hasEdits() {
       return rows.stream().anyMatch(row -> !row.edit().isNone());
+    }
+
+    @Override
+    public boolean rewritesDeleted() {
+      var deleted = new HashSet<String>();
+      for (Row row : rows) {
+        if (row.delete()) {
+          deleted.add(row.id());
+        } else if (!deleted.isEmpty() && deleted.contains(row.id())) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 

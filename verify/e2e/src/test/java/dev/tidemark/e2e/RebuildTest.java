@@ -257,6 +257,19 @@ class RebuildTest {
     assertThat(prices()).isEmpty();
   }
 
+  /** The worker's rules are from before the draft began. */
+  @Test
+  void aRowThatOneBatchDeletesAndWritesAgainKeepsItsRevision() {
+    client.write(NAME, new Batch().put("a", 10, price(1)));
+    admin.createDraft(NAME, "next", DraftRequest.EMPTY);
+    client.write(NAME, new Batch().put("a", price(9)).delete("a").put("a", price(2)));
+    assertThat(prices()).isEqualTo(Map.of("a", 2L));
+    admin.publish(NAME, "next", ANY_SHARE);
+
+    client.write(NAME, new Batch().put("a", 5, price(0)));
+    assertThat(prices()).isEqualTo(Map.of("a", 2L));
+  }
+
   @Test
   void eachOfManyDeletesByFilterSeesTheLinesBeforeIt() {
     admin.createDraft(NAME, "next", DraftRequest.EMPTY.withShards(3));

@@ -410,4 +410,15 @@ public final class Catalog {
   public List<String> draftsOf(String collection) {
     return List.copyOf(drafts.getOrDefault(collection, List.of()));
   }
+
+  /** Whether a delete in the collection may have a revision to take along to one of its drafts. */
+  public boolean draftsNeedDeletesOf(CollectionState owner) {
+    return draftsOf(owner.spec().name()).stream()
+        .map(name -> Objects.requireNonNull(collection(name).orElseThrow().draft()))
+        .anyMatch(
+            draft ->
+                draft.trail() != null
+                    && !draft.trail().noRevisions()
+                    && draft.takesWritesOf(owner));
+  }
 }

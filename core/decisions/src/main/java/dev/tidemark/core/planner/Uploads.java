@@ -55,7 +55,8 @@ final class Uploads {
         call.change(),
         call.external(),
         call.edition(),
-        call.job());
+        call.job(),
+        call.dropsDeletes());
   }
 
   private Call.Write asLatest(String collection, Call.Write write) {

@@ -1,5 +1,6 @@
 package dev.tidemark.core.protocol;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -289,18 +290,20 @@ public sealed interface Call<R> {
       Change change,
       boolean external,
       long edition,
-      @Nullable JobId job)
+      @Nullable JobId job,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropsDeletes)
       implements Call<Saved> {
     /** For a collection that has never been published or rolled back. */
     public Submit(
         String collection, long collectionId, List<Write> writes, Change change, boolean external) {
-      this(collection, collectionId, writes, change, external, 0, null);
+      this(collection, collectionId, writes, change, external, 0, null, false);
     }
 
     /** Of a change that was built for {@code spec}. */
     public static Submit of(
         CollectionSpec spec, List<Write> writes, Change change, boolean external) {
-      return new Submit(spec.name(), spec.id(), writes, change, external, spec.edition(), null);
+      return new Submit(
+          spec.name(), spec.id(), writes, change, external, spec.edition(), null, false);
     }
 
     /** Whether it saves a write whose objects are in the store, and not in the log. */
@@ -312,7 +315,13 @@ public sealed interface Call<R> {
     /** The same, as the result of a job. */
     public Submit by(ToPeer.Work work) {
       var id = new JobId(work.term(), work.id());
-      return new Submit(collection, collectionId, writes, change, external, edition, id);
+      return new Submit(
+          collection, collectionId, writes, change, external, edition, id, dropsDeletes);
+    }
+
+    /** The same, saying whether it lacks what {@link BuildRules#keepsDeletes} would have kept. */
+    public Submit droppingDeletes(boolean drops) {
+      return new Submit(collection, collectionId, writes, change, external, edition, job, drops);
     }
 
     @Override

@@ -250,10 +250,12 @@ public final class Sealer<W extends Write, R extends Write.Rows> {
             outcome.refused().accept(why);
           }
         };
+    boolean drops =
+        !rules.keepsDeletes() && writes.stream().anyMatch(each -> each.rows().rewritesDeleted());
     Consumer<Change> submit =
         seal ->
             io.submit(
-                Call.Submit.of(rules.spec(), identities, seal, false),
+                Call.Submit.of(rules.spec(), identities, seal, false).droppingDeletes(drops),
                 new Outcome<>(outcome.done(), refused));
     io.build(
         rules,

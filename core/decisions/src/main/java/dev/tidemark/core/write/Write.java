@@ -23,5 +23,10 @@ public interface Write {
 
     /** Whether any line has a revision or a condition, or is a patch. */
     boolean hasEdits();
+
+    /** Whether it deletes a row and then writes it again. */
+    default boolean rewritesDeleted() {
+      return false;
+    }
   }
 }

@@ -112,6 +112,7 @@ public final class Compaction {
             cap,
             Math.min(cap / 2, MAX_SPANNING_BYTES))
         .withEdits(collection.state().current().hasEdits())
+        .keepingDeletes(planner.catalog().draftsNeedDeletesOf(collection.state()))
         .skipping(planner.catalog().skippedEpochs());
   }
 

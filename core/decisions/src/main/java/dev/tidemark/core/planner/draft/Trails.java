@@ -78,9 +78,14 @@ public final class Trails {
 
   /**
    * To be called before a change is checked. A write that was built while a publish had given the
-   * draft its collection's definitions is built again without them ({@code SwitchesTest}).
+   * draft its collection's definitions is built again without them ({@code SwitchesTest}). So is
+   * one whose worker had not heard that a draft needs its deletes.
    */
   public void checking(CollectionRuntime runtime, Call.Submit call) {
+    if (call.dropsDeletes() && planner.catalog().draftsNeedDeletesOf(runtime.state())) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT, "these objects lack deletes that a draft needs; build them again");
+    }
     if (call.change() instanceof Change.Seal && hasDefinitionsOnTop(runtime)) {
       publishing.remove(runtime);
       lift(runtime);
