@@ -87,6 +87,11 @@ public final class Trails {
           ErrorCode.CONFLICT, "these objects lack deletes that a draft needs; build them again");
     }
     if (call.change() instanceof Change.Seal && hasDefinitionsOnTop(runtime)) {
+      Publishing its = publishing.get(runtime);
+      if (its != null && planner.now() - its.askedAt < QUIET_MS) {
+        // It would lay them on again before the write came back, and neither would ever end.
+        throw new TidemarkException(ErrorCode.BACKLOG, runtime.name() + " is being published");
+      }
       publishing.remove(runtime);
       lift(runtime);
       throw new TidemarkException(
