@@ -141,6 +141,14 @@ public interface Engine {
     return writeIndex(label, values, urgent);
   }
 
+  /**
+   * What each row would add to an index of {@code share} of an index's rows, or null if that goes by
+   * the size of its value. A patch is given room by it.
+   */
+  default float @Nullable [] bytesByRow(IndexLabel label, ByteBuffer index, double share) {
+    return null;
+  }
+
   /** Checks that an index object from outside is one that {@link #writeIndex} could have given. */
   void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values);
 

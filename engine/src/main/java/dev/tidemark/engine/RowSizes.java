@@ -3,12 +3,12 @@ package dev.tidemark.engine;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.LargeRows;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -19,6 +19,9 @@ import org.apache.lucene.util.StringHelper;
  * <p>A keyword that rows share is stored once, but any one of them brings it along. So the shared
  * ones are charged to the first few rows, until each has been paid for. Charged to every row, they
  * got a batch of patches refused on a nearly empty node ({@code PatchRoomTest}).
+ *
+ * <p>A row is charged its own part of each index. With those spread over all rows, a patch of rows
+ * full of part numbers was saved and could never load ({@code LargeRowsTest}).
  */
 final class RowSizes {
   /** What a row takes for a keyword that is stored already. */
@@ -35,25 +38,39 @@ final class RowSizes {
 
   private RowSizes() {}
 
-  /** {@code length} is that of the objects that the rows were built into. */
-  static List<LargeRows> largeAmong(List<SealedRow> rows, long length) {
+  /** How much of a segment of that length one part of patched rows has. */
+  static double shareOfPart(long length) {
+    return Math.min(1, (double) PART_BYTES / length);
+  }
+
+  /**
+   * @param indexed what each row takes of the indexes of such a part
+   * @param rowsLength that of the rows object
+   * @param length that of it and its indexes
+   */
+  static List<LargeRows> largeAmong(
+      List<SealedRow> rows, long[] indexed, long rowsLength, long length) {
     long[] raw = rows.stream().mapToLong(SegmentBuilder::rawBytes).toArray();
     long sum = Arrays.stream(raw).sum();
-    long least = LargeRows.leastAmong(Math.min(sum, length) / Math.max(1, raw.length));
-    var large = new ArrayList<SealedRow>();
-    for (int row = 0; row < raw.length; row++) {
-      if (raw[row] >= least) {
-        large.add(rows.get(row));
-      }
-    }
-    long[] sizes = Arrays.stream(raw).filter(bytes -> bytes >= least).toArray();
-    new RowSizes().share(large, sizes, sum, length);
+    long usual = Math.min(sum, rowsLength) + length - rowsLength;
+    long least = LargeRows.leastAmong(usual / Math.max(1, raw.length));
+    int[] large =
+        IntStream.range(0, raw.length).filter(row -> raw[row] + indexed[row] >= least).toArray();
+    long[] sizes = Arrays.stream(large).mapToLong(row -> raw[row]).toArray();
+    new RowSizes()
+        .share(
+            Arrays.stream(large).mapToObj(rows::get).toList(),
+            sizes,
+            Arrays.stream(large).mapToLong(row -> indexed[row]).toArray(),
+            sum,
+            rowsLength);
     return LargeRows.sum(
         Arrays.stream(sizes).filter(bytes -> bytes >= least).mapToObj(LargeRows::one));
   }
 
   /** Turns the raw {@code sizes} of some rows into what they are charged, in no order. */
-  private void share(List<SealedRow> rows, long[] sizes, long rawSum, long length) {
+  private void share(
+      List<SealedRow> rows, long[] sizes, long[] indexed, long rawSum, long rowsLength) {
     rows.forEach(row -> forEachKeyword(row, this::count));
     long[] shared = new long[sizes.length];
     long once = 0;
@@ -66,16 +83,17 @@ final class RowSizes {
           rows.get(row), key -> shared[row] += repeats.getOrDefault(key, false) ? savedBy(key) : 0);
       sizes[row] = Math.max(1, sizes[row] - shared[row]);
     }
-    // The rest of a segment's length is its indexes.
+    // The rest of a rows object is its columns.
     long stored = Math.max(1, rawSum - Arrays.stream(shared).sum() + once);
-    double scale = Math.max(1, (double) length / stored);
+    double scale = Math.max(1, (double) rowsLength / stored);
+    Arrays.setAll(sizes, row -> (long) (scale * sizes[row]) + indexed[row]);
     Arrays.sort(sizes);
     Arrays.sort(shared);
     long unpaid = once;
     for (int row = sizes.length - 1; row >= 0; row--) {
       long paid = Math.min(shared[row], Math.max(unpaid, sizes[row] * once / PART_BYTES));
       unpaid -= paid;
-      sizes[row] = (long) (scale * (sizes[row] + paid));
+      sizes[row] += (long) (scale * paid);
     }
   }
 

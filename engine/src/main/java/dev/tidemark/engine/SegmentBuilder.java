@@ -10,6 +10,7 @@ import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
+import dev.tidemark.model.FieldType;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -291,16 +293,45 @@ public final class SegmentBuilder {
       indexes.add(new BuiltIndex(label.field().name(), label.settings(), index.apply(label)));
     }
     long length = object.length + indexes.stream().mapToLong(it -> it.bytes().length).sum();
+    var indexed = new long[rows.size()];
+    for (int at = 0; at < labels.size(); at++) {
+      addIndexBytes(labels.get(at), indexes.get(at), rows, RowSizes.shareOfPart(length), indexed);
+    }
     return new BuiltSegment(
         counts.shards(),
         rows.size(),
         counts.deletes(),
         counts.edits(),
         rows.stream().noneMatch(row -> row.mark().isSettledRevision()),
-        RowSizes.largeAmong(rows, length),
+        RowSizes.largeAmong(rows, indexed, object.length, length),
         PatchSizes.of(rows, spec, sample -> build(sample, true).length()),
         object,
         List.copyOf(indexes));
+  }
+
+  /** Adds to each row what it would take of an index of {@code share} of the rows. */
+  private void addIndexBytes(
+      IndexLabel label, BuiltIndex index, List<SealedRow> rows, double share, long[] byRow) {
+    float[] known = engine.bytesByRow(label, ByteBuffer.wrap(index.bytes()), share);
+    if (known != null) {
+      Arrays.setAll(byRow, row -> byRow[row] + Math.round(known[row]));
+      return;
+    }
+    int place = spec.fields().indexOf(label.field());
+    long[] values = rows.stream().mapToLong(row -> valueBytes(row, place)).toArray();
+    double scale = (double) index.bytes().length / Math.max(1, Arrays.stream(values).sum());
+    Arrays.setAll(byRow, row -> byRow[row] + Math.round(scale * values[row]));
+  }
+
+  /** All of a field's vectors have one size, and none is copied out of its object for this. */
+  private long valueBytes(SealedRow row, int place) {
+    RowFields fields = row.fields();
+    for (byte field : fields == null ? new byte[0] : fields.shape()) {
+      if (RowFields.placeOf(field) == place) {
+        return spec.fields().get(place).type() == FieldType.VECTOR ? 1 : rawBytes(row.value(place));
+      }
+    }
+    return 0;
   }
 
   private Function<IndexLabel, byte[]> beginIndex(

@@ -112,6 +112,13 @@ public final class FlatEngine implements Engine {
   }
 
   @Override
+  public float @Nullable [] bytesByRow(IndexLabel label, ByteBuffer index, double share) {
+    return label.field().type() == FieldType.TEXT
+        ? ((TextIndex) IndexObject.read(index)).bytesByRow(share)
+        : null;
+  }
+
+  @Override
   public void checkIndex(IndexLabel label, ByteBuffer object, List<@Nullable Object> values) {
     IndexObject index = IndexObject.read(object);
     index.checkLabel(label);

@@ -186,6 +186,21 @@ final class TextIndex implements IndexObject, Dictionary {
     }
   }
 
+  /** Each term's own bytes are split among those of its rows that {@code share} of all would have. */
+  float[] bytesByRow(double share) {
+    var byRow = new float[rows];
+    for (int at = entries; at < entries + entriesLength; at = after(at)) {
+      int count = bytes.getInt(at);
+      int own = TEXT_AT + textLength(at) + Integer.BYTES + Numbers.widthOf(entriesLength);
+      float each = (float) (rowWidth + repeatsWidth(at) + own / Math.max(1, count * share));
+      var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
+      for (int i = 0; i < count; i++) {
+        byRow[listed.get(i)] += each;
+      }
+    }
+    return byRow;
+  }
+
   int count(int number) {
     return bytes.getInt(placeOf(number));
   }
