@@ -21,7 +21,7 @@ import org.apache.lucene.util.StringHelper;
  * got a batch of patches refused on a nearly empty node ({@code PatchRoomTest}).
  *
  * <p>A row is charged its own part of each index. With those spread over all rows, a patch of rows
- * full of part numbers was saved and could never load ({@code LargeRowsTest}).
+ * full of part numbers was saved and could never load ({@code RowSizesTest}).
  */
 final class RowSizes {
   /** What a row takes for a keyword that is stored already. */

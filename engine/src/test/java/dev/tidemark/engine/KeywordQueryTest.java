@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.ShardSet;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,6 +36,40 @@ class KeywordQueryTest extends ShelfTest {
     assertThatThrownBy(withLittleHeap::run).isInstanceOf(HeapAllowance.Exceeded.class);
     assertThat(shelf.search(slice, OAK).total()).isEqualTo(100);
     withLittleHeap.run();
+  }
+
+  @Test
+  void deadRowsDoNotCountTowardsTheLimit() {
+    int count = Limits.MAX_SEARCHED_KEYWORD_BYTES / 4_000 * 11 / 10;
+    seal(0, count);
+    Slice before = shelf.slice();
+    shelf.seal(
+        rows(
+            IntStream.range(100, count)
+                .mapToObj(id -> "{'id':'%d','_delete':true}".formatted(id))
+                .toArray(String[]::new)));
+    Slice after = shelf.slice();
+    assertThat(shelf.search(after, OAK).total()).isEqualTo(100);
+
+    shelf.seal(rows("{'id':'0','_delete':true}"));
+    assertThat(shelf.search(shelf.slice(), OAK).total()).isEqualTo(99);
+    assertThat(shelf.search(after, OAK).total()).isEqualTo(100);
+    assertThatThrownBy(() -> shelf.search(before, OAK)).hasMessageContaining("a text field");
+  }
+
+  @Test
+  @KnownBug(id = "FIND-10", fails = "make it a text field")
+  void aValueThatManySegmentsHaveCountsOnce() {
+    String pad = " elm".repeat(999);
+    for (int seal = 0; seal < 90; seal++) {
+      int from = 100 * seal;
+      shelf.seal(
+          rows(
+              IntStream.range(0, 100)
+                  .mapToObj(n -> "{'id':'%d','brand':'oak %d%s'}".formatted(from + n, n, pad))
+                  .toArray(String[]::new)));
+    }
+    assertThat(shelf.search(shelf.slice(), OAK).total()).isEqualTo(9_000);
   }
 
   @Test

@@ -8,33 +8,69 @@ import dev.tidemark.engine.flat.SearchedFields.Searched;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes of the words in keywords' values. No segment stores one: each is built when a query
- * first looks in that field. They are kept in the {@link SearchCache}.
+ * The indexes of the words in keywords' values, for one search. No segment stores one: each is
+ * built when a query first looks in that field, and kept in the {@link SearchCache}.
  */
 final class KeywordWords {
   /** Larger values are indexed one segment at a time, where a search may take much heap. */
   private static final int SMALL_BYTES = 32 << 10;
 
-  private record Key(StoredObject rows, int place) {}
+  /** {@code only} is null for an index of all the values. */
+  private record Key(StoredObject rows, int place, @Nullable BitSet only) {}
 
-  private KeywordWords() {}
+  /** The values of a column that live rows have, from 0, and their length. */
+  private record Live(BitSet values, long bytes) {}
 
-  /** Refuses a query whose indexes would take seconds to build, judging all shards by these. */
-  static void checkLimit(Query query, ShardSet shards, List<OpenSegment> segments) {
-    long bytes = 0;
-    for (Searched searched : SearchedFields.of(query)) {
-      if (searched.field().type() != FieldType.KEYWORD) {
-        continue;
-      }
+  private record LiveKey(Object slice, int segment, int place) {}
+
+  private final Segments slice;
+  private final SearchCache cache;
+  private final HeapAllowance heap;
+
+  /** Each segment's place in the slice, if only live rows' values are within the limit. */
+  private final IdentityHashMap<OpenSegment, Integer> crowded = new IdentityHashMap<>(0);
+
+  KeywordWords(Segments slice, SearchCache cache, HeapAllowance heap) {
+    this.slice = slice;
+    this.cache = cache;
+    this.heap = heap;
+  }
+
+  /**
+   * Refuses a query whose indexes would take seconds to build, judging all shards by these. Only
+   * live rows count, or a rewrite of the rows got it refused until a compaction ({@code
+   * KeywordQueryTest}).
+   */
+  void checkLimit(Query query) {
+    long limit =
+        (long) Limits.MAX_SEARCHED_KEYWORD_BYTES * slice.shards().size() / query.spec().shards();
+    List<OpenSegment> segments = slice.segments();
+    List<Searched> keywords =
+        SearchedFields.of(query).stream()
+            .filter(each -> each.field().type() == FieldType.KEYWORD)
+            .toList();
+    long stored = 0;
+    for (Searched searched : keywords) {
       for (OpenSegment segment : segments) {
-        long values = segment.rows.column(searched.place()).values().totalLength();
-        bytes += values * segment.piece.shards().size() / segment.piece.content().shards().size();
+        stored += segment.rows.column(searched.place()).values().totalLength();
       }
-      if (bytes * query.spec().shards()
-          > (long) Limits.MAX_SEARCHED_KEYWORD_BYTES * shards.size()) {
+    }
+    if (stored <= limit) {
+      return;
+    }
+    segments.forEach(segment -> crowded.put(segment, crowded.size()));
+    long bytes = 0;
+    for (Searched searched : keywords) {
+      for (int at = 0; at < segments.size() && bytes <= limit; at++) {
+        bytes += liveIn(at, searched.place()).bytes;
+      }
+      if (bytes > limit) {
         throw Checks.bad(
             ("words are looked for in at most %d bytes of different keyword values, and %s passes"
                     + " that: leave it out of weights, or make it a text field in a draft")
@@ -44,27 +80,58 @@ final class KeywordWords {
     }
   }
 
-  /** An index of a keyword's values, whose row 0 is ordinal 1. */
-  static TextIndex of(OpenSegment segment, int place, SearchCache cache, HeapAllowance heap) {
-    var key = new Key(segment.piece.content().rows(), place);
+  private Live liveIn(int at, int place) {
+    var key = new LiveKey(slice.identity, at, place);
+    Live known = cache.find(key, Live.class);
+    if (known != null) {
+      return known;
+    }
+    heap.requireUnlimited();
+    OpenSegment segment = slice.segments().get(at);
+    Column column = segment.rows.column(place);
+    BitSet dead = slice.deadIn(at);
+    var values = new BitSet();
+    ShardSet shards = segment.piece.shards();
+    for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+      int end = segment.rows.start(shard + 1);
+      for (int row = dead.nextClearBit(segment.rows.start(shard));
+          row < end;
+          row = dead.nextClearBit(row + 1)) {
+        for (int i = column.first(row), last = i + column.count(row); i < last; i++) {
+          values.set(column.ordinalAt(i) - 1);
+        }
+      }
+    }
+    var live = new Live(values, values.stream().mapToLong(column.values()::length).sum());
+    cache.keep(key, live, values.size() / Byte.SIZE);
+    return live;
+  }
+
+  /** An index of a keyword's values, whose row 0 is ordinal 1. It may lack those of dead rows. */
+  TextIndex of(OpenSegment segment, int place) {
+    Column column = segment.rows.column(place);
+    boolean small = column.values().totalLength() <= SMALL_BYTES;
+    Integer at = small ? null : crowded.get(segment);
+    var key =
+        new Key(segment.piece.content().rows(), place, at == null ? null : liveIn(at, place).values);
     TextIndex known = cache.find(key, TextIndex.class);
     if (known != null) {
       return known;
     }
-    Column column = segment.rows.column(place);
-    if (column.values().totalLength() <= SMALL_BYTES) {
-      return build(key, column, cache);
+    if (small) {
+      return build(key, column);
     }
     heap.requireUnlimited();
     synchronized (cache.largeBuild) {
       known = cache.find(key, TextIndex.class);
-      return known != null ? known : build(key, column, cache);
+      return known != null ? known : build(key, column);
     }
   }
 
-  private static TextIndex build(Key key, Column column, SearchCache cache) {
-    TextIndex index = TextIndexWriter.ofValues(column);
-    cache.keep(key, index, index.byteSize());
+  private TextIndex build(Key key, Column column) {
+    BitSet only = key.only;
+    TextIndex index = TextIndexWriter.ofValues(column, only == null ? _ -> true : only::get);
+    cache.keep(key, index, index.byteSize() + (only == null ? 0L : only.size() / Byte.SIZE));
     return index;
   }
 }

@@ -32,11 +32,13 @@ final class SearchContext {
   final List<RowFilter> filters;
 
   private final Vocabulary vocabulary;
+  private final KeywordWords keywords;
   private final Deadline deadline;
   private final @Nullable List<WantedId> ids;
   private @Nullable QueryWords words;
 
-  SearchContext(Query query, Vocabulary vocabulary, Deadline deadline, HeapAllowance heap) {
+  SearchContext(Query query, Vocabulary vocabulary, KeywordWords keywords, Deadline deadline, HeapAllowance heap) {
+    this.keywords = keywords;
     this.heap = heap;
     this.query = query;
     this.vocabulary = vocabulary;
@@ -71,7 +73,7 @@ final class SearchContext {
   @Nullable TextIndex wordsOf(OpenSegment segment, Field field, int place) {
     return field.type() == FieldType.TEXT
         ? segment.textOf(field)
-        : KeywordWords.of(segment, place, vocabulary.cache, heap);
+        : keywords.of(segment, place);
   }
 
   /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */

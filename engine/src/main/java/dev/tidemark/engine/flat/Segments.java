@@ -24,6 +24,9 @@ import java.util.function.LongFunction;
 
 /** What a search visits: all the segments of a slice, or some of them. */
 final class Segments implements Searchable {
+  /** Stands for it where a reference would keep its segments from being collected. */
+  final Object identity = new Object();
+
   private final ShardSet shards;
   private final Vocabulary vocabulary;
   private final List<OpenSegment> segments;
@@ -40,6 +43,18 @@ final class Segments implements Searchable {
     this.vocabulary = vocabulary;
     this.segments = segments;
     this.dead = segments.stream().map(each -> dead.apply(each.piece.id())).toArray(BitSet[]::new);
+  }
+
+  ShardSet shards() {
+    return shards;
+  }
+
+  List<OpenSegment> segments() {
+    return segments;
+  }
+
+  BitSet deadIn(int segment) {
+    return dead[segment];
   }
 
   static TermCounts summaryOf(List<Piece> pieces, Function<StoredObject, OpenObject> objects) {
@@ -62,9 +77,10 @@ final class Segments implements Searchable {
           ErrorCode.VIEW_NOT_HELD, "this slice lacks shards " + asked.minus(shards));
     }
     ShardSet wanted = asked.intersection(query.shards());
-    List<SegmentSearch> searches = new SearchContext(query, vocabulary, deadline, heap).searches();
+    var keywords = new KeywordWords(this, vocabulary.cache, heap);
+    List<SegmentSearch> searches = new SearchContext(query, vocabulary, keywords, deadline, heap).searches();
     if (searches.getLast() instanceof RankedSearch) {
-      KeywordWords.checkLimit(query, shards, segments);
+      keywords.checkLimit(query);
     }
     searches.forEach(search -> search.prefetch(segments));
     var read = new ArrayList<Piece>();

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -72,11 +73,13 @@ final class TextIndexWriter {
   }
 
   /** An index on the heap of the words of a keyword's values, whose row 0 is ordinal 1. */
-  static TextIndex ofValues(Column column) {
+  static TextIndex ofValues(Column column, IntPredicate wanted) {
     var writer =
         new TextIndexWriter(Analysis.named(OpenSegment.KEYWORD_ANALYZER), column.distinct(), false);
     for (int value = 0; value < column.distinct(); value++) {
-      column.values().append(value, writer.text);
+      if (wanted.test(value)) {
+        column.values().append(value, writer.text);
+      }
       writer.addText();
     }
     var out = new ByteBuffersDataOutput();
