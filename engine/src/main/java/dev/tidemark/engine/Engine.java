@@ -142,8 +142,8 @@ public interface Engine {
   }
 
   /**
-   * What each row would add to an index of {@code share} of an index's rows, or null if that goes by
-   * the size of its value. A patch is given room by it.
+   * What each row would add to an index of {@code share} of an index's rows, or null if that goes
+   * by the size of its value. A patch is given room by it.
    */
   default float @Nullable [] bytesByRow(IndexLabel label, ByteBuffer index, double share) {
     return null;

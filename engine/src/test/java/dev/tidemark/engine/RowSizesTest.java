@@ -40,7 +40,8 @@ class RowSizesTest extends ShelfTest {
 
   private String wordy(int n) {
     String codes =
-        Stream.generate(() -> "KX%d-T%db".formatted(random.nextInt(100_000), random.nextInt(100_000)))
+        Stream.generate(
+                () -> "KX%d-T%db".formatted(random.nextInt(100_000), random.nextInt(100_000)))
             .limit(60)
             .collect(Collectors.joining(" "));
     return "{'id':'%d','title':'%s'}".formatted(n, codes);

@@ -113,7 +113,8 @@ final class KeywordWords {
     boolean small = column.values().totalLength() <= SMALL_BYTES;
     Integer at = small ? null : crowded.get(segment);
     var key =
-        new Key(segment.piece.content().rows(), place, at == null ? null : liveIn(at, place).values);
+        new Key(
+            segment.piece.content().rows(), place, at == null ? null : liveIn(at, place).values);
     TextIndex known = cache.find(key, TextIndex.class);
     if (known != null) {
       return known;

@@ -37,7 +37,12 @@ final class SearchContext {
   private final @Nullable List<WantedId> ids;
   private @Nullable QueryWords words;
 
-  SearchContext(Query query, Vocabulary vocabulary, KeywordWords keywords, Deadline deadline, HeapAllowance heap) {
+  SearchContext(
+      Query query,
+      Vocabulary vocabulary,
+      KeywordWords keywords,
+      Deadline deadline,
+      HeapAllowance heap) {
     this.keywords = keywords;
     this.heap = heap;
     this.query = query;
@@ -71,9 +76,7 @@ final class SearchContext {
 
   /** The index of a field's words, or null if it is a text field that the segment is older than. */
   @Nullable TextIndex wordsOf(OpenSegment segment, Field field, int place) {
-    return field.type() == FieldType.TEXT
-        ? segment.textOf(field)
-        : keywords.of(segment, place);
+    return field.type() == FieldType.TEXT ? segment.textOf(field) : keywords.of(segment, place);
   }
 
   /** What a segment's text index lacks, or null if it {@link TextIndex#hasLengths}. */

@@ -78,7 +78,8 @@ final class Segments implements Searchable {
     }
     ShardSet wanted = asked.intersection(query.shards());
     var keywords = new KeywordWords(this, vocabulary.cache, heap);
-    List<SegmentSearch> searches = new SearchContext(query, vocabulary, keywords, deadline, heap).searches();
+    List<SegmentSearch> searches =
+        new SearchContext(query, vocabulary, keywords, deadline, heap).searches();
     if (searches.getLast() instanceof RankedSearch) {
       keywords.checkLimit(query);
     }

@@ -186,7 +186,9 @@ final class TextIndex implements IndexObject, Dictionary {
     }
   }
 
-  /** Each term's own bytes are split among those of its rows that {@code share} of all would have. */
+  /**
+   * Each term's own bytes are split among those of its rows that {@code share} of all would have.
+   */
   float[] bytesByRow(double share) {
     var byRow = new float[rows];
     for (int at = entries; at < entries + entriesLength; at = after(at)) {

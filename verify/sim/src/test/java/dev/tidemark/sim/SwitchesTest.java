@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftLayout;
 import dev.tidemark.model.ErrorCode;
@@ -309,6 +310,23 @@ class SwitchesTest {
 
     assertThat(put(DRAFT, 1, 2).refusal).isNull();
     assertThat(sim.state(DRAFT).newestSpec().hasLayoutOf(own)).isTrue();
+  }
+
+  @Test
+  void aPublishThatRedefinesADraftIsNotUndoneByEachTryOfAWrite() {
+    redefineBesideADraft(false);
+    write(SHOP, List.of(Row.written(1, 1, Row.Kind.PATCH, sim.nextId(), 0)));
+    sim.workers.getFirst().contextMs = 500;
+    sim.client.call(steering.publishing(DRAFT, 0), _ -> {}, _ -> {});
+    sim.clock.run(100);
+    Call.Submit built =
+        Call.Submit.of(sim.state(DRAFT).newestSpec(), List.of(), new Change.Seal(List.of()), false);
+    assertThat(sim.state(DRAFT).newestSpec().fields()).contains(COLOUR);
+
+    assertThat(steering.refusalOf(built)).hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG);
+    assertThat(sim.state(DRAFT).trail().map(Trail::overlay)).isPresent();
+    sim.clock.run(2_000);
+    assertThat(sim.tally.publishes).isEqualTo(1);
   }
 
   @Test

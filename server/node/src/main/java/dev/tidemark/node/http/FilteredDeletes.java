@@ -1,5 +1,7 @@
 package dev.tidemark.node.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tidemark.api.DeleteRequest;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Hit;
@@ -24,8 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Deletes by filter. It finds the matches among all rows that were saved before the call, and saves
@@ -37,8 +38,9 @@ final class FilteredDeletes {
   private static final String ANY_ID = "-";
 
   private static final int WAIT_FOR_SAVED_MS = 30_000;
-  private static final long MIN_PAUSE_MS = 10;
-  private static final long MAX_PAUSE_MS = 1_000;
+
+  /** How often a draft is asked whether it is blocked, while a search waits for it. */
+  private static final long LOOK_MS = 500;
 
   private final HttpService service;
 
@@ -59,8 +61,7 @@ final class FilteredDeletes {
           try {
             CollectionStatus status;
             try {
-              status = statusOf(request.collection());
-              awaitConversions(request.collection(), status);
+              status = service.call(new Call.Status(request.collection())).join();
               findLines(request.collection(), status.saved(), delete, lines);
             } catch (CompletionException | TidemarkException e) {
               var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source);
@@ -80,38 +81,6 @@ final class FilteredDeletes {
           }
         },
         Thread::startVirtualThread);
-  }
-
-  private CollectionStatus statusOf(String collection) {
-    return service.call(new Call.Status(collection)).join();
-  }
-
-  /**
-   * A draft may never come to serve all that it has saved. A search would wait for that, and be
-   * repeated, for ever ({@code RebuildTest}).
-   */
-  private void awaitConversions(String collection, CollectionStatus first) {
-    CollectionStatus status = first;
-    long waitedMs = 0;
-    while (DraftName.isDraft(collection)
-        && status.id() == first.id()
-        && status.current().through() < first.saved()) {
-      Wait blocked = status.blocked();
-      if (blocked != null && blocked.permanent()) {
-        throw new TidemarkException(
-            ErrorCode.CONFLICT,
-            "the draft is blocked, so its matches cannot be found; delete by id. "
-                + blocked.message());
-      }
-      if (waitedMs >= WAIT_FOR_SAVED_MS) {
-        throw new TidemarkException(
-            ErrorCode.BEHIND, "the draft does not serve change " + first.saved() + " yet");
-      }
-      long pauseMs = Math.clamp(waitedMs / 2, MIN_PAUSE_MS, MAX_PAUSE_MS);
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMs));
-      waitedMs += pauseMs;
-      status = statusOf(collection);
-    }
   }
 
   /** As for any other call, a refusal stands only once it is fenced and no twin came before. */
@@ -144,8 +113,7 @@ final class FilteredDeletes {
             .timeoutMs(WAIT_FOR_SAVED_MS);
     SearchResponse page;
     do {
-      var next = new ClientSearch(collection, search.build(), 0, () -> false);
-      page = Json.readReply(service.search(next).join(), SearchResponse.class);
+      page = pageOf(collection, search.build(), saved);
       if (page.total() > Limits.MAX_BATCH_ROWS) {
         throw tooMany(page);
       }
@@ -156,6 +124,31 @@ final class FilteredDeletes {
     } while (page.cursor() != null && page.hits().size() == Limits.MAX_HITS);
     if (lines.size() == 0) {
       add(lineFor(ANY_ID, delete), lines, page);
+    }
+  }
+
+  /**
+   * A draft may never come to serve all that it has saved. The search would wait for that, and be
+   * repeated, for ever ({@code RebuildTest}).
+   */
+  private SearchResponse pageOf(String collection, SearchRequest search, long saved) {
+    var ended = new AtomicBoolean();
+    CompletableFuture<byte[]> page =
+        service.search(new ClientSearch(collection, search, 0, ended::get));
+    try {
+      while (DraftName.isDraft(collection)
+          && !page.thenApply(_ -> true).completeOnTimeout(false, LOOK_MS, MILLISECONDS).join()) {
+        CollectionStatus status = service.call(new Call.Status(collection)).join();
+        Wait blocked = status.blocked();
+        if (blocked != null && blocked.permanent() && status.current().through() < saved) {
+          throw new TidemarkException(
+              ErrorCode.CONFLICT,
+              "the draft is blocked, so delete by id, or make it again: " + blocked.message());
+        }
+      }
+      return Json.readReply(page.join(), SearchResponse.class);
+    } finally {
+      ended.set(true);
     }
   }
 
