@@ -31,7 +31,7 @@ A patch or a condition is saved as its line, and nothing records whether it took
 | Work it out as each write comes. | Each job would read the collection's rows, four times a second. |
 | **Work it out at the publish, from the trail's start.** | Chosen. `RowHistory` replays each id, as it does for nodes and compactions. |
 
-The price is that the last job, for which writers wait, reads the stored rows of the shards that it patches. A fixed hold of one second would then never suffice for a large collection, so the hold is three times the last job, up to 10 s. Plain rows need no such job, nor do deletes [unless there are revisions](what-a-publish-still-got-wrong.md), nor does anything in a copy that has no writes of its own, which is the usual change of shards. In one run on a busy machine with a local store, a million rows (380 MB) were rebuilt beside about 180 patches a second. The publish took 0.5 s, and the slowest write 0.23 s against 0.11 before it. None was refused, and all 7,408 patched rows kept their last value. **Larger collections and a slow store were not measured.**
+The price is that the last job, for which writers wait, reads the stored rows of the shards that it patches. A fixed hold of one second would then never suffice for a large collection, so the hold is three times the last job, up to 10 s, and [one worker keeps those rows](bugs/ROW-30.md). Plain rows need no such job, nor do deletes [unless there are revisions](what-a-publish-still-got-wrong.md), nor does anything in a copy that has no writes of its own, which is the usual change of shards. In one run on a busy machine with a local store, a million rows (380 MB) were rebuilt beside about 180 patches a second. The publish took 0.5 s, and the slowest write 0.23 s against 0.11 before it. None was refused, and all 7,408 patched rows kept their last value. **Larger collections and a slow store were not measured.**
 
 The revisions of rows that the collection had deleted are laid on last, and only for ids that the draft knows nothing of. Put beneath its rows, they would silently drop rows from a feed whose revisions had started again. The catalog cannot tell whether there are any, so every publish of an empty draft reads the old rows once.
 

@@ -459,8 +459,6 @@ backwards after a restore or an accepted loss, or that a whole replacement rolls
 
 Not yet checked by anybody else: `UpTest`'s case without a store. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.
 
-Still looser: the model seldom deletes by filter in a following draft. It also allows holes in a blocked copy, which is why it missed ROW-31 and ROW-32.
-
 ### Writes that lie in a paused process, again
 
 `RecreatedCollectionTest` once waited three minutes for 43 refusals, and had 42. The guess was that a copy had been called off. But it had counted lines of `/proc/net/tcp`, and a table that grows while it is read lists its last sockets again: beside a loop that opened connections, all of 15 reads had repeats, 2,894 lines of 80,950. Sockets are now counted by their addresses. Nobody else has checked these changes.
@@ -475,3 +473,5 @@ Still looser: the model seldom deletes by filter in a following draft. It also a
 Each class then passed 15 times at a load of over 100.
 
 `MisreadsTest` required that `--ignore revision` leave `_revision` in force in a file with no other such column. That is [refused now](bugs/CLI-25.md), so its file has both columns.
+
+With the fixes of ROW-29, ROW-30 and ROW-36, and not yet checked by anybody else. The model of every call sends deletes by filter to every draft again, and allows them a 409 only in one that may be blocked. It allows a blocked copy no hole, and its discarding publish no 409. `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed` asked for a 409 from that publish, and now asks for the exact rows and positions. The simulator's worker keeps a publish's objects as the real one does, so `SwitchesTest`'s slow jobs are slow only for what it has yet to fetch.

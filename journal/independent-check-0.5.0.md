@@ -70,7 +70,8 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 | Graph answers differ between kinds of CPU. | Fixed: FIND-7 |
 | ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served. | True by reading, and left so. The row goes back to what the manual promised, and nothing in the data says which release judged a write. The changelog says to compact first. |
 | An `_if` on a field that a following copy dropped gets the publish a 409. | Not reproduced since ROW-1's fix. The model of every call now drops such fields, and allows no 409 for it. |
-| A publish beside patches may never fit its 10 s. | Open: ROW-30 |
+| A publish beside patches may never fit its 10 s. | Fixed: ROW-30 |
+| A pipeline supersedes a lost compaction and reuses one of its files, while the cleanup is late. | Not possible. Each file has a receipt for longer than it may be submitted, so that change gets 409 and discards nothing: `HistoryTest.aReplacementCannotReuseAFileOfTheLostChange`. |
 | A forgotten draft's trail, and some tombstones, are never dropped. | True by reading, and left so. A trail is what lets its draft be published, and stops growing once it cannot be. A deleted row's revision goes only after later writes with revisions, and is charged to its node until then. |
 | The mutant that never tells jobs of edits survives. | Fixed: `DraftJobsTest.jobsAreToldThatThereAreEdits` |
 | A hang-up's fence is not sent again across a failover. | It was, but only for 10 s. Fixed: CALL-16 |
@@ -86,6 +87,7 @@ These came up in the checks, and have not been tried:
 - 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
 - Attendance entries have no fence.
+- A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
 - Patches of rows that still wait behind next may be underestimated.
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
 - A full backup volume may fail `restore` after the old cluster has been evicted.

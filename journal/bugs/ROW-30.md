@@ -1,17 +1,22 @@
-# ROW-30: beside a stream of patches, a large draft is never published
+# ROW-30: beside a stream of patches, a large draft was never published
 
-**Open.** **Found by** the model that listed the known bugs of 0.4.0, as a lead. It has been shown in the simulator only.
+**Found by** the model that listed the known bugs of 0.4.0, as a lead.
 
-**How it shows.** The collection gets a patch every second, and a job that works out what patches did takes 12 s. The publish gets 503 for as long as the stream lasts. With a job of 3 s it succeeds. Nothing is lost.
+**How it showed.** The collection got patches all the time, and a job that works out what they did took over 10 s. The publish got 503 for as long as the stream lasted. Nothing was lost.
 
-**Cause.** A publish needs a moment with nothing left to carry, and holds writers back for at most 10 s to get it. Each such job reads the collection's stored rows in the patched shards, however few the patches are.
+**Cause.** A publish needs a moment with nothing left to carry, and holds writers back for at most 10 s to get it. Each such job fetched and checked all the collection's stored rows in the patched shards, to look a few ids up.
 
-**Why it is open.** No cure was built, for lack of time.
+**Fix.** While a publish is being asked for, its jobs go to one worker, chosen by the draft's id. That worker keeps what they fetch in `KeptInputs`, checked once and mapped from its scratch disk. So only the first job of a shard is slow, and the later ones cost by their ids.
 
-| cure | why not yet |
+| cure | verdict |
 | --- | --- |
 | Hold writers back for as long as the job takes. | It breaks the promise that they wait for at most 10 s. |
-| Keep the trail's start on one worker's disk during a publish. | Only the first job would be slow. Jobs have no affinity to a worker, and that disk has no ledger. |
 | Have nodes report which lines they ignored. | No job would read rows. But [each promotion would have to save the reports](../carrying-a-publish-over.md). |
+| Read only the ids' own bytes from the store. | An object has one checksum, so they could not be checked. |
+| **Keep the rows on one worker's disk during a publish.** | Chosen. An object goes 30 s after the last job that named it. Those that no running job names give way once they would take more of the disk than is free. |
 
-**Test.** `SwitchesTest.itIsPublishedIfTheirJobTakesLongerThanWritersMayWait` is expected to fail.
+**Tests.** `SwitchesTest.itIsPublishedIfTheirJobTakesLongerThanWritersMayWait` was expected to fail, and passes. For that the simulator's worker had to keep objects too, so `JobTest.theNextJobOfAPublishDoesNotFetchTheCollectionsRowsAgain` shows that the real one does, and `KeptInputsTest` when it lets them go. `theJobsOfAPublishGoToTheWorkerThatHasItsRows` has eight workers.
+
+On real processes, two workers read the store at 0.2 MB/s, and 10,000 rows of 300 bytes got five patches a second. 0.4.0 still answered 503 after 123 s. This code published in 17 s, with every patch kept, and the slowest write took 0.6 s. Each is one run.
+
+**Cost.** During a publish, one worker's disk may hold all the collection's rows. A worker whose disk is too small for that is as slow as before.

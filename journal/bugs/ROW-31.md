@@ -6,8 +6,8 @@
 
 **Cause.** A following copy's positions move when a write is noted, before it is converted. That fix emptied the seals that were not converted, and left the positions.
 
-**Fix.** That fix is undone, with its record in the log. A following copy is published only once it has converted every write that it has noted, so its positions are those of its rows.
+**Fix.** That fix was undone. [The second](ROW-29.md) keeps with each followed seal the positions before it, and goes back to them.
 
 **Test.** `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed`.
 
-**Cost.** Such a copy has to be made again: ROW-29 is open.
+**Cost.** See ROW-29.

@@ -6,4 +6,4 @@
 
 **Cause.** Runs of writes are converted side by side, also behind one that has failed for good, and a run fails as a whole. That fix emptied only the runs that were not converted.
 
-**Fix, test and cost** are those of [ROW-31](ROW-31.md).
+**Fix.** That fix was undone. [The second](ROW-29.md) takes back every followed seal from the failed one on, converted or not.

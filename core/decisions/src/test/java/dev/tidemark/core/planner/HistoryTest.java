@@ -88,6 +88,26 @@ class HistoryTest {
     assertThat(rig.state("shop").waiting()).isEmpty();
   }
 
+  /** Once the lost change is discarded, its files are deleted whenever a worker gets to it. */
+  @Test
+  void aReplacementCannotReuseAFileOfTheLostChange() {
+    Content lost = compact(true, true);
+    rig.pass(3_000);
+    Content fresh = rig.content("shop", ShardSet.of(0), 100, MB);
+    Piece input = rig.state("shop").current().pieces().getFirst();
+    var change =
+        new Change.Compact(
+            List.of(new Change.Input(input.id(), input.shards())), List.of(fresh, lost), false);
+    var again =
+        Call.Submit.of(
+            rig.state("shop").spec(), List.of(new Call.Write("again", 0, null)), change, true);
+
+    assertThatThrownBy(() -> rig.call(again)).hasMessageContaining("submitted already");
+    assertThat(rig.state("shop").waiting()).hasSize(1);
+    compact(true, false);
+    assertThatThrownBy(() -> rig.call(again)).hasMessageContaining("submitted already");
+  }
+
   @Test
   void aPipelinesWaitingCompactionIsInCheckpointsDraftsAndBackups() {
     Content output = compact(true, true);

@@ -1,0 +1,15 @@
+# ROW-33: a publish lost the revision of a row that one batch deleted and wrote again
+
+**Found by** a model that checked recorded histories of drafts.
+
+**How it showed.** A row had revision 10, and an empty draft began. One body then deleted the row and wrote it again, both without a revision. After the publish, a write at revision 5 overwrote it. With the two lines in two bodies it did not.
+
+**Cause.** Of an id's plain lines, a seal keeps only the last. So the trail never had the delete, which is what takes a revision along to the draft.
+
+**Fix.** While a draft's trail may have revisions, the build rules say `keeps_deletes`, and a seal keeps the delete beside the last line. A worker's rules may be older than the draft. So it says when it has dropped such a delete, and the catalog then has it build again.
+
+Keeping every such delete would have been simpler. But those rows are built by nodes as patched rows are, and collections without drafts or revisions would have paid for it.
+
+**Test.** `RebuildTest.aRowThatOneBatchDeletesAndWritesAgainKeepsItsRevision`.
+
+**Cost.** Beside such a draft, those rows need room as patches do until they are compacted. A worker builds the first such write twice. A pipeline builds its own seals, so one that keeps rules from before the draft began drops the delete as before: the cluster never sees its lines.
