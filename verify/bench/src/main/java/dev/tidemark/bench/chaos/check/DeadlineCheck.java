@@ -16,7 +16,7 @@ import java.util.Set;
 /** Checks promise 5 for every time that the faults were healed. */
 final class DeadlineCheck {
   static final long ARRIVE_US = 120_000_000;
-  private static final long FREE_US = 60_000_000;
+  static final long FREE_US = 60_000_000;
 
   private final Findings findings;
   private final List<Calm> calms;

@@ -139,21 +139,31 @@ final class MemoryCheck {
     }
   }
 
-  /** A pinned cursor's page loads its old version from disk, which status does not count. */
+  /**
+   * A pinned cursor's page loads its old version from disk, which status does not count. The loan
+   * must end within promise 5's minute of the last such page.
+   */
   private boolean wasLentToAPage(String node, String object, Status status) {
     Holdings holdings = nodes.get(node);
+    Exchange now = status.exchange();
+    List<Exchange> pages =
+        pinnedPages.stream()
+            .filter(page -> page.collection().equals(status.collection()))
+            .filter(page -> page.ask().pinnedAt() < status.version())
+            .map(Search::exchange)
+            .filter(page -> page.sentUs() <= now.doneUs())
+            .toList();
     return holdings != null
+        && pages.stream().anyMatch(page -> now.sentUs() <= page.doneUs() + DeadlineCheck.FREE_US)
         && holdings.wasLent(
             object,
-            status.exchange().sentUs() / 1_000,
+            now.sentUs() / 1_000,
             loadMs ->
-                pinnedPages.stream()
+                pages.stream()
                     .anyMatch(
                         page ->
-                            page.collection().equals(status.collection())
-                                && page.ask().pinnedAt() < status.version()
-                                && page.exchange().sentUs() / 1_000 - skewMs <= loadMs
-                                && loadMs <= page.exchange().doneUs() / 1_000 + skewMs));
+                            page.sentUs() / 1_000 - skewMs <= loadMs
+                                && loadMs <= page.doneUs() / 1_000 + skewMs));
   }
 
   private Map<String, Long> heldThroughout(String node, Exchange exchange, long earlierMs) {

@@ -298,6 +298,11 @@ class JudgeTest {
 
     story.log.removeLast();
     assertThat(story.broken()).containsExactly(Rule.HONEST_STATUS);
+
+    story.log(110, Kind.FREED, "a");
+    assertThat(story.broken()).doesNotContain(Rule.HONEST_STATUS);
+    story.events.add(Story.status(105, 6, 20, Set.of("b")));
+    assertThat(story.broken()).as("a minute after the page").contains(Rule.HONEST_STATUS);
   }
 
   @Test
