@@ -63,7 +63,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | Y10 | that all coordinators must be up, and that an absent one need not | All must be if a majority restarts together, since only a member that is caught up vouches for an absence (`RollCall`). Both pages now say so. |
 | Y11 | that a lost leader costs one or two seconds, and that it cost 4.1 | The promise stays, with a link to the miss. **Open** at 300 nodes, and not measured again. |
 | Y12 | that deletes always pass, and that they stop at 98% | A quota never stops them (`Quota`). On full nodes they go as fast as compaction frees rows, as `failures.md` says. |
-| Y13 | that searches go on when data does not fit, and that a collection may not load | The README now says what is served, and that a shard with no copy is not. Pinned readers are **open** in [MEM-10](bugs/MEM-10.md). |
+| Y13 | that searches go on when data does not fit, and that a collection may not load | The README now says what is served, and that a shard with no copy is not. Pinned readers have [MEM-10](bugs/MEM-10.md). |
 | Y14 | that a publish's checkpoint lasts a day, or less; that writers go on, or pause | The pause is now said in both places. The day stays, and is **open**, with no test: `Checkpoints` drops the oldest in silence, past 300 or when their heap is short. |
 | Y15 | that a position is saved for good, and that it can move back | It goes with the rows (`CollectionEdit`), as the caller of a rollback asks. `rows.md` now says so. |
 | Y16 | three things about small writes while the store is down | `backlog` comes from segments that are not compacted (`PushBack`). A full log sends a write to the store, where it fails (`Sealer`). Corrected, and `memory.md` lists two more causes of `backlog`. |

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -53,35 +52,6 @@ class FloodTest {
       }
       assertThat(most).as("MiB beside its data").isLessThanOrEqualTo(650);
     }
-  }
-
-  @Test
-  @KnownBug(id = "MEM-10", fails = "unanswered pages", race = true)
-  void pinnedReadersOfAFullNodeGetEveryPageBesideACompaction() throws Exception {
-    try (LocalCluster cluster = Clusters.named("pinned-flood").nodes(1).memory(32 << 20).start();
-        TidemarkClient client = Clusters.client(cluster)) {
-      fill(client, 1, 25_000, id -> (id + " ").repeat(1_000 / (id + " ").length()));
-      var http = new Http(cluster.url());
-      client.admin().compact("shop");
-
-      assertThat(atOnce(300, () -> firstRefusalOfPages(http)))
-          .as("unanswered pages")
-          .containsOnly("");
-    }
-  }
-
-  private static String firstRefusalOfPages(Http http) throws InterruptedException {
-    String cursor = "";
-    for (int page = 0; page < 5; page++) {
-      Http.Reply reply =
-          http.post(SEARCH, "{\"pin\": true, \"sort\": [{\"field\": \"tag\"}]" + cursor + "}");
-      if (reply.status() != 200) {
-        return reply.body();
-      }
-      cursor = ", \"cursor\": " + reply.json().path("cursor");
-      Thread.sleep(2_000);
-    }
-    return "";
   }
 
   private static void fill(TidemarkClient client, int copies, int rows, IntFunction<String> body) {

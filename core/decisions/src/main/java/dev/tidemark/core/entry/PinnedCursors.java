@@ -13,8 +13,15 @@ import java.util.function.Predicate;
 
 /** The pinned cursors of one entry. Those that were opened at one route share its leases. */
 final class PinnedCursors {
-  /** See {@link Shares}. */
-  static final int MAX_OPEN = 2_048;
+  /**
+   * See {@link Shares}. Most readers just stop paging, so a cursor stays for its idle minute. It is
+   * a few words, and a bound that suited its route refused first pages at 17 a second ({@code
+   * QueryRouterTest}).
+   */
+  static final int MAX_OPEN = 16_384;
+
+  /** Each has its leases to renew, and a version that the nodes keep. */
+  static final int MAX_ROUTES = 2_048;
 
   static final long IDLE_MS = 60_000;
   static final long LONGEST_MS = 3_600_000;
@@ -60,7 +67,7 @@ final class PinnedCursors {
   /** Opens a cursor at a route to which the caller holds a reference. */
   synchronized long open(Admission admission, long nowMs) {
     String collection = admission.spec.name();
-    if (!room.tryTake(collection, 1)) {
+    if (!hasRoomForRoute(admission) || !room.tryTake(collection, 1)) {
       throw new TidemarkException(
           ErrorCode.OVERLOADED,
           "too many pinned cursors of " + collection + " are open on this node");
@@ -68,6 +75,15 @@ final class PinnedCursors {
     var cursor = new Cursor(join(admission, nowMs), nowMs);
     open.put(++lastId, cursor);
     return lastId;
+  }
+
+  private boolean hasRoomForRoute(Admission admission) {
+    if (routes.containsKey(admission.route.id())) {
+      return true;
+    }
+    String collection = admission.spec.name();
+    long own = routes.values().stream().filter(it -> it.at.spec.name().equals(collection)).count();
+    return Shares.allows(own + 1, routes.size() + 1L, MAX_ROUTES);
   }
 
   private PinnedRoute join(Admission admission, long nowMs) {

@@ -633,6 +633,25 @@ class QueryRouterTest implements QueryRouter.Io {
     assertThat(gate.pins()).isEmpty();
   }
 
+  /** Fifty readers a second each take a page, and never come back. */
+  @Test
+  void aMinuteOfAbandonedCursorsKeepsNoReaderOut() {
+    IntStream.range(0, 50 * 60).forEach(_ -> openCursor());
+    assertThat(search(new Read.Current(1L, 0, true)).finish()).isEqualTo("v1 [0, 1]");
+  }
+
+  @Test
+  void theVersionsThatCursorsReadAreBounded() {
+    for (int version = 2; version < 2 + PinnedCursors.MAX_ROUTES / 2; version++) {
+      offer(version, COPIES);
+      openCursor();
+    }
+    openCursor();
+
+    offer(PinnedCursors.MAX_ROUTES, COPIES);
+    assertThat(search(new Read.Current(1L, 0, true)).finish()).isEqualTo("overloaded");
+  }
+
   @Test
   void cursorsAreBounded() {
     IntStream.range(0, PinnedCursors.MAX_OPEN / 2).forEach(_ -> openCursor());
