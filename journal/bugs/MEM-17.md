@@ -1,11 +1,25 @@
-# MEM-17: nodes that are full of small rows with revisions refuse plain deletes
+# MEM-17: nodes that were full of small rows with revisions refused plain deletes
 
-**Open.** **Found by** a model that tested the fixes to rows and drafts.
+**Found by** a model that tested the fixes to rows and drafts.
 
-**How it shows.** Two nodes of 8 MiB were filled with 190,000 small rows that had a `_revision`, in 64 shards. After 6,000 to 7,000 plain deletes, the next got `no_room` for as long as was waited, which was up to 40 s. So did batches of ten, and a delete by filter. The nodes rested at 96.6%, and nothing was `blocked`. It showed in 2 of 4 rounds, and in 0 of 6 without revisions. Nothing is lost.
+**How it showed.** Two nodes of 8 MiB were filled with small rows that had a `_revision`, in 64 shards. After about 6,000 plain deletes, the next got `no_room` for good. The nodes rested at 96%, and nothing was `blocked`.
 
-**Cause.** `Intake` takes a delete with no revision of its own for one that frees more than it leaves, so it may use the room that [MEM-3](MEM-3.md) keeps for emptying a node. But its row's revision stays for about four days, and is about as large as a small row. Compaction then gives little or nothing back. That is from reading and from the simulator, and was not measured on real processes.
+**Causes.** A deleted row's revision stays for days, and is nearly as large as a small row. That alone would only free nothing. Three things made the deletes take room.
 
-**Why it is open.** It was found too late for a cure to be built. Refusing such deletes sooner would not empty the node, and [forgetting revisions early](../emptying-a-full-node.md#options-for-tombstones) would let a late write bring its row back. A deleted row's revision would have to take less room than its row did, however small that was.
+| cause | seen | fix |
+| --- | --- | --- |
+| A rewrite grew. Each row has a seal number and an epoch, as wide as its segment's largest, so one deleted row widened them all. | On real processes, 15 bytes a row became 18 to 20, and the compactions were given up. | Segments with revisions have both 4 bytes wide from the start. Readers take any width, so the format is the same. |
+| A compaction of the deletes kept the revisions in segments of its own, whose overhead stayed. | In the simulator, six of them took the node from 96% to 97.2%. | A plain delete stays plain until its row's segment is compacted, and the revision takes the row's place. |
+| The planner joined segments as if their hidden rows would go. | In the simulator, outputs of 500 KB waited for ever for a slot of 320 KB. | A segment that may have revisions counts whole. |
 
-**Test.** `MemoryTest.soCanOneWhoseSmallRowsHaveRevisions` is expected to fail. Its rows are just as large as their deletes. The test before it deletes the same rows without revisions, and passes.
+| not built | why |
+| --- | --- |
+| [Forgetting revisions early](../emptying-a-full-node.md#options-for-tombstones) | A late write would bring its row back. |
+| Keeping room in the ledger for each small row | Placement would not see it, and writes would be refused on nodes that look two thirds full. |
+| Widening every segment with revisions | Those of 0.4.0 would grow at their next compaction, on nodes that may be full. |
+
+**Tests.** `MemoryTest.soCanOneWhoseSmallRowsHaveRevisions` failed with `LOCKED_OUT: shop refused`, and still did with only the third fix. `RewriteSizeTest` has the first two: without the fix, deleting one row in a hundred took a segment from 26,318 bytes to 32,318. On real processes an early form of the first fix took the deletes from 5,500 to over 70,000, when that run was stopped.
+
+**Cost.** A row with a revision takes up to 8 bytes more, and 4 once its collection has had 65,536 changes. Rows of 15 bytes so lose a third of their capacity. A revision is dated when its row is compacted, which may be later.
+
+**Still open.** Segments that 0.4.0 wrote have no such room, and grow when their first row is deleted. If the rows are so small that this outweighs what 2% of deletes free, a node that 0.4.0 filled needs more memory. `RewriteSizeTest.norOfThoseThatWereStoredWithoutRoom` is expected to fail. It could pass only with a layout that stores revisions apart from the rows.

@@ -37,6 +37,15 @@ public final class RepeatedSteps {
         : Optional.empty();
   }
 
+  /** Whether these rows are all the same delete but for their ids. */
+  static boolean areAll(List<SealedRow> rows) {
+    return !rows.isEmpty()
+        && of(rows.getFirst().id(), ByteBuffer.wrap(rows.getFirst().steps()))
+            .filter(
+                it -> rows.stream().allMatch(row -> Arrays.equals(row.steps(), it.forId(row.id()))))
+            .isPresent();
+  }
+
   public byte[] forId(byte[] id) {
     byte[] head = headOf(id);
     byte[] line = Arrays.copyOf(head, head.length + tail.length);

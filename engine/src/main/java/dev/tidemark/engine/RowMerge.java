@@ -142,6 +142,9 @@ final class RowMerge {
     if (plain) {
       return last.isDelete() && areInputs(entries) ? null : read(walk, last);
     }
+    if (onlyHides(entries)) {
+      return read(walk, last);
+    }
     var history = new RowHistory(entries, parser);
     boolean alone = areInputs(entries);
     long now = Math.max(1, rules.age());
@@ -160,6 +163,19 @@ final class RowMerge {
         history.fields(),
         bare ? RowMark.PLAIN : mark,
         SealedRow.NOTHING);
+  }
+
+  /**
+   * Whether the inputs have just a plain delete, of a row elsewhere. Its revision is then left for
+   * that row's compaction to keep in the row's place. Kept here, revisions became further segments,
+   * whose overhead filled the room for deletes ({@code MemoryTest}).
+   */
+  private static boolean onlyHides(List<Entry> entries) {
+    Entry last = entries.getLast();
+    return last.leads()
+        && last.isDelete()
+        && last.mark().kind() == RowMark.Kind.PLAIN
+        && entries.stream().filter(Entry::leads).count() == 1;
   }
 
   private SealedRow read(IdWalk walk, Entry entry) {

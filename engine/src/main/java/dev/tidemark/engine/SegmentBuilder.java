@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,20 +64,26 @@ public final class SegmentBuilder {
     }
     return Parts.ofWrite(
         batch.size(),
-        () ->
-            sealInRuns(
-                SealRows.of(
-                    batch, rules.keepingDeletes(rules.keepsDeletes() && engine.takesEdits()))));
+        () -> {
+          List<SealedRow> rows =
+              SealRows.of(batch, rules.keepingDeletes(rules.keepsDeletes() && engine.takesEdits()));
+          // A delete by filter stores its filter once. Counted for each row, a long one had the
+          // seal cut into a hundred segments, each with a copy (RewriteSizeTest).
+          return sealInRuns(
+              rows, RepeatedSteps.areAll(rows) ? row -> row.id().length : SegmentBuilder::rawBytes);
+        });
   }
 
   /**
    * One segment if the rows may span their shards, and otherwise those of each half of the shards.
    * The rows of a small segment share fewer words and values, and take up to twice the bytes.
    */
-  private List<BuiltSegment> sealInRuns(List<SealedRow> rows) {
+  private List<BuiltSegment> sealInRuns(List<SealedRow> rows, ToLongFunction<SealedRow> size) {
     // A row takes some bytes in every column, whichever of them it fills.
     long[] sizes =
-        rows.stream().mapToLong(row -> Math.max(rawBytes(row), spec.fields().size())).toArray();
+        rows.stream()
+            .mapToLong(row -> Math.max(size.applyAsLong(row), spec.fields().size()))
+            .toArray();
     if (rows.isEmpty() || rows.getFirst().shard() == rows.getLast().shard()) {
       var built = new ArrayList<BuiltSegment>();
       var cutter = new SegmentCutter(some -> build(some, true), rules, 0, built::add);
@@ -102,7 +109,7 @@ public final class SegmentBuilder {
     return Parts.map(
             bytes <= MOST_BYTES_AT_ONCE ? rows.size() : 0,
             List.of(rows.subList(0, middle), rows.subList(middle, rows.size())),
-            this::sealInRuns)
+            half -> sealInRuns(half, size))
         .stream()
         .flatMap(List::stream)
         .toList();

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in engine. It was released under the name {@code lucene}, and keeps it. */
@@ -54,14 +55,15 @@ public final class FlatEngine implements Engine {
     if (header.fields() != spec.fields().size()) {
       throw new OtherDefinition("a rows object was built for fewer fields");
     }
-    byte[] wanted =
-        switch (header.format()) {
-          case RowsHeader.FORMAT_2 -> RowsWriter.writeFormat2(spec, rows);
-          case RowsHeader.FORMAT -> RowsWriter.write(spec, rows, null);
-          default -> writeRows(spec, rows);
-        };
+    Function<Boolean, byte[]> wanted =
+        roomy ->
+            switch (header.format()) {
+              case RowsHeader.FORMAT_2 -> RowsWriter.writeFormat2(spec, rows);
+              case RowsHeader.FORMAT -> RowsWriter.write(spec, rows, null, roomy);
+              default -> RowsWriter.write(spec, rows, StoredMarks.repeatedIn(rows), roomy);
+            };
     require(
-        ByteBuffer.wrap(wanted).equals(object),
+        Stream.of(true, false).map(wanted).map(ByteBuffer::wrap).anyMatch(object::equals),
         "a rows object is not laid out as its rows require");
   }
 

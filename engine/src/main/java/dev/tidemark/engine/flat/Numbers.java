@@ -42,7 +42,12 @@ final class Numbers {
   }
 
   static void writeWithWidth(ByteBuffersDataOutput out, long[] values) {
-    long bits = 0;
+    writeWithWidth(out, values, false);
+  }
+
+  /** {@code roomy} ones are at least four bytes wide. */
+  static void writeWithWidth(ByteBuffersDataOutput out, long[] values, boolean roomy) {
+    long bits = roomy ? Integer.MAX_VALUE : 0;
     for (long value : values) {
       bits |= value;
     }
@@ -73,6 +78,10 @@ final class Numbers {
       case 4 -> out.writeInt((int) value);
       default -> out.writeLong(value);
     }
+  }
+
+  boolean isRoomy() {
+    return width >= Integer.BYTES;
   }
 
   /** Where an array of {@code count} numbers ends. */

@@ -204,6 +204,11 @@ final class RowsObject implements RowTable {
     return seals.getLong(row);
   }
 
+  /** Whether it has the room that {@link RowsWriter} keeps for rows with revisions. */
+  boolean isRoomy() {
+    return seals.isRoomy() && marks != null && marks.hasRoomyEpochs();
+  }
+
   @Override
   public long newestSeal() {
     return header.newestSeal();

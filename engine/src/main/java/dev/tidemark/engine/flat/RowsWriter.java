@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
 import dev.tidemark.engine.Parts;
 import dev.tidemark.engine.RepeatedSteps;
@@ -29,11 +30,15 @@ final class RowsWriter {
   private final int[] starts;
   private long newestSeal;
 
-  private RowsWriter(CollectionSpec spec, List<SealedRow> rows) {
+  /** See {@link #keepsRoom}. */
+  private final boolean roomy;
+
+  private RowsWriter(CollectionSpec spec, List<SealedRow> rows, boolean mayKeepRoom) {
     this.spec = spec;
     this.rows = rows;
     starts = new int[spec.shards() + 1];
     origins = new Origins(rows);
+    roomy = mayKeepRoom && keepsRoom();
     for (SealedRow row : rows) {
       starts[row.shard() + 1]++;
       newestSeal = Math.max(newestSeal, row.seal());
@@ -44,18 +49,37 @@ final class RowsWriter {
     parts.add(this::writeSealsAndIds);
   }
 
+  /**
+   * Whether the seal numbers and epochs are as wide as they will get. A deleted row leaves its
+   * revision with a new number and epoch, which widened those of every row. A segment of small rows
+   * so grew by being cleaned, and a full node could not be emptied ({@code RewriteSizeTest}). Rows
+   * that were stored without that room stay so, or they would grow now.
+   */
+  private boolean keepsRoom() {
+    return rows.stream().anyMatch(row -> row.mark().revision() != Edit.NO_REVISION)
+        && Arrays.stream(origins.sourceOf)
+                .filter(source -> source != Origins.NONE)
+                .map(source -> origins.sources.get(source).isRoomy() ? 1 : -1)
+                .sum()
+            >= 0;
+  }
+
   static byte[] write(CollectionSpec spec, List<SealedRow> rows) {
-    return write(spec, rows, StoredMarks.repeatedIn(rows));
+    return write(spec, rows, StoredMarks.repeatedIn(rows), true);
   }
 
   /** It has the lowest format that can hold the rows and what is {@code repeated}. */
-  static byte[] write(CollectionSpec spec, List<SealedRow> rows, @Nullable RepeatedSteps repeated) {
-    var writer = new RowsWriter(spec, rows);
+  static byte[] write(
+      CollectionSpec spec,
+      List<SealedRow> rows,
+      @Nullable RepeatedSteps repeated,
+      boolean mayKeepRoom) {
+    var writer = new RowsWriter(spec, rows, mayKeepRoom);
     for (int place = 0; place < spec.fields().size(); place++) {
       writer.addField(place);
     }
     writer.parts.add(writer::writeShapes);
-    writer.parts.add(out -> StoredMarks.write(out, rows, repeated));
+    writer.parts.add(out -> StoredMarks.write(out, rows, repeated, writer.roomy));
     writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
     if (rows.stream().anyMatch(SealedRow::isNewInFormat5)) {
       return writer.finish(RowsHeader.FORMAT_5);
@@ -65,7 +89,7 @@ final class RowsWriter {
 
   /** What a pipeline that writes format 2 must have written. */
   static byte[] writeFormat2(CollectionSpec spec, List<SealedRow> rows) {
-    var writer = new RowsWriter(spec, rows);
+    var writer = new RowsWriter(spec, rows, false);
     for (int place = 0; place < spec.fields().size(); place++) {
       boolean text = spec.fields().get(place).type() == FieldType.TEXT;
       writer.parts.add(text ? _ -> {} : new ColumnWriter(writer.origins, place)::writeSingle);
@@ -95,7 +119,7 @@ final class RowsWriter {
       seals[ids.size()] = row.seal();
       ids.add(row.id());
     }
-    Numbers.writeWithWidth(out, seals);
+    Numbers.writeWithWidth(out, seals, roomy);
     Strings.write(out, ids);
   }
 

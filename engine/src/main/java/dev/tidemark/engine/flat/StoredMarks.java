@@ -45,7 +45,10 @@ final class StoredMarks {
   }
 
   static void write(
-      ByteBuffersDataOutput out, List<SealedRow> rows, @Nullable RepeatedSteps repeated) {
+      ByteBuffersDataOutput out,
+      List<SealedRow> rows,
+      @Nullable RepeatedSteps repeated,
+      boolean roomy) {
     if (rows.stream().allMatch(row -> row.mark().kind() == RowMark.Kind.PLAIN)) {
       return;
     }
@@ -58,7 +61,7 @@ final class StoredMarks {
             .orElse(0));
     write(out, rows, mark -> mark.kind().code());
     write(out, rows, mark -> mark.revision() + 1);
-    write(out, rows, RowMark::epoch);
+    Numbers.writeWithWidth(out, rows.stream().mapToLong(it -> it.mark().epoch()).toArray(), roomy);
     var steps = new ArrayList<byte[]>(rows.size());
     for (SealedRow row : rows) {
       boolean repeats =
@@ -73,6 +76,10 @@ final class StoredMarks {
   private static void write(
       ByteBuffersDataOutput out, List<SealedRow> rows, ToLongFunction<RowMark> number) {
     Numbers.writeWithWidth(out, rows.stream().map(SealedRow::mark).mapToLong(number).toArray());
+  }
+
+  boolean hasRoomyEpochs() {
+    return epochs.isRoomy();
   }
 
   RowMark mark(int row) {

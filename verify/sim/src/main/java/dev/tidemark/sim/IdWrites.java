@@ -104,7 +104,8 @@ final class IdWrites {
     if (taken == 0 || (!lastIsInput && (arePlain() || last().mark() == Mark.SETTLED))) {
       return List.of();
     }
-    if (arePlain()) {
+    boolean hidesOthers = taken == 1 && lastIsInput && !alone;
+    if (arePlain() || (hidesOthers && last().delete() && last().mark() == Mark.PLAIN)) {
       return alone && last().delete() ? List.of() : List.of(last());
     }
     Row outcome = outcome();

@@ -1,0 +1,99 @@
+package dev.tidemark.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.engine.flat.TightRows;
+import dev.tidemark.known.KnownBug;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A full node has no room for a rewrite that grows, however small its rows with revisions are. */
+class RewriteSizeTest extends EditingTest {
+  private long length() {
+    return shelf.pieces.stream().mapToLong(piece -> piece.content().rows().length()).sum();
+  }
+
+  private void deleteEvery(int nth) {
+    write(
+        IntStream.range(0, 2_000 / nth)
+            .mapToObj(n -> "{'id':'" + n * nth + "','_delete':true}")
+            .toArray(String[]::new));
+  }
+
+  @Test
+  void noCompactionOfDeletedRowsTakesMoreThanTheRowsDid() throws IOException {
+    write(lines(2_000, "'rev':1,'_revision':1"));
+    for (int nth : new int[] {100, 10, 1}) {
+      long before = length();
+      inEpoch(70_000 / nth);
+      deleteEvery(nth);
+      compactAll();
+
+      assertThat(length()).isLessThanOrEqualTo(before);
+    }
+  }
+
+  @Test
+  void aDeleteByALongListTakesThatListOnce() {
+    String list =
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> Long.toString(Long.MAX_VALUE - n))
+            .collect(Collectors.joining(","));
+    write(lines(800, "'_delete':true,'_if':[{'field':'rev','in':[" + list + "]}]"));
+
+    assertThat(length()).isLessThan(2L * list.length());
+  }
+
+  private List<Content> sealAs040() {
+    var builder = new SegmentBuilder(TightRows.in(shelf.engine), shelf.rules);
+    List<Content> sealed = shelf.upload(builder.seal(rows(lines(2_000, "'rev':1,'_revision':1"))));
+    shelf.add(sealed, Segment.Origin.SEAL);
+    return sealed;
+  }
+
+  @Test
+  @KnownBug(id = "MEM-17", fails = "a segment of 0.4.0")
+  void norOfThoseThatWereStoredWithoutRoom() throws IOException {
+    sealAs040();
+    long before = length();
+    inEpoch(700);
+    deleteEvery(100);
+    compactAll();
+
+    assertThat(length()).as("a segment of 0.4.0").isLessThanOrEqualTo(before);
+  }
+
+  @Test
+  void thoseAreStillTakenFromAPipelineAndGainNoRoom() throws IOException {
+    shelf.builder().verify(new Change.Seal(sealAs040()), _ -> Optional.empty(), shelf::read);
+    long before = length();
+    compactAll();
+
+    assertThat(length()).as("with a byte for each seal number").isLessThanOrEqualTo(before + 2_000);
+  }
+
+  @Test
+  void aDeletedRowsRevisionTakesThePlaceOfItsRow() throws IOException {
+    write(lines(2_000, "'rev':1,'_revision':5"));
+    deleteEvery(1);
+
+    shelf.compact(piece -> piece.content().deleteCount() > 0, ALL, true);
+    shelf.compact(piece -> piece.content().editCount() > 0, ALL, true);
+    assertThat(shelf.pieces.stream().map(Piece::content))
+        .as("the deletes, which can now go")
+        .anyMatch(content -> content.deleteCount() > 0);
+    shelf.compact(piece -> piece.content().deleteCount() > 0, ALL, true);
+
+    assertThat(shelf.pieces).allMatch(piece -> piece.content().deleteCount() == 0);
+    write("{'id':'7','_revision':4}");
+    assertThat(all(shelf.slice())).isEmpty();
+  }
+}
