@@ -12,4 +12,14 @@
 
 **Cost.** A backup's catalog is a little larger.
 
-**Still open.** The fix is of the packing that is known to fit, and not of packing in general. Two tests of `FullRestoreTest` are expected to fail, each with collections that are still `blocked` after two minutes. In `evenIfThatIsSmall` the new cluster has the three nodes of 12 MB and a fourth of 1 MB, so the old packing would fit. With a fourth of 12 MB, nothing stays blocked. In `alsoFromABackupWithoutItsPlacement` it has the same three, and the backup lacks its placement, as one of 0.4.0 does. No better packing was tried.
+**Without that placement.** On another number of nodes, or from a backup of 0.4.0, collections stayed blocked. That had two more causes.
+
+| tried, on three nodes of 12 MB that were 95% full | result |
+| --- | --- |
+| One collection at a time, as before, but filling each node to its line | A collection was split where 0.9 MB lay on both nodes, and the last lacked 1 MB. |
+| `Packing`: all together, the largest first and then in other orders, split where least is wasted | Every shard was served. But compactions of up to 2 MB then lacked room. |
+| That, and no compaction before a collection has nodes, whose budgets bound its segments | Nothing blocked. |
+
+The packing waits up to 3 s for nodes that have yet to greet the new planner. A waiting compaction that was planned for a larger budget is now planned again (`StuckRewritesTest`). `FullRestoreTest.evenIfThatIsSmall` and `alsoFromABackupWithoutItsPlacement` failed with `blocked after the restore`.
+
+The search is bounded, and packing is hard, so it can miss a packing that exists. None of the shapes that were tried showed that. They ran in the simulator only.

@@ -7,7 +7,6 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Placement;
 import dev.tidemark.core.catalog.Restore;
-import dev.tidemark.known.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,7 +67,6 @@ class FullRestoreTest extends Script {
   /** The first three could take the copies as they were, and leave the fourth empty. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  @KnownBug(id = "MEM-15", fails = "blocked after the restore.*cause=MEMORY")
   void evenIfThatIsSmall(int copies) {
     restoreWithAFourthNode(copies, MB);
   }
@@ -84,15 +82,30 @@ class FullRestoreTest extends Script {
   }
 
   /** A backup of 0.4.0 does not say where the copies were. */
+  @ParameterizedTest
+  @CsvSource({"1, 25", "2, 25", "1, 40", "2, 40"})
+  void alsoFromABackupWithoutItsPlacement(int copies, int batch) {
+    fill(copies, batch);
+    restoreWithoutPlacement();
+
+    assertNothingStaysBlocked();
+  }
+
   @Test
-  @KnownBug(id = "MEM-15", fails = "blocked after the restore.*cause=MEMORY")
-  void alsoFromABackupWithoutItsPlacement() {
+  void alsoIfANodeIsLateToGreetThePlanner() {
     fill(1, 25);
+    restoreWithoutPlacement();
+    sim.node("n3").crash();
+    run(2 * SECOND);
+    sim.node("n3").start();
+
+    assertNothingStaysBlocked();
+  }
+
+  private void restoreWithoutPlacement() {
     var backup = new Catalog(sim.log.catalog.image());
     NAMES.forEach(name -> backup.replay(new CatalogRecord.Placed(name, Placement.NONE)));
     restore(backup.image());
-
-    assertNothingStaysBlocked();
   }
 
   private void assertNothingStaysBlocked() {

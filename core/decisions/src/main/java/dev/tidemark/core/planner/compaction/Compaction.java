@@ -394,8 +394,14 @@ public final class Compaction {
     return !isCompactedHere() || (last != null && answered && isOfPresentSegments(last));
   }
 
-  /** It is not if its own pipeline compacts it, or while its rows are all being replaced. */
+  /**
+   * It is not if its own pipeline compacts it, or while its rows are all being replaced. Nor is it
+   * before it has nodes, whose budgets bound its segments ({@code FullRestoreTest}).
+   */
   private boolean isCompactedHere() {
-    return !collection.state().spec().opaque() && collection.state().opening() == null;
+    CollectionState state = collection.state();
+    return !state.spec().opaque()
+        && state.opening() == null
+        && !state.placement().serving().isEmpty();
   }
 }

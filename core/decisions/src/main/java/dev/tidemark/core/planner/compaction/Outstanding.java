@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Bounds one collection's outputs, which wait in the store until there is room to stage them.
@@ -13,13 +14,13 @@ import java.util.Map;
  * <p>An output that lacks room for good is <em>stuck</em>, and holds back only more of its own
  * kind: indexes of the same field, or ordered compactions that free nothing. With one bound for
  * all, stuck indexes stopped the compactions that would have made their room ({@code
- * GrowingRewriteTest}).
+ * GrowingRewriteTest}). Nor do they hold back an index that has not been tried, which may shrink.
  */
 final class Outstanding {
   private static final int MAX = 64;
 
   private final List<Waiting> stuckCompactions = new ArrayList<>();
-  private final Map<String, Integer> stuckIndexes = new HashMap<>();
+  private final Map<String, List<Waiting.Swap>> stuckIndexes = new HashMap<>();
 
   /** The jobs that run, and the outputs that will get their turn. */
   private int underWay;
@@ -30,7 +31,7 @@ final class Outstanding {
       if (!now.conditions().lackingRoom().contains(change.number())) {
         underWay += change instanceof Waiting.Seal ? 0 : 1;
       } else if (change instanceof Waiting.Swap swap) {
-        stuckIndexes.merge(swap.index().field(), 1, Integer::sum);
+        stuckIndexes.computeIfAbsent(swap.index().field(), _ -> new ArrayList<>()).add(swap);
       } else {
         stuckCompactions.add(change);
       }
@@ -48,7 +49,16 @@ final class Outstanding {
     return underWay + chosen.size() + (onlyOrdered ? stuckCompactions.size() : 0) >= MAX;
   }
 
-  boolean holdsBackRebuild(String field, List<Job> chosen) {
-    return underWay + chosen.size() + stuckIndexes.getOrDefault(field, 0) >= MAX;
+  /**
+   * @param lackedRoom whether this very index was built before, and was stuck
+   */
+  boolean holdsBackRebuild(String field, boolean lackedRoom, List<Job> chosen) {
+    int stuck = stuckIndexes.getOrDefault(field, List.of()).size();
+    return underWay + chosen.size() + (lackedRoom ? stuck : Math.max(0, stuck - MAX)) >= MAX;
+  }
+
+  /** The stuck indexes past the bound. They are discarded, and built again in their turn. */
+  Stream<Waiting.Swap> surplusIndexes() {
+    return stuckIndexes.values().stream().flatMap(its -> its.stream().skip(MAX));
   }
 }

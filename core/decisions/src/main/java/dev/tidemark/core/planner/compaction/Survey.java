@@ -13,7 +13,7 @@ import java.util.Set;
  * @param debt how many more segments there are than there would be if compaction kept up. Fresh
  *     ones also count by their share of a node's memory.
  * @param wantedBytes what its jobs would free on nodes that are tight
- * @param outdated the numbers of the waiting compactions that are to be built again
+ * @param outdated the numbers of the waiting changes that are to be built again
  */
 public record Survey(
     List<Job> jobs,

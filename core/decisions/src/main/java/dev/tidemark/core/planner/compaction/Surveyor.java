@@ -41,14 +41,22 @@ final class Surveyor {
     }
   }
 
+  private record IndexOf(long segment, String field) {}
+
   private final Map<Long, ReplicaReport.Waste> waste = new HashMap<>();
   private final Map<Long, Coarser> coarser = new HashMap<>();
 
   /** The segments whose rewrite has lacked room. Any later one drops their hidden rows. */
   private final Set<Long> lackedRoom = new HashSet<>();
 
+  /** The indexes that lacked room, and were discarded so that others could be tried. */
+  private final Set<IndexOf> discarded = new HashSet<>();
+
   /** How many hidden rows a segment was known to have when a job set out to drop them. */
   private final Map<Long, Integer> dropped = new HashMap<>();
+
+  /** The limit on segments when that was. It is not known of an earlier leader's jobs. */
+  private final Map<Long, Long> plannedFor = new HashMap<>();
 
   /** The index settings for which rewrites were found to lack room. */
   private Map<String, IndexSettings> indexes = Map.of();
@@ -100,10 +108,15 @@ final class Surveyor {
         freedBytes += run.freedBytes();
       }
     }
+    var outdated = new HashSet<>(outdated(now, stuck));
+    for (Waiting.Swap swap : outstanding.surplusIndexes().filter(now.state()::isOwn).toList()) {
+      discarded.add(new IndexOf(swap.segment(), swap.index().field()));
+      outdated.add(swap.number());
+    }
     more |= addRebuilds(segments, outstanding, jobs);
     boolean awaitsRoom = !coarser.isEmpty() || now.room() < summaryRoom;
     long wantedBytes = segments.pressure.isTight() ? freedBytes : 0;
-    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes, outdated(now, stuck));
+    return new Survey(jobs, more, awaitsRoom, policy.debt(), wantedBytes, outdated);
   }
 
   /**
@@ -130,8 +143,9 @@ final class Surveyor {
   }
 
   /**
-   * Our own compactions whose outputs have rows that were deleted since. Each kept its inputs from
-   * being freed while it waited for the room that they took ({@code GrowingRewriteTest}).
+   * Our own compactions whose outputs have rows that were deleted since, or that were planned for a
+   * larger budget. Each kept its inputs from being freed while it waited for the room that they
+   * took ({@code GrowingRewriteTest}).
    */
   private Set<Long> outdated(Situation now, List<Waiting> stuck) {
     return stuck.stream()
@@ -139,7 +153,10 @@ final class Surveyor {
         .filter(
             change ->
                 Footprint.inputs(change)
-                    .anyMatch(id -> hiddenRows(id) > dropped.getOrDefault(id, 0)))
+                    .anyMatch(
+                        id ->
+                            hiddenRows(id) > dropped.getOrDefault(id, 0)
+                                || plannedFor.getOrDefault(id, Long.MAX_VALUE) > maxSegmentBytes))
         .map(Waiting::number)
         .collect(Collectors.toSet());
   }
@@ -162,7 +179,7 @@ final class Surveyor {
   }
 
   /** Adds jobs for the indexes that are lost or outdated, and says whether more of them wait. */
-  private static boolean addRebuilds(Segments segments, Outstanding outstanding, List<Job> jobs) {
+  private boolean addRebuilds(Segments segments, Outstanding outstanding, List<Job> jobs) {
     Situation now = segments.situation;
     boolean more = false;
     for (Piece piece : now.state().current().pieces()) {
@@ -173,7 +190,10 @@ final class Surveyor {
                 && !segments.isOrdered(piece);
         // No version loads until all its lost indexes are rebuilt, however many they are.
         boolean gone = now.isGone(index.object());
-        if (outdated && !gone && outstanding.holdsBackRebuild(index.field(), jobs)) {
+        if (outdated
+            && !gone
+            && outstanding.holdsBackRebuild(
+                index.field(), discarded.contains(new IndexOf(piece.id(), index.field())), jobs)) {
           more = true;
         } else if ((gone || outdated)
             && !Compaction.isSwapping(now.state(), now.running(), piece.id(), index.field())) {
@@ -188,6 +208,7 @@ final class Surveyor {
   private void noteRewritten(Segments segments, Run run) {
     for (Piece input : run.inputs()) {
       dropped.put(input.id(), run.cleans() ? hiddenRows(input.id()) : 0);
+      plannedFor.put(input.id(), maxSegmentBytes);
       if (segments.isOversize(input) || (run.cleans() && run.inputs().size() == 1)) {
         rewritten.put(Likeness.of(input), input.id());
       }
@@ -215,6 +236,7 @@ final class Surveyor {
     if (!indexes.equals(now.rules().spec().indexes())) {
       indexes = now.rules().spec().indexes();
       coarser.clear();
+      discarded.clear();
     }
     now.unfit().forEach(each -> remember(now, each));
     for (ReplicaReport.Waste news : now.waste()) {
@@ -230,7 +252,9 @@ final class Surveyor {
         id -> state.current().piece(id).isEmpty() && state.newest().piece(id).isEmpty();
     waste.keySet().removeIf(isGone);
     dropped.keySet().removeIf(isGone);
+    plannedFor.keySet().removeIf(isGone);
     lackedRoom.removeIf(isGone);
+    discarded.removeIf(index -> isGone.test(index.segment()));
     if (!rewritten.isEmpty()) {
       rewritten
           .keySet()

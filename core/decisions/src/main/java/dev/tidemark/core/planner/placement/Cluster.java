@@ -157,6 +157,10 @@ final class Cluster {
     return nodes.values();
   }
 
+  boolean knows(Copy copy) {
+    return nodes.containsKey(copy.node());
+  }
+
   NodePlan node(Copy copy) {
     return Objects.requireNonNull(nodes.get(copy.node()), copy.node());
   }

@@ -124,6 +124,11 @@ final class NodePlan {
     return view.presence() == NodeState.Presence.LIVE;
   }
 
+  /** After a restore the nodes greet a new planner one by one, and the first would get it all. */
+  boolean isAboutToReport() {
+    return view.presence() == NodeState.Presence.UNHEARD && view.downMs() < Allocator.STUCK_MS;
+  }
+
   boolean isOpen() {
     return isLive() && !view.draining();
   }

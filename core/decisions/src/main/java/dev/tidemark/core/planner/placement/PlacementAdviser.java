@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.placement;
 
+import dev.tidemark.model.Copy;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -39,6 +40,9 @@ final class PlacementAdviser {
   private final SequencedSet<CollectionPlan> toImprove = new LinkedHashSet<>();
   private final SequencedSet<NodePlan> toRelieve = new LinkedHashSet<>();
 
+  /** What is yet to be proposed of the last {@link Packing}. */
+  private final Map<CollectionPlan, List<Copy>> packed = new LinkedHashMap<>();
+
   private Set<String> open = Set.of();
   private long roundAt;
 
@@ -76,7 +80,7 @@ final class PlacementAdviser {
 
   private void forget(CollectionPlan collection) {
     extras.forget(collection);
-    Stream.of(misplaced.keySet(), changed, told.keySet(), toImprove)
+    Stream.of(misplaced.keySet(), changed, told.keySet(), toImprove, packed.keySet())
         .forEach(set -> set.remove(collection));
   }
 
@@ -88,6 +92,7 @@ final class PlacementAdviser {
             .map(NodePlan::id)
             .collect(Collectors.toSet());
     if (!open.containsAll(now)) {
+      packed.clear();
       changed.addAll(misplaced.keySet());
       misplaced.replaceAll((_, _) -> Mover.Outcome.RESTING);
     }
@@ -106,6 +111,9 @@ final class PlacementAdviser {
     if (round) {
       roundAt = cluster.now() + ROUND_MS;
       toImprove.addAll(misplaced.keySet());
+    }
+    if (!pack()) {
+      return;
     }
     for (CollectionPlan hot : extras.review()) {
       if (hasTime()) {
@@ -126,6 +134,29 @@ final class PlacementAdviser {
         break; // On full nodes most searches for balance find nothing, and took half a core.
       }
     }
+  }
+
+  /** Places the collections that have rows but no nodes. No move may begin until it says true. */
+  private boolean pack() {
+    if (packed.isEmpty()) {
+      List<CollectionPlan> homeless =
+          toImprove.stream()
+              .filter(it -> it.placement().all().isEmpty() && it.saved(it.spec().allShards()) > 0)
+              .toList();
+      if (!homeless.isEmpty() && cluster.nodes().stream().anyMatch(NodePlan::isAboutToReport)) {
+        return false;
+      }
+      packed.putAll(homeless.isEmpty() ? Map.of() : Packing.of(cluster, homeless));
+    }
+    for (var each = packed.entrySet().iterator(); each.hasNext() && hasTime(); each.remove()) {
+      Map.Entry<CollectionPlan, List<Copy>> next = each.next();
+      if (next.getKey().placement().all().isEmpty()
+          && next.getValue().stream().allMatch(cluster::knows)) {
+        cluster.propose(next.getKey(), next.getValue(), true);
+        changed.add(next.getKey());
+      }
+    }
+    return packed.isEmpty();
   }
 
   /** Queues the collection if anything is newly wrong with it. A new one has a caller waiting. */
