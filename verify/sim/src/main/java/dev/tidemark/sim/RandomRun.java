@@ -5,8 +5,10 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.IndexSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -25,6 +27,9 @@ final class RandomRun {
     ADD_NODE,
     DRAIN
   }
+
+  /** Shards of an eighth of a node always fit below the rows' line up to this fill. */
+  private static final double PACKABLE = 0.96 - 1.0 / 8;
 
   /** Ids below {@code bulkIds} stand for {@code bulkBytes} each, and the rest for one row. */
   private record Shape(String name, int shards, int copies, int bulkIds, long bulkBytes) {}
@@ -156,17 +161,28 @@ final class RandomRun {
 
   /**
    * The ids for a collection's first load. Faults can hold that up until later writes have saved
-   * many of them. Both copies of those rows together could need more memory than the cluster has.
+   * many of them. It stays whole, but for as many of those as cannot be held twice.
    */
   private IntStream unloaded(Shape shape) {
-    Set<Integer> saved =
-        bulkWrites.stream()
-            .filter(it -> it.shape.equals(shape) && it.write.ended() && it.write.refusal == null)
-            .flatMap(it -> it.rows.stream())
-            .filter(row -> row.kind() == Row.Kind.PUT)
-            .map(Row::id)
+    var saved = new TreeSet<Integer>();
+    bulkWrites.stream()
+        .filter(it -> it.shape.equals(shape) && it.write.change != 0)
+        .sorted(Comparator.comparingLong(it -> it.write.change))
+        .flatMap(it -> it.rows.stream())
+        .forEach(
+            row -> {
+              if (row.kind() == Row.Kind.PUT) {
+                saved.add(row.id());
+              } else if (row.delete() && !patches) { // With revisions it may have been ignored.
+                saved.remove(row.id());
+              }
+            });
+    double spare = (PACKABLE - fill) * budgetBytes * nodeCount / shapes.size();
+    Set<Integer> leftOut =
+        saved.stream()
+            .skip((long) (spare / shape.copies / shape.bulkBytes))
             .collect(Collectors.toSet());
-    return IntStream.range(0, shape.bulkIds).filter(id -> !saved.contains(id));
+    return IntStream.range(0, shape.bulkIds).filter(id -> !leftOut.contains(id));
   }
 
   /** Revisions rise with time, and stray so far that many come too late. */

@@ -157,8 +157,21 @@ class CompactionTest {
   }
 
   @Test
+  void butOnlyUpToABound() {
+    rig.checks = false;
+    rig.nodes.get("n1").loadsBefore = rig.state("shop").current().number() + 1;
+    IntStream.range(0, 256).forEach(_ -> seal(ShardSet.of(0), MB)); // The first is in next.
+    rig.pass(600);
+    var admit = new Call.Admit("shop", new Call.Write("key", 0, null), MB);
+    assertThat(rig.call(admit).saved()).isNull();
+
+    seal(ShardSet.of(0), MB);
+    assertThatThrownBy(() -> rig.call(admit)).hasMessageContaining("waiting to be served");
+  }
+
+  @Test
   void writersArePushedBackBeforeTheyBuildWhileServingLags() {
-    rig.pass(5_000); // The take-over is past.
+    rig.pass(5_000 - 600 - rig.now); // The take-over ends just as the writer asks.
     seal(ShardSet.of(0), MB);
     var admit = new Call.Admit("shop", new Call.Write("key", 0, null), MB);
     FakeNode node = rig.nodes.get("n1");
