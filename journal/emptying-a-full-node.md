@@ -13,7 +13,7 @@
 
 ## Options for tombstones
 
-Only the last was built.
+The last was built, and later the second for a batch that the last refuses ([MEM-3](bugs/MEM-3.md)).
 
 | option | verdict |
 | --- | --- |
@@ -36,4 +36,4 @@ A collection's own deletes wait behind its seal that lacks room. They are taken,
 
 ## Left as it is
 
-A smaller budget can leave a node's only copies at over 98%. They are served, and no compaction is sure to fit, so deletes are refused. Making room would mean to stop serving something. Status then advises more room or a drop, and not deletes.
+A smaller budget can leave a node's only copies at over 98%. They are served, and no compaction is sure to fit. Deletes get half of what is free, which [may not be enough](bugs/MEM-4.md).

@@ -12,7 +12,8 @@
 
 **Cost.** During a rebuild a full node takes smaller batches of patches.
 
-**Still open.** Two kinds of saved patch can still lack room, and hold up their collection's later writes. Each has a test that is expected to fail, with the collection `blocked` by memory after a minute. Both use the planner alone, with a node that says what the rows take. Neither was run on real processes, and no fix was built.
+**The other order.** A patch that was saved just before the settings changed was weighed by the old ones, and built with the new. New settings are now admitted like a write: they get a retryable `no_room` while the patches that wait could lack room under them. Once a patch is known to lack room any settings are taken, since they may be its cure. `PatchBeforeRebuildTest.theNewAnalyzerWaitsUntilItIsServed` shows it. Holding the settings back from the nodes was passed over, as answers name the definition that they were made under.
 
-- One that was saved just before the settings changed was weighed by the old ones, and is built with the new. It waits for room, or until they are set back (`PatchBeforeRebuildTest.itIsServed`).
-- One that 0.4.0 saved was weighed [too lightly](ROW-11.md), and needs room for all its rows beside the old ones (`UnbuiltPatchesTest.itIsServedWithoutMoreRoom`).
+Rows that still waited behind next did not count ten times either. The second case of the first test shows that.
+
+**Still open.** A patch that outgrows its estimate needs room for all its rows beside the old ones, and holds up its collection's later writes. 0.4.0 weighed patches [too lightly](ROW-11.md), and an index can grow more than tenfold. `UnbuiltPatchesTest.itIsServedWithoutMoreRoom` is expected to fail. Storing the rows a segment at a time would show a part of a batch. The version before the patch needs all the old rows, and the one with it all the new, so both are resident unless the collection goes unserved in between. It is `blocked` with the bytes that it lacks, and shards move for it.

@@ -10,6 +10,8 @@
 
 **Tests.** `MemoryTest.deletedRowsRevisionsLeaveRoomForTheDeletesThatEmptyANode` failed with `LOCKED_OUT: shop refused`. Beside it, a feed that always sends revisions empties a full node, and so do the deletes of rows that are as small as they are.
 
-**Cost.** A feed with revisions has 1% of a full node for its deletes, not 2%. A delete with an `_if` counts as one with a revision, since a segment's entry does not tell them apart.
+**Deletes of real rows.** Once tombstones had filled that 1%, even the feed's deletes of real rows were refused, since the catalog knows no ids. Now the node that is refused searches for the ids (`RevisedDeletes`). If each delete with a revision has a row, it sends the batch again, saying so, and that counts as plain deletes. A row that is deleted in between has left its revision already, so the race adds nothing that stays. `MemoryTest.evenIfThoseCarryRevisionsToo` failed with `LOCKED_OUT` at 97%, and `RevisedDeletesTest` has the node's part. On real processes, 1,000 such deletes were saved at once on nodes that tombstones had filled.
 
-**Still open.** The catalog knows no ids, so once tombstones have filled that 1%, even the feed's deletes of real rows are refused, although they would free memory. The refusal says to delete by a filter or without revisions. `MemoryTest.evenIfThoseCarryRevisionsToo` is expected to fail: 1,600 bytes of such deletes were refused for a minute, at 97%. Asking the nodes which ids exist was weighed, and not built.
+Letting such deletes in on credit, for as long as the last ones had freed something, was passed over: deletes of absent ids would use up the credit first.
+
+**Cost.** A refused batch of such deletes costs a search for each 1,000 ids, and is built twice. One that has an absent id is still refused at 97%, since it grows the node as a new row would.

@@ -12,4 +12,6 @@
 
 **Cost.** A node in debt needs 1% more room before it serves what it owes.
 
-**Still open.** A smaller budget can leave a node's only copies at over 98%. They are served, but no compaction is sure to fit, so every delete is refused, and status advises more room or a drop. `MemoryTest.aNodeThatItsCopiesFillPastTheLastLineCanBeEmptied` is expected to fail: at 99%, deletes of a tenth of the rows were refused for a minute. No fix was built. One would have to stop serving a shard while it is compacted.
+**Past the last line.** A smaller budget can leave a node's only copies at over 98%, where every delete was refused. Deletes now get half of what the rows leave free, as they do at 96%, and compactions the other half. `MemoryTest.aNodeThatItsCopiesFillPastTheLastLineCanBeEmptied` failed with `LOCKED_OUT` at 99%.
+
+**Still open.** That helps only if what the deletes leave of some segment fits the other half. With segments of 2% and scattered deletes it did not, at 98.2% or at 99%, and `MemoryTest.alsoByScatteredDeletes` is expected to fail. No rule of the ledger can cure that. A segment is freed whole, once its replacement is served, so either both are resident or its shards go unserved meanwhile. The second would force a promotion, which promise 5 rules out. The refusal advises more room or a drop.

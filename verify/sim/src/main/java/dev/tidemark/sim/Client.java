@@ -1,5 +1,6 @@
 package dev.tidemark.sim;
 
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
@@ -12,9 +13,12 @@ import dev.tidemark.model.TidemarkException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The writers and the operator. */
@@ -140,7 +144,26 @@ final class Client extends Peer {
     write.refusal = why;
   }
 
+  /** As a node's {@code RevisedDeletes}, which searches for them. */
+  private boolean findsRows(String collection, List<Row> rows) {
+    CollectionState state = sim.log.catalog.collection(collection).orElse(null);
+    if (state == null || !rows.stream().allMatch(Row::isTombstone)) {
+      return false;
+    }
+    Set<Integer> live =
+        sim.engine.byId(state.spec().shards(), state.current().pieces()).stream()
+            .flatMap(writes -> Stream.ofNullable(writes.outcome()))
+            .filter(row -> !row.delete())
+            .map(Row::id)
+            .collect(Collectors.toSet());
+    return rows.stream().map(Row::id).allMatch(live::contains);
+  }
+
   private void submit(Write write, BuildRules rules, List<Row> rows) {
+    submit(write, rules, rows, false);
+  }
+
+  private void submit(Write write, BuildRules rules, List<Row> rows, boolean found) {
     CollectionSpec spec = rules.spec();
     long id = rows.getFirst().write();
     Change seal = sim.engine.seal(rules, rows);
@@ -151,7 +174,11 @@ final class Client extends Peer {
         () -> {
           unfinished--;
           call(
-              Call.Submit.of(spec, List.of(new Call.Write("write-" + id, id, null)), seal, false),
+              Call.Submit.of(
+                  spec,
+                  List.of(new Call.Write("write-" + id, id, null, null, null, found)),
+                  seal,
+                  false),
               saved -> {
                 sim.history.acknowledged(id, saved.change());
                 write.change = saved.change();
@@ -160,6 +187,10 @@ final class Client extends Peer {
                 described.remove(spec.name());
                 if (why.code() == ErrorCode.CONFLICT) {
                   rebuildIfRedefined(write, spec, rows, why);
+                } else if (why.code() == ErrorCode.NO_ROOM
+                    && !found
+                    && findsRows(spec.name(), rows)) {
+                  submit(write, rules, rows, true);
                 } else {
                   refuse(write, why);
                 }

@@ -191,6 +191,32 @@ class DraftsTest {
     sim.convergence.require();
   }
 
+  /** The shop takes a third of two nodes, and all six are nearly three quarters full. */
+  @ParameterizedTest
+  @ValueSource(ints = {16, 24})
+  void shardsMoveForAPublishWhoseDraftLacksRoom(int shards) {
+    start(6, 2, 16, 320);
+    for (int other = 0; other < 23; other++) {
+      String name = "other" + other;
+      sim.call(new Call.Create(Client.spec(name, 4, 2), 80 * MB));
+      assertThat(write(name, 0, 80).refusal).isNull();
+    }
+    sim.call(steering.creation(SHOP, "x", shards, false, false));
+    write(DRAFT, 0, 320);
+    sim.clock.run(10_000);
+    assertThat(steering.refusalOf(steering.publishing(DRAFT, 0)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NO_ROOM);
+
+    var published = new AtomicBoolean();
+    for (int tries = 0; tries < 20 && !published.get(); tries++) {
+      sim.client.call(steering.publishing(DRAFT, 0), _ -> published.set(true), _ -> {});
+      sim.clock.run(3_000);
+    }
+
+    assertThat(published).as("published").isTrue();
+    sim.convergence.require();
+  }
+
   @Test
   void aCheckpointCostsNoMemoryAndARollbackThatCannotFitIsRefused() {
     start(2, 2, 4, 600);

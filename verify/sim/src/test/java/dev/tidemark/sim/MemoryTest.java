@@ -447,10 +447,10 @@ class MemoryTest extends Script {
 
   /** Each delete leaves its row's revision, which is as large as the row. */
   @Test
-  @KnownBug(id = "MEM-17", fails = "LOCKED_OUT: shop refused")
   void soCanOneWhoseSmallRowsHaveRevisions() {
     int rows = fillToTheBrim(1);
     deleteShuffled(SHOP, rows, 125, false);
+    settle();
   }
 
   @Test
@@ -482,7 +482,6 @@ class MemoryTest extends Script {
   }
 
   @Test
-  @KnownBug(id = "MEM-3", fails = "deletes of real rows.*LOCKED_OUT.*without _revision")
   void evenIfThoseCarryRevisionsToo() {
     fillWithTombstones();
 
@@ -492,7 +491,6 @@ class MemoryTest extends Script {
   }
 
   @Test
-  @KnownBug(id = "MEM-4", fails = "LOCKED_OUT: shop refused.*or drop a collection")
   void aNodeThatItsCopiesFillPastTheLastLineCanBeEmptied() {
     cluster(1, GB);
     collection(SHOP, 100, 1, MB);
@@ -504,6 +502,27 @@ class MemoryTest extends Script {
 
     new PatientWriter(sim).save(SHOP, () -> IntStream.range(0, 10), MB, true);
     settle();
+  }
+
+  /** What the deletes leave of each segment is more than the node has free. */
+  @Test
+  @KnownBug(id = "MEM-4", fails = "LOCKED_OUT: shop refused.*or drop a collection")
+  void alsoByScatteredDeletes() {
+    cluster(1, 16 * MB);
+    collection(SHOP, 8, 1, 0);
+    for (int from = 0; from < 6_000; from += 100) {
+      int first = from;
+      new PatientWriter(sim).save(SHOP, () -> IntStream.range(first, first + 100), 2_000);
+    }
+    settle();
+    SimNode node = holderOf(0);
+    node.restartWith(node.memory().bytes() * 100 / 99);
+    run(20 * SECOND);
+
+    deleteShuffled(SHOP, 6_000, 2, false);
+
+    settle();
+    assertThat(node.memory().bytes()).isLessThan(2 * MB);
   }
 
   private void spreadOverManyShards(boolean halvesSeals) {

@@ -113,8 +113,9 @@ final class Lifecycle {
       throw new TidemarkException(
           ErrorCode.BAD_REQUEST, "field " + field + " has no index that takes these settings");
     }
-    redefine(runtime, runtime.state().spec().withIndex(field, settings));
-
+    CollectionSpec spec = runtime.state().spec().withIndex(field, settings);
+    runtime.writes().admitSettings(spec.indexes());
+    redefine(runtime, spec);
     return runtime;
   }
 

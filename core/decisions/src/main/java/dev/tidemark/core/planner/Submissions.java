@@ -61,7 +61,7 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
         planner.catalog(), state, call.change(), superseded, planner.uploads().floorFor(call));
     CatalogRecord.Saved saved = CallRules.saved(state.spec(), call);
     if (call.change() instanceof Change.Seal(List<Content> segments)) {
-      Intake intake = Intake.of(segments, call.writes().stream().anyMatch(Call.Write::byFilter));
+      Intake intake = Intake.of(segments, call.writes());
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.whenBuilt(runtime, segments, intake != Intake.ROWS)
           .ifPresent(why -> refuse(runtime, why));
@@ -100,7 +100,9 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
       requireMatchedInEdition(runtime.state(), call.write());
       HeldWrites.requireNoStalledSwitch(runtime);
       PushBack.beforeBuilding(runtime).ifPresent(why -> refuse(runtime, why));
-      runtime.gate().admitAgain(call.write().key());
+      if (!call.write().findsRows()) {
+        runtime.gate().admitAgain(call.write().key());
+      }
       if (call.bytes() == 0 || call.bytes() > Sealer.SMALL_BYTES) {
         uploads.begun(call.collection(), call.write());
       }

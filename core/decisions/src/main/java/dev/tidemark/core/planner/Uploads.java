@@ -68,7 +68,8 @@ final class Uploads {
             write.digest(),
             latest.getOrDefault(attempts(collection, write, token), token),
             write.source(),
-            write.matched());
+            write.matched(),
+            write.findsRows());
   }
 
   void ended(String collection, Call.Write write) {

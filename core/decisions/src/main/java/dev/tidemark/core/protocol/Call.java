@@ -340,13 +340,24 @@ public sealed interface Call<R> {
    * @param digest of what the caller sent. The same key with another digest is a conflict.
    * @param token null for a job, which is planned for one collection id and runs in one process
    * @param matched null unless it is a delete by filter
+   * @param findsRows whether its node has seen a row for each of its deletes that has a revision
    */
   record Write(
       String key,
       long digest,
       @Nullable WriteToken token,
       @Nullable SourcePosition source,
-      @Nullable Matched matched) {
+      @Nullable Matched matched,
+      boolean findsRows) {
+    public Write(
+        String key,
+        long digest,
+        @Nullable WriteToken token,
+        @Nullable SourcePosition source,
+        @Nullable Matched matched) {
+      this(key, digest, token, source, matched, false);
+    }
+
     public Write(
         String key, long digest, @Nullable WriteToken token, @Nullable SourcePosition source) {
       this(key, digest, token, source, null);

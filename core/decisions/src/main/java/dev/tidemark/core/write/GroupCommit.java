@@ -146,6 +146,7 @@ final class GroupCommit<W extends Write, R extends Write.Rows> {
           && ids.size() + write.rows().ids().size() <= Segment.TINY_ROWS
           && write.rows().onlyDeletes() == first.rows().onlyDeletes()
           && (!first.rows().onlyDeletes() || write.rows().hasEdits() == first.rows().hasEdits())
+          && write.write().identity().findsRows() == first.write().identity().findsRows()
           && !write.write().identity().byFilter()
           && !first.write().identity().byFilter()
           && Objects.equals(write.rules().spec(), first.rules().spec())

@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write is acknowledged only with its room in hand. */
 class WriteAdmissionTest {
@@ -123,12 +125,17 @@ class WriteAdmissionTest {
     patch(50_000);
   }
 
-  @Test
-  void besideARebuildAPatchNeedsRoomForLargerIndexes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void besideARebuildAPatchNeedsRoomForLargerIndexes(boolean rowsWaitBehindNext) {
     var text = new IndexSettings.Text("whitespace");
     List<Field> fields = List.of(Field.of("title", FieldType.TEXT));
     rig.call(
         new Call.Create(new CollectionSpec("parts", 0, 50, 1, fields, Map.of("title", text)), 0));
+    if (rowsWaitBehindNext) {
+      rig.nodes.get("n1").loadsBefore = rig.state("parts").current().number() + 1;
+      rig.write("parts", 1_000);
+    }
     var segments = new ArrayList<Content>();
     for (int shard = 0; shard < 50; shard++) {
       Content it = rig.content("parts", ShardSet.of(shard), 100, 4 * MB);

@@ -187,16 +187,17 @@ final class Endpoints {
   private CompletableFuture<Reply> write(Request request) {
     return saved(
         request,
-        service.write(
-            request.collection(),
-            new Lines(
-                request.body(),
-                null,
-                request.source(),
-                null,
-                request.ageMicros(),
-                request.origin().ahead()),
-            request.writeArrival()));
+        new RevisedDeletes(service)
+            .write(
+                request.collection(),
+                new Lines(
+                    request.body(),
+                    null,
+                    request.source(),
+                    null,
+                    request.ageMicros(),
+                    request.origin().ahead()),
+                request.writeArrival()));
   }
 
   private CompletableFuture<Reply> submit(Request request) {

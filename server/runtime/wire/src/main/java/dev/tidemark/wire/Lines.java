@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param matched null unless it is a delete by filter
  * @param receiveMicros how long the node that it came to took to have them, for the trace
  * @param ahead where the body has been sent already, if anywhere
+ * @param findsRows as in {@link Call.Write}
  */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
 public record Lines(
@@ -22,9 +23,20 @@ public record Lines(
     @Nullable SourcePosition source,
     Call.@Nullable Matched matched,
     long receiveMicros,
-    @Nullable Ahead ahead) {
+    @Nullable Ahead ahead,
+    boolean findsRows) {
   /** Names the {@link WorkerProtocol.Part parts} that a worker has been sent of one body. */
   public record Ahead(String worker, long body) {}
+
+  public Lines(
+      byte[] body,
+      byte @Nullable [] request,
+      @Nullable SourcePosition source,
+      Call.@Nullable Matched matched,
+      long receiveMicros,
+      @Nullable Ahead ahead) {
+    this(body, request, source, matched, receiveMicros, ahead, false);
+  }
 
   public Lines(byte[] body, byte @Nullable [] request, @Nullable SourcePosition source) {
     this(body, request, source, null, 0, null);
@@ -36,7 +48,12 @@ public record Lines(
   }
 
   public Lines withBody(byte[] other) {
-    return new Lines(other, request, source, matched, receiveMicros, ahead);
+    return new Lines(other, request, source, matched, receiveMicros, ahead, findsRows);
+  }
+
+  /** For another attempt, which brings its body along. */
+  public Lines findingRows() {
+    return new Lines(body, request, source, matched, receiveMicros, null, true);
   }
 
   /** What all attempts with one key must have in common. */

@@ -192,9 +192,14 @@ public final class Segments {
     return its == null ? 0 : Math.clamp(its.hiddenBytes(), least, length(piece));
   }
 
-  /** What a piece adds to a run's output. A split drops no row that is hidden from outside it. */
+  /**
+   * What a piece adds to a run's output. A split drops no row that is hidden from outside it, and a
+   * deleted row may leave a revision of its own size. Runs that counted on those going outgrew the
+   * slot, and waited for ever ({@code MemoryTest}). The run of an oversize piece is cut anyway.
+   */
   long liveBytes(Piece piece) {
-    return length(piece) - (homeOf(piece) == null ? 0 : hiddenBytes(piece));
+    boolean mayStay = piece.content().mayHaveRevisions() && !isOversize(piece);
+    return length(piece) - (homeOf(piece) == null || mayStay ? 0 : hiddenBytes(piece));
   }
 
   /** Whether one more segment with a piece's overhead is much beside so many bytes. */

@@ -119,12 +119,14 @@ final class Unloaded {
   }
 
   /** Refuses to put a draft in service that lacks memory, and is not about to need less. */
-  static void requireRoom(CollectionRuntime draft) {
+  static void requireRoom(CollectionRuntime collection, CollectionRuntime draft) {
     Shortage lack = lackOf(draft);
+    collection.writes().renewDemandOfSwitch();
     if (lack != null && !isShrinking(draft)) {
+      collection.writes().demandRoomFor(draft.replicas(), draft.footprint());
       throw new TidemarkException(
           ErrorCode.NO_ROOM,
-          "node %s lacks %d bytes for the draft, which takes only spare memory; add a node, or give it a larger budget"
+          "node %s lacks %d bytes for the draft, which takes only spare memory; compactions and moves are making what room they can. If this lasts, add a node, or give it a larger budget"
               .formatted(lack.node().id(), lack.bytes()));
     }
   }

@@ -262,21 +262,42 @@ public final class Footprint {
     return replica.patchedBytes();
   }
 
+  /** About what the deletes take that a replica has, or is to load. */
+  static long deletes(ReplicaState replica) {
+    CollectionState state = replica.collection().state();
+    return Stream.concat(
+            state.newest().pieces().stream(),
+            state.sealsBehindNext().stream().flatMap(seal -> seal.pieces().stream()))
+        .filter(piece -> piece.shards().intersects(replica.activeShards()))
+        .map(Piece::content)
+        .filter(content -> content.deleteCount() > 0)
+        .mapToLong(it -> (long) ((double) it.charge() * it.deleteCount() / it.rowCount()))
+        .sum();
+  }
+
+  /** By how much the room for the patches that wait would grow under other index settings. */
+  long morePatchRoom(Map<String, IndexSettings> wanted, ShardSet placed) {
+    List<Content> patches = waitingPatches();
+    return PATCHED_COPIES * patchEstimate(patches, placed, wanted) - patchRoom(patches, placed);
+  }
+
   /** The room to keep for a seal's patches. */
   long patchRoom(List<Content> contents, ShardSet placed) {
-    return PATCHED_COPIES * patchEstimate(contents, placed);
+    return PATCHED_COPIES
+        * patchEstimate(contents, placed, collection.state().newestSpec().indexes());
   }
 
   /** The room to keep for all of a copy's patches, beside the bytes that it has built of them. */
   long patchRoom(long built, ShardSet placed) {
-    return PATCHED_COPIES * (built + patchEstimate(placed)) - built;
+    return (PATCHED_COPIES - 1) * built + patchRoom(waitingPatches(), placed);
   }
 
   /**
    * About what a copy's node will build from a seal's patches: a row for each, with what the patch
    * adds. Its reports correct that.
    */
-  private long patchEstimate(List<Content> contents, ShardSet placed) {
+  private long patchEstimate(
+      List<Content> contents, ShardSet placed, Map<String, IndexSettings> wanted) {
     double patches = 0;
     double added = 0;
     for (Content content : contents) {
@@ -285,14 +306,14 @@ public final class Footprint {
       added +=
           its == 0 ? 0 : PatchedSizes.addedBy(content) * (its / PatchedSizes.patchesIn(content));
     }
-    return patchedRows(patches, placed) + (long) added;
+    return patchedRows(patches, placed, wanted) + (long) added;
   }
 
   /**
-   * The same for all the seals that are not in service yet. Without it, each of several patches was
-   * given the same room ({@code PatchRoomTest}).
+   * The segments with patches that are not in service yet. Without them, each of several patches
+   * was given the same room ({@code PatchRoomTest}).
    */
-  private long patchEstimate(ShardSet placed) {
+  private List<Content> waitingPatches() {
     var contents = new ArrayList<Content>(0);
     for (Waiting change : collection.state().waiting()) {
       if (change instanceof Waiting.Seal seal && seal.transfer() == null) {
@@ -303,7 +324,7 @@ public final class Footprint {
         }
       }
     }
-    return patchEstimate(contents, placed);
+    return contents;
   }
 
   private double patchesIn(Content content, ShardSet placed) {
@@ -311,11 +332,15 @@ public final class Footprint {
     if (patches == 0) {
       return 0;
     }
-    CollectionState state = collection.state();
-    ShardSet shards = placed.scaled(state.spec().shards(), state.newestSpec().shards());
     return (double) patches
-        * content.shards().intersection(shards).size()
+        * content.shards().intersection(inNewestSpec(placed)).size()
         / content.shards().size();
+  }
+
+  /** The same shards once every saved publish has been served. */
+  ShardSet inNewestSpec(ShardSet placed) {
+    CollectionState state = collection.state();
+    return placed.scaled(state.spec().shards(), state.newestSpec().shards());
   }
 
   /**
@@ -323,34 +348,32 @@ public final class Footprint {
    * patch of a few huge rows among tiny ones was saved and could never load ({@code
    * PatchRoomTest}).
    */
-  private long patchedRows(double count, ShardSet placed) {
+  private long patchedRows(double count, ShardSet placed, Map<String, IndexSettings> wanted) {
     if (count == 0) {
       return 0;
     }
     Weight weight = ofNewest(placed);
-    Stream<LargeRows> waiting =
-        collection.backlog().seals().stream()
-            .flatMap(seal -> seal.segments().stream())
-            .map(Segment::content)
-            .filter(content -> content.shards().intersects(placed))
-            .flatMap(content -> PatchedSizes.ofRows(content).stream());
+    List<Piece> behindNext =
+        collection.backlog().seals().stream().flatMap(seal -> seal.pieces().stream()).toList();
+    Weight waiting = weigh(behindNext, inNewestSpec(placed));
     double left = count;
     double bytes = 0;
-    for (LargeRows band : LargeRows.sum(Stream.concat(weight.largeRows().stream(), waiting))) {
+    for (LargeRows band :
+        LargeRows.sum(Stream.concat(weight.largeRows().stream(), waiting.largeRows().stream()))) {
       double met = Math.min(left, (double) band.rows());
       bytes += met * band.bytes() / band.rows();
       left -= met;
     }
     double average = (double) weight.wholeBytes() / Math.max(1, weight.wholeRows());
-    return (long) (Math.max(bytes, count * average) * growthInRebuild(weight));
+    double growth = Math.max(growthInRebuild(weight, wanted), growthInRebuild(waiting, wanted));
+    return (long) (Math.max(bytes, count * average) * growth);
   }
 
   /**
    * A patched row is indexed by the newest settings, whichever its segment has. Beside a rebuild it
    * took six times the room that it was given ({@code WriteAdmissionTest}).
    */
-  private double growthInRebuild(Weight weight) {
-    Map<String, IndexSettings> wanted = collection.state().newestSpec().indexes();
+  private static double growthInRebuild(Weight weight, Map<String, IndexSettings> wanted) {
     long outdated = 0;
     for (Map.Entry<IndexKind, Long> each : weight.indexBytes().entrySet()) {
       IndexKind kind = each.getKey();

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.memory;
 
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.Content;
 import java.util.List;
 
@@ -14,12 +15,17 @@ public enum Intake {
   /** Deletes that leave nothing behind but what their rows had. */
   DELETES;
 
-  /** The lines of a delete {@code byFilter} are edits too, but have no revisions. */
-  public static Intake of(List<Content> contents, boolean byFilter) {
+  /**
+   * The lines of a delete by filter are edits too, but have no revisions. A delete that finds its
+   * row leaves its revision in that row's place.
+   */
+  public static Intake of(List<Content> contents, List<Call.Write> writes) {
     if (!contents.stream().allMatch(Intake::hasOnlyDeletes)) {
       return ROWS;
     }
-    return byFilter || contents.stream().allMatch(content -> content.editCount() == 0)
+    boolean free =
+        !writes.isEmpty() && writes.stream().allMatch(it -> it.byFilter() || it.findsRows());
+    return free || contents.stream().allMatch(content -> content.editCount() == 0)
         ? DELETES
         : TOMBSTONES;
   }

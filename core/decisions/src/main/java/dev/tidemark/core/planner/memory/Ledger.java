@@ -65,6 +65,9 @@ public final class Ledger {
   /** Whether more is saved than the node can hold, from then until all of it may stay. */
   private boolean inDebt;
 
+  /** Whether what it serves has taken part of the usual slot since then. */
+  private boolean overfull;
+
   /** Whether it has taken deletes since then. */
   private boolean paysByDeletes;
 
@@ -107,7 +110,7 @@ public final class Ledger {
     return switch (intake) {
       case ROWS -> room(Line.ROWS, newSegment);
       case TOMBSTONES -> line(Line.TOMBSTONES, newSegment) - ahead;
-      case DELETES -> line(lineToLoad(true), newSegment) - ahead;
+      case DELETES -> (overfull ? overfullLine() : line(lineToLoad(true), newSegment)) - ahead;
     };
   }
 
@@ -117,15 +120,27 @@ public final class Ledger {
    * since only they can shrink its segment ({@code MemoryTest}).
    */
   Line lineToLoad(boolean onlyDeletes) {
-    if (onlyDeletes) {
+    if (onlyDeletes && overfull) {
+      return Line.BUDGET;
+    } else if (onlyDeletes) {
       return staying() > line(Line.DELETES, 0) ? Line.USUAL_SLOT : Line.DELETES;
     }
     return inDebt ? Line.TOMBSTONES : Line.DELETES;
   }
 
-  /** Whether deletes can help, which they cannot once a smaller budget has left them no room. */
+  /**
+   * Where deletes stop once a smaller budget has left rows past their last line. As on any full
+   * node they get half of what the rows leave, and compactions the other half ({@code MemoryTest}).
+   * It reads every segment of the node.
+   */
+  private long overfullLine() {
+    long rows = staying() - node.replicas().stream().mapToLong(Footprint::deletes).sum();
+    return Math.max(line(Line.USUAL_SLOT, 0), rows + (capacity() - rows) / 2);
+  }
+
+  /** Whether deletes can help, which they cannot once they have used what a smaller budget left. */
   public boolean takesDeletes() {
-    return staying() < line(Line.USUAL_SLOT, 0);
+    return overfull ? !refusesDeletes() : staying() < line(Line.USUAL_SLOT, 0);
   }
 
   /** Deletes were saved here. */
@@ -147,6 +162,7 @@ public final class Ledger {
 
   private void noteDebt() {
     inDebt = total.firm() > line(inDebt ? Line.TOMBSTONES : Line.DELETES, 0);
+    overfull = inDebt && (overfull || staying() > line(Line.USUAL_SLOT, 0));
     paysByDeletes &= inDebt;
   }
 

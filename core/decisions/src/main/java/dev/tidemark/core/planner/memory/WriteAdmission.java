@@ -1,13 +1,14 @@
 package dev.tidemark.core.planner.memory;
 
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.core.planner.state.Share;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.Copy;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +39,14 @@ public final class WriteAdmission {
 
   private final ReplicaSet collection;
   private final Footprint footprint;
+  private final UnbuiltPatches unbuilt;
   private final Ledgers ledgers;
   private final Deque<Refused> refused = new ArrayDeque<>(0);
 
   public WriteAdmission(ReplicaSet collection, Reservations reservations, Ledgers ledgers) {
     this.collection = collection;
     this.footprint = reservations.footprint();
+    this.unbuilt = reservations.unbuiltPatches();
     this.ledgers = ledgers;
   }
 
@@ -61,7 +65,7 @@ public final class WriteAdmission {
     }
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
-      long bytes = Footprint.charge(contents, inNewest(kept.on(replica)));
+      long bytes = Footprint.charge(contents, footprint.inNewestSpec(kept.on(replica)));
       if (bytes > 0) {
         long patchRoom = footprint.patchRoom(contents, kept.on(replica));
         ledgers.of(replica.node()).add(replica, Share.ofSaved(bytes, patchRoom));
@@ -115,7 +119,7 @@ public final class WriteAdmission {
     return more
         + switch (intake) {
           case ROWS -> "delete rows, or write smaller batches";
-          case TOMBSTONES -> "or first delete rows by a filter, or without _revision and _if";
+          case TOMBSTONES -> "or first delete rows that exist, in batches of their own";
           case DELETES -> "or delete in smaller batches";
         };
   }
@@ -149,7 +153,7 @@ public final class WriteAdmission {
     String lack = null;
     KeptShards kept = KeptShards.of(collection);
     for (ReplicaState replica : collection.replicas()) {
-      ShardSet shards = inNewest(kept.on(replica));
+      ShardSet shards = footprint.inNewestSpec(kept.on(replica));
       long bytes = intake == Intake.ROWS ? footprint.patchRoom(contents, kept.on(replica)) : 0;
       long largest = 0;
       for (Content content : contents) {
@@ -193,11 +197,6 @@ public final class WriteAdmission {
     return node.isLive() || node.presence() == NodeState.Presence.UNHEARD;
   }
 
-  private ShardSet inNewest(ShardSet placed) {
-    CollectionState state = collection.state();
-    return placed.scaled(state.spec().shards(), state.newestSpec().shards());
-  }
-
   private long charge(Demand demand) {
     return demand.charge(collection.allShards());
   }
@@ -220,6 +219,61 @@ public final class WriteAdmission {
         .map(Refused::demand)
         .max(Comparator.comparingLong(this::charge))
         .orElse(Demand.NONE);
+  }
+
+  /**
+   * Checks that the patches which wait keep their room under other index settings, by which their
+   * rows would be built. For one that lacks room already, other settings may be the cure ({@code
+   * PatchBeforeRebuildTest}).
+   *
+   * @throws TidemarkException with NO_ROOM otherwise
+   */
+  public void admitSettings(Map<String, IndexSettings> wanted) {
+    if (unbuilt.bytesPerShard() > 0) {
+      return;
+    }
+    KeptShards kept = KeptShards.of(collection);
+    for (ReplicaState replica : collection.replicas()) {
+      long more = footprint.morePatchRoom(wanted, kept.on(replica));
+      long missing = more - ledgers.of(replica.node()).room(Ledger.Line.ROWS, 0);
+      if (more > 0 && missing > 0 && counts(replica.node())) {
+        throw new TidemarkException(
+            ErrorCode.NO_ROOM,
+            ("node %s may lack %d bytes to index the patches that wait by these settings; try again"
+                    + " once they are served. If this lasts, pause the patches")
+                .formatted(replica.node().id(), missing));
+      }
+    }
+  }
+
+  /**
+   * A switch was refused, since its draft lacks room beside this collection. A draft has no moves
+   * of its own, so the collection's shards move as if they had its bytes too ({@code DraftsTest}).
+   */
+  public void demandRoomFor(ReplicaSet draft, Footprint its) {
+    long bytesPerShard = 0;
+    for (Copy copy : collection.placement().serving()) {
+      ShardSet shards =
+          copy.shards().scaled(collection.state().spec().shards(), draft.state().spec().shards());
+      long bytes = its.saved(shards);
+      bytesPerShard = Math.max(bytesPerShard, Math.ceilDiv(bytes, copy.shards().size()));
+      Ledger ledger = ledgers.of(collection.of(copy).node());
+      if (bytes > ledger.room(Ledger.Line.ROWS, 0)) {
+        ledger.refused();
+      }
+    }
+    refused.removeIf(each -> each.keys().equals(SWITCH));
+    remember(SWITCH, new Demand(List.of(), bytesPerShard), Intake.ROWS);
+  }
+
+  /** A switch still waits for its draft to load, so no move may take the room that it was made. */
+  public void renewDemandOfSwitch() {
+    long until = collection.now() + Ledger.DEMAND_MS;
+    refused.stream()
+        .filter(each -> each.keys().equals(SWITCH))
+        .findFirst()
+        .filter(refused::remove)
+        .ifPresent(it -> refused.add(new Refused(SWITCH, it.demand(), it.intake(), until)));
   }
 
   /**

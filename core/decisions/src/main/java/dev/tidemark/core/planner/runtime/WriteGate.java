@@ -8,6 +8,7 @@ import dev.tidemark.model.Content;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Problem;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -72,7 +73,8 @@ public final class WriteGate {
       }
       throw refusal;
     }
-    if (intake == Intake.ROWS && collection.now() - refusedAt >= REMEMBERED_MS) {
+    if ((intake == Intake.ROWS && collection.now() - refusedAt >= REMEMBERED_MS)
+        || (last != null && !Collections.disjoint(keys, last.keys()))) {
       last = null;
     }
   }
