@@ -475,3 +475,16 @@ Each class then passed 15 times at a load of over 100.
 `MisreadsTest` required that `--ignore revision` leave `_revision` in force in a file with no other such column. That is [refused now](bugs/CLI-25.md), so its file has both columns.
 
 With the fixes of ROW-29, ROW-30 and ROW-36, and not yet checked by anybody else. The model of every call sends deletes by filter to every draft again, and allows them a 409 only in one that may be blocked. It allows a blocked copy no hole, and its discarding publish no 409. `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed` asked for a 409 from that publish, and now asks for the exact rows and positions. The simulator's worker keeps a publish's objects as the real one does, so `SwitchesTest`'s slow jobs are slow only for what it has yet to fetch.
+
+### Of memory
+
+Nobody else has checked these yet.
+
+| change | why |
+| --- | --- |
+| The simulator's first load stays whole, but for as many rows that later writes have saved as cannot be held twice at 83.5% of memory. Rows that were deleted again go back in, unless the run has revisions. | Stricter. It restores what [seed 1755](#a-first-load-that-later-writes-had-overtaken) had loosened, and 3,000 seeds pass. |
+| `CompactionTest` asks just as a new leader's 5 s end, and a new case requires the refusal at 256 seals within them. | Stricter. The original cannot come back, since a take-over is meant to refuse no busy collection. |
+| A loan to a pinned page must end within a minute, in chaos. | Stricter. |
+| `PatchBeforeRebuildTest.itIsServed` expects the new analyzer to be refused until the patch is served, and its indexes are half of each segment, not one byte. | **Looser**: an index that grows more than tenfold still blocks its patch, which [MEM-16](bugs/MEM-16.md) keeps open. The other case has the old fixture. |
+| The simulator's writer offers refused deletes again if their rows exist, and its engine leaves a plain delete plain. | Both follow the product ([MEM-3](bugs/MEM-3.md), [MEM-17](bugs/MEM-17.md)). The tests that they mend are unchanged, but that MEM-17's must also settle. |
+| `FloodTest`'s pinned readers are gone. | They never failed. See [MEM-10](bugs/MEM-10.md). |

@@ -79,16 +79,20 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 | A pinned cursor may get a false 410 just after an election. | Only if its node was also out of reach. Fixed: CALL-18 |
 | An opaque collection's settings pass through a `double`. | Fixed: ENGINE-18 |
 | A merge on another node may fail if its parts pass 32 MiB. | Not reproduced. On two nodes, of which one's engine refused every merge, parts of 20, 36 and 44 MiB were merged through both. Parts of 60 MiB from one node got a retryable 429 for the room of large answers, before any merge. One message holds 128 MiB, which parts from many nodes could pass: that was not tried. |
+| 64 indexes that lack room hold back that field's indexes that would shrink. | Fixed: 197 of 200 stayed outdated. Each index is now tried once, and those past the 64 that wait are discarded until their turn. `StuckRewritesTest` |
+| Patches of rows that still wait behind next may be underestimated. | Fixed with [MEM-16](bugs/MEM-16.md). Their sizes counted, but not their outdated indexes. |
+| 70 `moving` copies of one collection piled up and blocked it. | Not reproduced. In 3,000 seeds, 30 of them packed, the most was 16, and every run settled. Each move from a node adds one until the new copies are ready, and nothing else bounds them. Those of one node share their objects. |
+| A silent entry holds up seals on full nodes for 20 s. | True by reading, and left so. Until its hold expires it may be searching what the seals need freed, so promise 2 requires the wait, and promise 5 allows it. |
+| A compaction of 64 shards with loads of 20 to 90 s took 174 s. | Capacity, by arithmetic, and not run again. It was 2.5 times the node's free memory, so it needs three rounds of loads, each as long as its slowest. Promise 5 needs links that carry what waits. |
+| Chaos excuses objects that are lent to pins for any length of time. | Fixed: a loan must end within a minute of the last page of an older version. `JudgeTest` |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
 
 - In one run of the model of every call, on an overloaded machine and a build with fixes taken out, a node that had just been restarted ended with no word in its log.
-- 64 indexes that lack room hold back that field's indexes that would shrink.
 - A history that 0.4.0 had already spread to a majority wins the comparison of digests.
 - Attendance entries have no fence.
 - A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
-- Patches of rows that still wait behind next may be underestimated.
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
 - A full backup volume may fail `restore` after the old cluster has been evicted.
 - Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence.

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Not shown.** The drill was not run at its own size, with 90 s and full nodes. `bad-store` hangs loads at the store, and deliveries may spare some of them in the same way.
+**At its own size,** on a shared machine of 32 cores, the load was served in 98.3 s on nodes that were 86% full, and all 14 guards passed. There, with loads of about 100, `roll --scale 0.02` passed all 12 at 87%. `swap` passed 13 of 14 at 84%: every index was swapped in 45 s, but the search p99 was 371 ms against 50. It was not run again on a quiet machine.
+
+**Not shown.** `bad-store` hangs loads at the store, and deliveries may spare some of them in the same way.
