@@ -13,6 +13,7 @@ import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Roster;
+import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.coordinator.log.ReplicatedLog;
 import dev.tidemark.coordinator.log.files.Opening;
 import dev.tidemark.coordinator.trace.LastMinute;
@@ -24,6 +25,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
@@ -31,6 +33,7 @@ import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
+import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.TraceNotes;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -39,6 +42,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +60,7 @@ public final class CoordinatorProcess implements AutoCloseable {
 
   private final PeerServer peers = new PeerServer(new Peers());
   private final Eviction eviction =
-      new Eviction(peers::exchangeNotes, this::hasStore, this::hasRestartedAlone);
+      new Eviction(this::exchangeNotes, this::hasStore, this::hasRestartedAlone);
   private final CellFence fence =
       new CellFence(
           this::leadingTerm,
@@ -74,6 +80,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Wire wire;
   private final Roster roster;
   private final MarkFile mark;
+  private final CompletableFuture<Witness> notes = new CompletableFuture<>();
   private final HealthReports health;
   private final ReplicatedLog log;
 
@@ -114,6 +121,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     config.snapshotEvery(),
                     replica,
                     new LogNews()));
+        notes.complete(roster.isAlone() ? keepTally() : peers::exchangeNotes);
         wire.health().warn(log::warning);
         PlannerLoop planner =
             parts.own(
@@ -157,6 +165,29 @@ public final class CoordinatorProcess implements AutoCloseable {
       parts.own(new AdminServer(wire, config.admin(), this::isReady, metrics.registry()));
     }
     LOG.info("Coordinator {} is listening on {}", config.id(), address);
+  }
+
+  /** Only once the directory is open, since {@code accept-loss} raises the tally. */
+  private Tally keepTally() throws IOException {
+    ScheduledExecutorService thread =
+        parts.own(
+            Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().daemon().name("tally").factory()));
+    var tally =
+        new Tally(
+            directory.tally(),
+            peers::exchangeNotes,
+            replica::position,
+            thread,
+            this::stopAsOld,
+            this::fail);
+    Runnable tick = () -> tally.tick(roster.group(), System.nanoTime() / 1_000_000);
+    var _ = Periodic.schedule(thread, tick, 0, Timing.TICK_MS, TimeUnit.MILLISECONDS);
+    return tally;
+  }
+
+  private CompletableFuture<List<String>> exchangeNotes(long group, List<String> added) {
+    return notes.thenCompose(witness -> witness.exchange(group, added));
   }
 
   private long leadingTerm() {
@@ -205,7 +236,7 @@ public final class CoordinatorProcess implements AutoCloseable {
     return log.status();
   }
 
-  /** The node may have forgotten by the next start, so the directory is marked. */
+  /** The evidence may be gone by the next start, so the directory is marked. */
   private void stopAsOld(String evidence) {
     try {
       fail(Opening.markOld(directory, evidence));

@@ -9,11 +9,19 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.coordinator.disk.TallyFile;
 import dev.tidemark.known.KnownBug;
+import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
+import dev.tidemark.local.Trees;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.store.Tenancy;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,28 +29,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A lone coordinator is started on a copy of its directory that lacks the last writes. */
 @Tag("slow")
+@Execution(ExecutionMode.CONCURRENT)
 class OldCopyTest {
   private final String address = "127.0.0.1:" + Ports.next(Set.of());
   private final int nodePort = Ports.next(Set.of());
   private final Map<String, Process> running = new HashMap<>();
-  private final TidemarkClient client =
-      TidemarkClient.builder(List.of("http://127.0.0.1:" + nodePort)).build();
+  private final String url = "http://127.0.0.1:" + nodePort;
+  private final TidemarkClient client = TidemarkClient.builder(List.of(url)).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private long lost;
   private long lostVersion;
 
   @TempDir Path dir;
 
   @BeforeEach
-  void loseThreeWrites() throws IOException {
+  void start() throws IOException {
     Files.createDirectory(dir.resolve("store"));
     startCoordinator("c1");
     start(
@@ -56,31 +70,74 @@ class OldCopyTest {
     Eventually.holds(
         () -> assertThatCode(() -> client.admin().create("shop", shop)).doesNotThrowAnyException());
     write(0);
-    kill("coordinator");
-    try (Stream<Path> paths = Files.walk(dir.resolve("c1"))) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, dir.resolve("copy").resolve(dir.resolve("c1").relativize(path)));
-      }
-    }
-    startCoordinator("c1");
-    for (int n = 1; n <= 3; n++) {
-      lost = write(n);
-    }
-    lostVersion = client.search("shop", SearchRequest.builder().minChange(lost).build()).version();
-    kill("coordinator");
   }
 
   @AfterEach
   void stop() {
     client.close();
+    http.shutdownNow();
     List.copyOf(running.keySet()).forEach(this::kill);
   }
 
   @Test
-  void aRunningNodeStopsItUntilTheLossIsAccepted() throws IOException {
+  void aCopyFromBeforeItsLastStartAcknowledgesNothingUntilTheLossIsAccepted() throws IOException {
+    kill("coordinator");
+    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
+    startCoordinator("c1");
+    writeThreeMore();
+    kill("coordinator");
+
+    assertRefusesUntilTheLossIsAccepted();
+  }
+
+  @Test
+  void norDoesOneOfItsLastRunThoughEveryNodeHasRestarted() throws IOException {
+    copyWhileItRuns();
+    writeThreeMore();
+    long copied = new TallyFile(dir.resolve("copy/tally")).read();
+    Eventually.holds(() -> assertThat(Tenancy.tally(notes())).isGreaterThan(copied));
+    kill("coordinator");
+    kill("node");
+    startNode();
+
+    assertRefusesUntilTheLossIsAccepted();
+  }
+
+  @Test
+  void aRunningNodeStopsItThoughTheStoreShowsNothing() throws IOException {
+    loseWritesThatTheStoreNeverHeardOf();
+
+    Process coordinator = startCoordinator("copy");
+    Eventually.holds(() -> assertThat(coordinator.isAlive()).as("running").isFalse());
+    assertThat(dir.resolve("copy.log")).content().contains("it is an old copy, since node n1");
+  }
+
+  @Test
+  void anOperatorsWordMakesNumbersJumpThoughNothingShowsTheLoss() throws IOException {
+    loseWritesThatTheStoreNeverHeardOf();
+    Files.createFile(dir.resolve("copy/accept-loss"));
+
+    assertThat(writeWithANewNode()).isGreaterThan(lost);
+  }
+
+  @Test
+  @KnownBug(id = "LOG-21", fails = "a number that was never given out")
+  void numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore() throws IOException {
+    loseWritesThatTheStoreNeverHeardOf();
+
+    assertThat(writeWithANewNode()).as("a number that was never given out").isGreaterThan(lost);
+  }
+
+  private void assertRefusesUntilTheLossIsAccepted() throws IOException {
+    var replies = new ArrayList<CompletableFuture<Integer>>();
     for (int start = 0; start < 2; start++) {
       Process coordinator = startCoordinator("copy");
-      Eventually.holds(() -> assertThat(coordinator.isAlive()).as("running").isFalse());
+      Eventually.holds(
+          () -> {
+            replies.add(sendRowFour());
+            assertThat(replies).map(reply -> reply.getNow(0)).doesNotContain(200);
+            assertThat(coordinator.isAlive()).as("running").isFalse();
+          });
       assertThat(dir.resolve("copy.log")).content().contains("it is an old copy", "accept-loss");
     }
 
@@ -93,17 +150,42 @@ class OldCopyTest {
     assertThat(found.version()).isGreaterThan(lostVersion);
   }
 
-  @Test
-  void anOperatorsWordMakesNumbersJumpThoughNothingShowsTheLoss() throws IOException {
-    Files.createFile(dir.resolve("copy/accept-loss"));
-
-    assertThat(writeWithANewNode()).isGreaterThan(lost);
+  /** The status of one attempt, or 0 if it gets no reply. */
+  private CompletableFuture<Integer> sendRowFour() {
+    var request =
+        HttpRequest.newBuilder(URI.create(url + "/v1/collections/shop/rows"))
+            .header("Content-Type", "application/x-ndjson")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"id\": \"p4\", \"n\": 4}\n"));
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+        .handle((reply, _) -> reply == null ? 0 : reply.statusCode());
   }
 
-  @Test
-  @KnownBug(id = "LOG-21", fails = "a number that was never given out")
-  void numbersAreNotUsedTwiceThoughEveryNodeHasRestarted() throws IOException {
-    assertThat(writeWithANewNode()).as("a number that was never given out").isGreaterThan(lost);
+  private void copyWhileItRuns() {
+    List<ProcessHandle> coordinator = List.of(running.get("coordinator").toHandle());
+    LocalProcess.signal(coordinator, "STOP");
+    Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
+    LocalProcess.signal(coordinator, "CONT");
+  }
+
+  private void writeThreeMore() {
+    for (int n = 1; n <= 3; n++) {
+      lost = write(n);
+    }
+    lostVersion = client.search("shop", SearchRequest.builder().minChange(lost).build()).version();
+  }
+
+  /** With the last tally, the copy is as one that was made after the store's last note. */
+  private void loseWritesThatTheStoreNeverHeardOf() throws IOException {
+    copyWhileItRuns();
+    writeThreeMore();
+    kill("coordinator");
+    new TallyFile(dir.resolve("copy/tally")).write(new TallyFile(dir.resolve("c1/tally")).read());
+  }
+
+  private List<String> notes() throws IOException {
+    try (Stream<Path> files = Files.list(dir.resolve("store/groups"))) {
+      return files.map(file -> file.getFileName().toString().replaceFirst(".*\\.", "")).toList();
+    }
   }
 
   private long writeWithANewNode() throws IOException {

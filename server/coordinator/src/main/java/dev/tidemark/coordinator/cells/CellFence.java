@@ -136,15 +136,17 @@ public final class CellFence {
   /**
    * Whether the planner's messages may go out. Nodes answer searches that carry a version without
    * asking, which is safe in a replaced cell only while its versions are below its successor's. A
-   * break raises them to the time of day, so no node may hear of one before the fence is open.
+   * break raises them to the time of day, so no node may hear of one before the fence is open. Nor
+   * may one hear from a lone coordinator that has yet to look in the store, as its catalog may be
+   * an old copy.
    */
   public boolean passes(ToPeer message) {
+    if (message instanceof ToPeer.Leading) {
+      return true;
+    }
     Cells known = cells;
-    return known == null
-        || !known.hasUnseenBreak()
-        || message instanceof ToPeer.Leading
-        || isAlone()
-        || isCleared();
+    return !eviction.isHeld()
+        && (known == null || !known.hasUnseenBreak() || isAlone() || isCleared());
   }
 
   /** The first cell that this one last heard from. */

@@ -99,7 +99,7 @@ public final class Eviction implements Witness {
     }
   }
 
-  private boolean isHeld() {
+  boolean isHeld() {
     return !looked && mustLookFirst.getAsBoolean();
   }
 

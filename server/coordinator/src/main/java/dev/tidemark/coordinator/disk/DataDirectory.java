@@ -64,7 +64,11 @@ public final class DataDirectory implements Closeable {
     return root.resolve("diverged");
   }
 
-  /** Left by a lone member whose nodes knew more than its log. It says what they knew. */
+  public TallyFile tally() {
+    return new TallyFile(root.resolve("tally"));
+  }
+
+  /** Left by a lone member whose nodes or store knew more than its log. It says what they knew. */
   public Path old() {
     return root.resolve("old");
   }

@@ -12,6 +12,7 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.store.Tenancy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -143,6 +144,19 @@ class CellFenceTest {
 
     fence.learn(new Cells(CellId.FIRST, 2, List.of(self, new Cells.Member(east, List.of(), true))));
     assertThat(answers()).isTrue();
+  }
+
+  @Test
+  void noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore() {
+    var notes = new CompletableFuture<List<String>>();
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true);
+    var lone = new CellFence(() -> term, List.of(), eviction);
+    var command = new ToPeer.Open(Session.NONE, 1);
+    eviction.tick(7, List.of(), 0);
+    assertThat(lone.passes(command)).isFalse();
+
+    notes.complete(List.of(Tenancy.MARKED));
+    assertThat(lone.passes(command)).isTrue();
   }
 
   @Test

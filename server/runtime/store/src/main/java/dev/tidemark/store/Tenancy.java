@@ -29,7 +29,10 @@ public final class Tenancy {
 
   private static final String PROBE = "probe";
 
-  /** For each group, the members that were replaced, and whether it is {@link #EVICTED}. */
+  /** What the note of a lone coordinator's count begins with. Only the highest is kept. */
+  private static final String TALLY = "tally-";
+
+  /** For each group, the members that were replaced, its tally, and whether it is evicted. */
   private static final String GROUPS = "groups/";
 
   /** For each group, where its members have listened. */
@@ -136,8 +139,38 @@ public final class Tenancy {
     }
     // A group that has restarted needs its notes before it can say which store is its own.
     boolean marked = marked().contains(group);
-    List<String> all = add(own.wasProven() ? own : anywhere, GROUPS, group, notes);
+    Backend place = own.wasProven() ? own : anywhere;
+    List<String> all = add(place, GROUPS, group, marked ? notes : withoutTallies(notes));
+    List<String> outdated =
+        all.stream()
+            .filter(note -> isTally(note) && countOf(note) < tally(notes))
+            .map(note -> prefix(GROUPS, group) + note)
+            .toList();
+    if (marked && !outdated.isEmpty()) {
+      place.delete(outdated);
+    }
     return marked ? Stream.concat(all.stream(), Stream.of(MARKED)).toList() : all;
+  }
+
+  public static String tallyNote(long count) {
+    return TALLY + count;
+  }
+
+  /** The highest count among a group's notes, or 0. */
+  public static long tally(List<String> notes) {
+    return notes.stream().filter(Tenancy::isTally).mapToLong(Tenancy::countOf).max().orElse(0);
+  }
+
+  public static List<String> withoutTallies(List<String> notes) {
+    return notes.stream().filter(note -> !isTally(note)).toList();
+  }
+
+  private static boolean isTally(String note) {
+    return note.matches(TALLY + "[0-9]{1,18}");
+  }
+
+  private static long countOf(String tallyNote) {
+    return Long.parseLong(tallyNote.substring(TALLY.length()));
   }
 
   private static List<String> add(

@@ -87,7 +87,11 @@ public final class Opening {
     boolean breaks = alone && (loss.isPresent() || survey.isInDoubt() || accepted);
     if (breaks) {
       LOG.warn("The log is cut after entry {}, and all numbers jump", survey.end().index());
-      var _ = roster.forceNow();
+      long nowMs = roster.forceNow();
+      if (accepted) {
+        // A tally rises more slowly than the clock, so this is above any that the store has.
+        directory.tally().write(Math.max(nowMs, directory.tally().read()));
+      }
     }
     // Saved before the mark, or a kill before the founding would pass for a lost roster.
     if (alone && roster.group() == Roster.NO_GROUP) {
