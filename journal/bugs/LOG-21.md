@@ -6,10 +6,23 @@
 
 **Cause.** The mark that shows a loss is in the same directory, and went back with it. `accept-loss` did nothing where no damage was seen.
 
-**Fix.** Until its first report, a node has been told nothing by this process. If it knows a version or a term past the catalog that the process began with, the coordinator marks its directory and stops. It stops, and does not jump on its own, because the right disk may only be unmounted. And `accept-loss` now always makes numbers jump.
+**Fix.** The coordinator asks two witnesses outside its directory. If either knows more, it marks the directory and stops. It does not jump on its own, because the right disk may only be unmounted. `accept-loss` always makes numbers jump.
 
-**Still open.** If every node has restarted, or until the first one reports, nothing shows the loss. A small write is saved in the log alone, so no other place holds a trace of it. Jumping at every start would close that, but each jump ends the sweep of all older files, and a cluster that restarts would never free what it had abandoned.
+- *The store.* `Tally` counts, first in the directory and then among the group's notes: at each start, and at most once a second while the catalog changes. A restarted coordinator already answered no call until it had read those notes. Now it also tells no node anything until then, and a count below the store's stops it.
+- *The nodes.* Until its first report, a node has been told nothing by this process. So it must know no version or term past the catalog that the process began with.
 
-**Tests.** `OldCopyTest`, whose third case is expected to fail. That case is the first one's set-up with no node to tell, and shows what happened before the fix.
+The first fix had only the nodes. We had reasoned that a small write leaves no trace outside the log, so that the store could not help. But the store need not know what was lost. One note that is later than the copy is enough.
 
-**Cost.** None on a sound directory.
+| option | outcome |
+| --- | --- |
+| Note the catalog's term and position. | An old copy that is started a few times with no node raises its own term, and so passes the note. A count that rises only after the comparison does not. |
+| Refuse to start until the note is written. | With a full store nobody could then drop a collection to make room. The coordinator waits for one try, and then goes on trying. |
+| Acknowledge no change before its note is in the store. | Exact, but every commit would wait for the store, and an outage of the store would stop small writes, promotion and drops. Not built. |
+| Jump at every start. | It would hide the loss that it is there for. Each jump also ends the sweep of all older files, so a cluster that restarts would never free what it had abandoned. Not built. |
+| Tell a copy by its files' inodes. | A machine or volume that is rolled back keeps them. Not built. |
+
+**Still open.** A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. To the coordinator, such a copy is the disk that a power cut at that moment would have left. Only the third or fourth option can tell them apart or make it not matter.
+
+**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. Its last case is the remainder, and is expected to fail. `TallyTest` has repeated starts, a damaged file and a full store. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
+
+**Cost.** While its catalog changes, a lone coordinator syncs one small file a second, and a node or worker puts, deletes and lists in the store for it. No change waits for that. Nodes load nothing from a restarted one until the store can be read, as with a group that has restarted. A copy that lacks nothing is refused too if the coordinator has run since.

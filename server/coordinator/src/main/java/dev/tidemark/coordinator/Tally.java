@@ -28,6 +28,9 @@ final class Tally implements Witness {
   /** The least time between two notes, each of which costs a few calls to the store. */
   static final long PERIOD_MS = 1_000;
 
+  /** A store that deletes nothing would otherwise come to have more than a start can read. */
+  static final int MAX_NOTES = 500;
+
   private final TallyFile file;
   private final Witness store;
   private final LongSupplier position;
@@ -38,10 +41,12 @@ final class Tally implements Witness {
   // Confined to the thread.
   private long count;
   private long countedPosition = -1;
-  private boolean storeLacksCount;
   private boolean compared;
   private CompletableFuture<?> noting = completedFuture(null);
   private long dueMs = Long.MIN_VALUE;
+
+  /** Whether the last note is to be sent again, since the store has yet to take it or tidy up. */
+  private boolean repeats;
 
   /**
    * Has yet to compare.
@@ -88,7 +93,7 @@ final class Tally implements Witness {
 
   /** For the thread. */
   void tick(long group, long nowMs) {
-    boolean hasNews = storeLacksCount || position.getAsLong() != countedPosition;
+    boolean hasNews = repeats || position.getAsLong() != countedPosition;
     if (compared && hasNews && noting.isDone() && nowMs >= dueMs) {
       dueMs = nowMs + PERIOD_MS;
       note(group);
@@ -108,7 +113,7 @@ final class Tally implements Witness {
 
   /** A count that ran on through an outage of the store would hide what another copy does next. */
   private void note(long group) {
-    if (!storeLacksCount) {
+    if (!repeats) {
       countedPosition = position.getAsLong();
       try {
         file.write(count + 1);
@@ -117,7 +122,7 @@ final class Tally implements Witness {
         throw new CompletionException(e);
       }
       count++;
-      storeLacksCount = true;
+      repeats = true;
     }
     noting =
         store
@@ -125,7 +130,7 @@ final class Tally implements Witness {
             .thenAcceptAsync(
                 all -> {
                   compare(all);
-                  storeLacksCount = Tenancy.tally(all) < count;
+                  repeats = Tenancy.tally(all) < count || all.size() > MAX_NOTES;
                 },
                 thread)
             .exceptionally(_ -> null);

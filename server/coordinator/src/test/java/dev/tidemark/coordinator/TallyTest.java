@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.tidemark.coordinator.disk.TallyFile;
+import dev.tidemark.coordinator.group.Witness;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreId;
 import dev.tidemark.store.Tenancy;
@@ -13,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +93,24 @@ class TallyTest {
   }
 
   @Test
+  void aStoreThatDeletesNothingIsGivenOnlySoManyNotes() throws IOException {
+    var kept = new LinkedHashSet<>(List.of(Tenancy.MARKED));
+    Witness hoarder =
+        (_, notes) -> {
+          kept.addAll(notes);
+          return completedFuture(List.copyOf(kept));
+        };
+    LongStream.range(1, Tally.MAX_NOTES).mapToObj(Tenancy::tallyNote).forEach(kept::add);
+    new TallyFile(dir.resolve("own")).write(Tally.MAX_NOTES);
+    Tally tally = open("own", hoarder);
+    assertThat(tally.exchange(GROUP, List.of())).isCompleted();
+    change(tally);
+    change(tally);
+
+    assertThat(kept).hasSize(Tally.MAX_NOTES + 1);
+  }
+
+  @Test
   void aPlaceWithoutTheMarkIsGivenNoNote() throws IOException {
     Tally tally = start("own");
     store.removeMark(new StoreId(GROUP, 1));
@@ -109,19 +130,19 @@ class TallyTest {
   }
 
   private Tally start(String file) throws IOException {
-    Tally tally = open(file);
+    Tally tally = open(file, this::exchange);
     assertThat(tally.exchange(GROUP, List.of())).isCompleted();
     return tally;
   }
 
   private boolean starts(String file) throws IOException {
-    return !open(file).exchange(GROUP, List.of()).isCompletedExceptionally();
+    return !open(file, this::exchange).exchange(GROUP, List.of()).isCompletedExceptionally();
   }
 
-  private Tally open(String file) throws IOException {
+  private Tally open(String file, Witness notes) throws IOException {
     return new Tally(
         new TallyFile(dir.resolve(file)),
-        this::exchange,
+        notes,
         () -> position,
         Runnable::run,
         evidence::add,

@@ -147,7 +147,7 @@ public final class Tenancy {
             .map(note -> prefix(GROUPS, group) + note)
             .toList();
     if (marked && !outdated.isEmpty()) {
-      place.delete(outdated);
+      tidy(place, outdated);
     }
     return marked ? Stream.concat(all.stream(), Stream.of(MARKED)).toList() : all;
   }
