@@ -12,4 +12,4 @@ A count for the collection or the worker would be reset by the small jobs that s
 
 **Test.** Three in `JobsTest`, from `aJobThatKeepsFailingIsAProblemUntilItSucceeds`. With the count switched off: `Expected size: 1 but was: 0`. In the tester's script, the problem was listed after 14 s.
 
-**Cost.** One more subkind of problem. A new leader counts afresh. Work that is no longer needed stays listed for up to a minute. A sick worker whose jobs another then finishes is not listed.
+**Cost.** One more subkind of problem. A new leader counts afresh. Work that is no longer needed stays listed for up to a minute. A sick worker whose jobs another then finishes is [SHOW-9](SHOW-9.md).

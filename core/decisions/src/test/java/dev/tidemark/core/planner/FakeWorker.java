@@ -8,7 +8,9 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /** A worker that keeps the jobs that it is given until a test finishes or fails them. */
@@ -20,9 +22,21 @@ final class FakeWorker {
   boolean hears = true;
 
   private final Rig rig;
+  private final String id;
+  private final Deque<ToPeer.Work> inbox;
 
   FakeWorker(Rig rig) {
+    this(rig, "w", rig.jobs);
+  }
+
+  private FakeWorker(Rig rig, String id, Deque<ToPeer.Work> inbox) {
     this.rig = rig;
+    this.id = id;
+    this.inbox = inbox;
+  }
+
+  static FakeWorker another(Rig rig, String id) {
+    return new FakeWorker(rig, id, rig.jobsApart.computeIfAbsent(id, _ -> new ArrayDeque<>()));
   }
 
   /** Lets time pass with its heartbeats, and returns the jobs that came meanwhile. */
@@ -30,10 +44,10 @@ final class FakeWorker {
     int before = running.size();
     for (long end = rig.now + ms; rig.now < end; ) {
       List<Long> ids = hears ? running.stream().map(ToPeer.Work::id).toList() : List.of();
-      rig.planner.receive("w", new FromPeer.WorkerBeat("w", slots, rig.log.term(), ids, null));
+      rig.planner.receive(id, new FromPeer.WorkerBeat(id, slots, rig.log.term(), ids, null));
       rig.pass(Timing.TICK_MS);
-      running.addAll(rig.jobs);
-      rig.jobs.clear();
+      running.addAll(inbox);
+      inbox.clear();
     }
     return running.stream()
         .skip(before)
@@ -64,7 +78,7 @@ final class FakeWorker {
 
   void end(ToPeer.Work work, String failure) {
     running.remove(work);
-    rig.planner.receive("w", new FromPeer.JobEnded(work.term(), work.id(), failure, null));
+    rig.planner.receive(id, new FromPeer.JobEnded(work.term(), work.id(), failure, null));
     rig.settle();
   }
 

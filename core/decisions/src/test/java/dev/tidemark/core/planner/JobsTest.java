@@ -116,6 +116,44 @@ class JobsTest {
   }
 
   @Test
+  void aWorkerWhoseLargeJobsOthersFinishIsAProblemUntilItFinishesOne() {
+    FakeWorker other = FakeWorker.another(rig, "other");
+    other.slots = 1; // So it is the second choice.
+    for (int round = 0; round < 12; round++) {
+      compactBeside(other, "large" + round, 50 * MB, 10 * MB);
+      compactBeside(other, "small" + round, MB, 10 * MB);
+      if (round == 0) {
+        assertThat(problems()).as("after one job").isEmpty();
+      }
+    }
+    assertThat(problems())
+        .singleElement()
+        .matches(it -> it.kind() == Problem.Kind.WARNING && it.subject().equals("w"))
+        .matches(it -> it.message().endsWith("No space left on device"));
+
+    compactBeside(other, "mended", 50 * MB, Long.MAX_VALUE);
+    assertThat(problems()).isEmpty();
+  }
+
+  /** Has a new collection compacted, while the first worker fails inputs over its room. */
+  private void compactBeside(FakeWorker other, String name, long bytes, long room) {
+    rig.create(name, 1, 1);
+    rig.write(name, bytes);
+    rig.call(new Call.CompactAll(name));
+    for (int step = 0; step < 25; step++) {
+      worker.compactions(100);
+      if (bytes > room) {
+        List.copyOf(worker.running).stream()
+            .filter(work -> work.job() instanceof Job.Compact)
+            .forEach(work -> worker.end(work, "No space left on device"));
+      }
+      worker.finish();
+      other.compactions(100);
+      other.finish();
+    }
+  }
+
+  @Test
   void aFailedSweepIsAProblemUntilTheNextSucceeds() {
     rig.create("shop", 1, 1);
     worker.end(nextSweep(), "the store is away");

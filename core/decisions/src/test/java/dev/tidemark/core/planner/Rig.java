@@ -28,6 +28,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ final class Rig implements Planner.Io {
   final Map<String, FakeNode> nodes = new LinkedHashMap<>();
   final Planner planner;
   final Deque<ToPeer.Work> jobs = new ArrayDeque<>();
+  final Map<String, Deque<ToPeer.Work>> jobsApart = new HashMap<>();
   boolean logStalls;
   int reportsPerTurn = Integer.MAX_VALUE;
   boolean advisersStall;
@@ -291,7 +293,7 @@ final class Rig implements Planner.Io {
   public void send(String peer, ToPeer message) {
     FakeNode node = nodes.get(peer);
     if (message instanceof ToPeer.Work work) {
-      jobs.add(work);
+      jobsApart.getOrDefault(peer, jobs).add(work);
     } else if (node != null && node.receive(message)) {
       commanded.add(node);
     }

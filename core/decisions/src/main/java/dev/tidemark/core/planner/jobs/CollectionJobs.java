@@ -118,7 +118,7 @@ public final class CollectionJobs {
     FromPeer.JobEnded news = told == null || wasOvertaken(told) ? null : told;
     String why = told == null ? "the worker stopped, or never got it" : told.failure();
     if (why == null) {
-      setbacks.succeeded(job);
+      workers.finished(worker, job, setbacks.succeeded(job));
     } else if (told == null || news != null) {
       setbacks.failed(job, worker, why, running, collection.now());
     }

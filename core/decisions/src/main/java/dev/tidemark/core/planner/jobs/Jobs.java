@@ -114,9 +114,9 @@ public final class Jobs {
         "mend what it names; this ends with the next sweep that succeeds");
   }
 
-  /** Kept here, since the next sweep may be another worker's. */
-  public Optional<Problem> failedSweep() {
-    return failedSweep;
+  /** Those of no one collection. A failed sweep is kept here, as the next may be another's. */
+  public List<Problem> problems() {
+    return Stream.concat(failedSweep.stream(), workers.problems()).toList();
   }
 
   /** Has the collection surveyed if it has changed, and queues it for the jobs that it has. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -26,8 +27,22 @@ public final class Setbacks {
 
   /** The failures of one piece of work, with the worker and the reason of the last. */
   public record Setback(int tries, long firstAt, long lastAt, String worker, String why) {
-    private Setback then(Setback next) {
-      return new Setback(tries + next.tries, firstAt, next.lastAt, next.worker, next.why);
+    Setback plus(Setback other) {
+      Setback last = other.lastAt >= lastAt ? other : this;
+      long first = Math.min(firstAt, other.firstAt);
+      return new Setback(tries + other.tries, first, last.lastAt, last.worker, last.why);
+    }
+
+    Setback lastAlone() {
+      return new Setback(1, lastAt, lastAt, worker, why);
+    }
+
+    boolean hasLasted() {
+      return tries >= TRIES && lastAt - firstAt >= LASTING_MS;
+    }
+
+    boolean isRecent(long now) {
+      return now - lastAt <= FORGOTTEN_MS;
     }
 
     public String describe() {
@@ -58,14 +73,23 @@ public final class Setbacks {
 
   private final Map<Work, Setback> setbacks = new HashMap<>();
 
-  void succeeded(Job job) {
-    setbacks.keySet().removeIf(work -> work.isDoneBy(job));
+  /** Returns the setbacks that this has ended. */
+  List<Setback> succeeded(Job job) {
+    List<Work> done = setbacks.keySet().stream().filter(work -> work.isDoneBy(job)).toList();
+    return done.stream()
+        .map(work -> Objects.requireNonNull(setbacks.remove(work)))
+        .sorted(Comparator.comparingLong(Setback::lastAt).thenComparing(Setback::describe))
+        .toList();
+  }
+
+  static long largestInputBytes(Job job) {
+    return inputs(job).mapToLong(segment -> segment.content().rows().length()).max().orElse(0);
   }
 
   /** {@code running} still has the job. */
   void failed(Job job, String worker, String why, List<Job> running, long now) {
     setbacks.entrySet().removeIf(each -> isForgotten(each, running, now));
-    setbacks.merge(Work.of(job), new Setback(1, now, now, worker, why), Setback::then);
+    setbacks.merge(Work.of(job), new Setback(1, now, now, worker, why), Setback::plus);
   }
 
   /** Of those that have lasted, the one that began first. */
@@ -73,13 +97,12 @@ public final class Setbacks {
     return setbacks.entrySet().stream()
         .filter(each -> !isForgotten(each, running, now))
         .map(Map.Entry::getValue)
-        .filter(each -> each.tries() >= TRIES && each.lastAt() - each.firstAt() >= LASTING_MS)
+        .filter(Setback::hasLasted)
         .min(Comparator.comparingLong(Setback::firstAt).thenComparing(Setback::describe));
   }
 
   private static boolean isForgotten(Map.Entry<Work, Setback> entry, List<Job> running, long now) {
-    return now - entry.getValue().lastAt() > FORGOTTEN_MS
-        && running.stream().noneMatch(entry.getKey()::isDoneBy);
+    return !entry.getValue().isRecent(now) && running.stream().noneMatch(entry.getKey()::isDoneBy);
   }
 
   private static Stream<Segment> inputs(Job job) {

@@ -4,6 +4,7 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.model.status.Problem;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,7 @@ public final class Workers {
     private int quickJobs;
     private int failures;
     private long pausedUntil;
+    private @Nullable PassedOn passedOn;
 
     private Worker(String id, FromPeer.WorkerBeat beat) {
       this.id = id;
@@ -107,6 +110,29 @@ public final class Workers {
             ? 0
             : planner.now()
                 + (FIRST_PAUSE_MS << Math.min(worker.failures - SICK_AFTER, MAX_DOUBLINGS));
+  }
+
+  /** A worker has finished a job, and so ended these failures, which may be other workers'. */
+  void finished(String id, Job job, List<Setbacks.Setback> ended) {
+    long bytes = Setbacks.largestInputBytes(job);
+    for (Setbacks.Setback setback : ended) {
+      Worker failed = workers.get(setback.worker());
+      if (failed != null && !failed.id.equals(id)) {
+        var more = new PassedOn(setback.lastAlone(), bytes);
+        failed.passedOn = failed.passedOn == null ? more : failed.passedOn.plus(more);
+      }
+    }
+    Worker worker = workers.get(id);
+    if (worker != null && worker.passedOn != null && bytes >= worker.passedOn.smallestBytes()) {
+      worker.passedOn = null;
+    }
+  }
+
+  /** Those that keep failing what others can do. */
+  Stream<Problem> problems() {
+    return workers.values().stream()
+        .flatMap(worker -> Stream.ofNullable(worker.passedOn))
+        .flatMap(passedOn -> passedOn.problem(planner.now()).stream());
   }
 
   /** The workers that are not paused, or all of them if every one is. */

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,11 +27,7 @@ import java.util.stream.Stream;
 public record CellView(Totals totals, List<CollectionView> collections) {
   /** What is not about one collection. */
   public record Totals(
-      long term,
-      List<Node> nodes,
-      int workers,
-      Freshness freshness,
-      Optional<Problem> failedSweep) {}
+      long term, List<Node> nodes, int workers, Freshness freshness, List<Problem> ofJobs) {}
 
   /** One query node, as it last reported. */
   public record Node(
@@ -129,7 +124,7 @@ public record CellView(Totals totals, List<CollectionView> collections) {
               "no worker is running, so writes fail and nothing is compacted",
               "start a worker"));
     }
-    totals.failedSweep().ifPresent(found);
+    totals.ofJobs().forEach(found);
     for (Node node : totals.nodes()) {
       if (!node.live()) {
         String id = node.info().id();

@@ -155,6 +155,6 @@ public final class Statuses {
               node.isWarming()));
     }
     return new CellView.Totals(
-        planner.catalog().term(), nodes, workers.ids().size(), freshness, jobs.failedSweep());
+        planner.catalog().term(), nodes, workers.ids().size(), freshness, jobs.problems());
   }
 }
