@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import dev.tidemark.core.catalog.Breaks;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -19,6 +20,7 @@ final class Admission {
 
   private final Roster roster;
   private final Witness witness;
+  private final Poller.Term term;
 
   /** The members as they were when the witness last agreed, since this process started. */
   private List<Member> witnessed = List.of();
@@ -26,9 +28,12 @@ final class Admission {
   /** When this process first relied on an operator's {@code --force}, or 0. */
   private long forcedAtMs;
 
-  Admission(Roster roster, Witness witness) {
+  private boolean hasLeapt;
+
+  Admission(Roster roster, Witness witness, Poller.Term term) {
     this.roster = roster;
     this.witness = witness;
+    this.term = term;
   }
 
   /** What keeps the round from counting, in words for an operator. */
@@ -71,9 +76,24 @@ final class Admission {
     if (!round.neededBlanks().isEmpty() && !allKnowOfForce(round)) {
       return Optional.of("until every member has saved that the group was forced");
     }
-    return needsWitness(round) && !consultWitness()
-        ? Optional.of(AWAITS_WITNESS)
-        : Optional.empty();
+    if (needsWitness(round) && !consultWitness()) {
+      return Optional.of(AWAITS_WITNESS);
+    }
+    if (!round.neededBlanks().isEmpty() && !hasLeapt && round.isHeld(roster.self().id())) {
+      leap(round);
+      return Optional.of("until its term is past any that the lost disks may have");
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A disk that was given up may come back, with entries of terms that no other knew of. It then
+   * won the election, and overwrote all that had been saved since ({@code ReplacementTest}).
+   */
+  private void leap(RollCall round) throws IOException {
+    long known = round.heard().stream().mapToLong(MemberStatus::term).max().orElse(0);
+    term.raiseTo(Breaks.above(known, forcedAtMs));
+    hasLeapt = true;
   }
 
   /** Whoever comes to lead must know that the log may have lost its end. */

@@ -22,6 +22,12 @@ public final class Poller {
   private static final Logger LOG = LoggerFactory.getLogger(Poller.class);
   private static final long TIMEOUT_MS = 1_000;
 
+  /** This member's Raft term. */
+  public interface Term {
+    /** Saves it, unless a later one is saved. */
+    void raiseTo(long term) throws IOException;
+  }
+
   private final Roster roster;
   private final RejoinGuard gate;
   private final Network network;
@@ -36,11 +42,12 @@ public final class Poller {
       RejoinGuard gate,
       Network network,
       Witness witness,
-      Supplier<MemberStatus> own) {
+      Supplier<MemberStatus> own,
+      Term term) {
     this.roster = roster;
     this.gate = gate;
     this.network = network;
-    this.admission = new Admission(roster, witness);
+    this.admission = new Admission(roster, witness, term);
     this.own = own;
   }
 

@@ -73,6 +73,10 @@ record RollCall(List<String> seats, Map<String, MemberStatus> answers) {
             .allMatch(s -> s.term() == 0 && s.logEnd().equals(LogEnd.EMPTY));
   }
 
+  boolean isHeld(String seat) {
+    return answers.containsKey(seat) && !takesPart(seat);
+  }
+
   boolean takesPart(String seat) {
     MemberStatus status = answers.get(seat);
     return status != null && status.stage() != RejoinGuard.Stage.HELD;

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -51,6 +52,7 @@ final class ReplicaMachine extends BaseStateMachine {
   private final ReplicatedLog.Listener listener;
   private final Parts parts = new Parts();
   private final Digests digests = new Digests();
+  private final AtomicLong installs = new AtomicLong();
   private long bytesSinceSnapshot;
   private volatile boolean paused;
   private volatile boolean renewing;
@@ -257,7 +259,12 @@ final class ReplicaMachine extends BaseStateMachine {
   public synchronized void reinitialize() throws IOException {
     snapshots.afterInstall();
     loadSnapshot();
+    installs.incrementAndGet();
     paused = false;
+  }
+
+  long installs() {
+    return installs.get();
   }
 
   @Override

@@ -142,7 +142,7 @@ public final class ReplicatedLog implements Closeable {
     }
     receiver = new Receiver(division, machine, roster, gate, blocking);
     reads = new ReadRounds(roster, network, loop, this::leadingTerm);
-    poller = new Poller(roster, gate, apart, witness, this::status);
+    poller = new Poller(roster, gate, apart, witness, this::status, receiver::raiseTermTo);
     watcher = new Watcher(this, machine, directory, division, roster, gate, poller);
     loops.add(repeat("group-watcher", watcher::round));
     if (!roster.isAlone()) {
@@ -181,8 +181,16 @@ public final class ReplicatedLog implements Closeable {
     return append(Parts.split(entry));
   }
 
-  CompletableFuture<Boolean> append(Attendance next) {
-    return append(List.of(Parts.of(next)));
+  /**
+   * Appends it only in the term in which it was judged. After another leader's changes, it could
+   * skip a step of a member's return ({@code AbsenceTest}).
+   */
+  synchronized CompletableFuture<Boolean> append(Attendance next, long term) {
+    synchronized (division) { // Ratis changes its term and its role under this lock.
+      return electedTerm() == term
+          ? append(List.of(Parts.of(next)))
+          : CompletableFuture.completedFuture(false);
+    }
   }
 
   Attendance committedAttendance() {
@@ -316,6 +324,11 @@ public final class ReplicatedLog implements Closeable {
   public long snapshotIndex() {
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+  }
+
+  /** How many snapshots it has taken from a leader since it started. */
+  public long snapshotsInstalled() {
+    return machine.installs();
   }
 
   RaftLog raftLog() {

@@ -111,12 +111,13 @@ final class Watcher {
 
   /** One change at a time, each judged from the committed one before it. */
   private void keepAttendance() {
-    if (member.electedTerm() > 0 && attendanceChange.isDone()) {
+    long term = member.electedTerm();
+    if (term > 0 && attendanceChange.isDone()) {
       Attendance committed = member.committedAttendance();
       Attendance next = poller.review(committed);
       if (!next.equals(committed)) {
         LOG.info("Members absent: {}, returning: {}", next.absent(), next.returning());
-        attendanceChange = member.append(next);
+        attendanceChange = member.append(next, term);
       }
     }
   }

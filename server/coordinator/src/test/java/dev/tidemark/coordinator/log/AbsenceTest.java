@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.coordinator.group.Attendance;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,6 +44,23 @@ class AbsenceTest {
         group.awaitAbsent(gone.toArray(String[]::new));
       }
       group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void anAttendanceThatWasJudgedInAnEarlierTermIsNotLogged() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      String leader = group.leader();
+      ReplicatedLog log = group.get(leader).log;
+      long earlier = log.electedTerm();
+      group.onlyCandidate = leader;
+      group.faults(leader, Set.of("*"), Set.of("*"));
+      TestGroup.until("it steps down", () -> log.electedTerm() == 0);
+      group.faults(leader, Set.of(), Set.of());
+      TestGroup.until("it leads again", () -> log.electedTerm() > earlier);
+
+      var stale = new Attendance(Set.of(group.others(leader).getFirst()), Set.of());
+      assertThat(log.append(stale, earlier).join()).as("logged").isFalse();
     }
   }
 

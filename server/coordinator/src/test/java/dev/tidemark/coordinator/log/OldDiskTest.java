@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +53,22 @@ class OldDiskTest {
       group.assertNobodyLeads();
       assertThat(group.get(b).log.poller().condition()).contains("held", a + "=");
       (wiped ? group.startAllWithOperator() : group.startAll()).assertNothingLost();
+    }
+  }
+
+  /** As when it was killed just after it had called an election. */
+  @Test
+  void aMemberThatRestartsInALaterTermThanTheLeadersCatchesUp() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(1);
+      String leader = group.leader();
+      String candidate = group.others(leader).getFirst();
+      group.stop(candidate);
+      Files.writeString(
+          group.files(candidate, "current").getFirst().resolve("raft-meta"),
+          "term=%d\nvotedFor=%s\n".formatted(group.get(leader).log.status().term() + 1, candidate));
+
+      group.startAll().assertNothingLost();
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.group.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -150,6 +151,33 @@ class ReplacementTest {
         group.stop(dead);
       }
       group.rollBack(dead);
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aDiskThatWasGivenUpAndReturnsUndoesNothingThatWasSavedSince() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.assertNothingLost();
+      group.stop("c3");
+      group.awaitAbsent("c3");
+      List<String> shared = List.copyOf(group.confirmed);
+      for (int election = 0; election < 3; election++) {
+        String leader = group.leader();
+        group.stop(leader);
+        group.start(leader);
+        TestGroup.until(leader + " is ready", group.get(leader).log::isReady);
+        group.write(1); // In a term that only these two disks know of.
+      }
+      group.stopAll();
+      group.saveDisk("c1");
+      group.wipe("c1");
+      group.wipe("c2");
+      group.confirmed.retainAll(shared);
+      group.startAllWithOperator().write(3);
+
+      group.stopAll();
+      group.rollBack("c1");
       group.startAll().assertNothingLost();
     }
   }
