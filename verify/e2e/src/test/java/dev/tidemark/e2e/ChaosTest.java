@@ -38,6 +38,14 @@ class ChaosTest {
         .allMatch(what -> verdict.path("checked").path(what).asInt() > 0);
   }
 
+  @Test
+  void soDoesOneInWhichADeposedLeaderInstallsASnapshot() {
+    JsonNode verdict = run(Clusters.emptyDir("chaos-snapshot"), "left_behind");
+
+    assertThat(verdict.path("passed").asBoolean()).isTrue();
+    assertThat(verdict.path("checked").path("installed snapshots").asInt()).isPositive();
+  }
+
   private static JsonNode run(Path dir, String faults) {
     return Cli.OFFLINE.json(
         "chaos",

@@ -7,11 +7,7 @@ import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.wire.FaultPlan;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -121,21 +117,8 @@ public final class Testbed implements AutoCloseable {
         ? 0
         : local.nodes().stream()
             .filter(LocalProcess::isAlive)
-            .mapToLong(node -> gauge(node, "tidemark_resident_heap_bytes "))
+            .mapToLong(node -> Metrics.of(node, "tidemark_resident_heap_bytes"))
             .sum();
-  }
-
-  private static long gauge(LocalProcess node, String prefix) {
-    try (InputStream metrics = node.url().resolve("/metrics").toURL().openStream()) {
-      return new String(metrics.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> line.startsWith(prefix))
-          .mapToLong(line -> (long) Double.parseDouble(line.substring(prefix.length())))
-          .findFirst()
-          .orElseThrow();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   public List<Long> pids() {

@@ -3,6 +3,7 @@ package dev.tidemark.bench.chaos.check;
 import dev.tidemark.bench.chaos.history.Event.Exited;
 import dev.tidemark.bench.chaos.history.Event.Neighbour;
 import dev.tidemark.bench.chaos.history.Event.Nodes;
+import dev.tidemark.bench.chaos.history.Event.Returned;
 import dev.tidemark.bench.chaos.history.Event.Save;
 import dev.tidemark.bench.chaos.history.Event.Stopped;
 import dev.tidemark.bench.chaos.history.Event.Woken;
@@ -10,7 +11,7 @@ import dev.tidemark.bench.chaos.history.Exchange;
 import dev.tidemark.bench.chaos.history.History;
 import java.util.function.Predicate;
 
-/** Checks how processes ended, woke from a long pause, and treated another cluster. */
+/** Checks how processes ended, woke from a long pause, caught up, and treated another cluster. */
 final class ProcessCheck {
   /** A node that takes this long to stop is killed. */
   private static final long STOP_US = 10_000_000;
@@ -29,11 +30,22 @@ final class ProcessCheck {
       }
     }
     history.all(Woken.class).forEach(woken -> check(woken, history, findings));
+    history.all(Returned.class).forEach(returned -> check(returned, findings));
     for (Neighbour neighbour : history.all(Neighbour.class)) {
       findings.count("reused addresses");
       if (!neighbour.found().equals(neighbour.made())) {
         findings.breach(Rule.OWN_CLUSTER, neighbour.timeUs(), neighbour.toString());
       }
+    }
+  }
+
+  private static void check(Returned returned, Findings findings) {
+    if (returned.untilUs() - returned.fromUs() > DeadlineCheck.ARRIVE_US) {
+      findings.breach(Rule.DEADLINE, returned.fromUs(), "not caught up: " + returned.what());
+    } else if (returned.snapshots() == 0) {
+      findings.breach(Rule.EVIDENCE, returned.fromUs(), "none was installed: " + returned.what());
+    } else {
+      findings.count("installed snapshots");
     }
   }
 

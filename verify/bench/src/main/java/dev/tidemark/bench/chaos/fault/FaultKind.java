@@ -21,7 +21,9 @@ public enum FaultKind {
   KILL_ENGINE(5),
   PAUSE_ENGINE(5),
   STOP(3),
-  // Each of the rest opens a round, alone, while the cluster is whole.
+  // It starts every round.
+  LEFT_BEHIND(0),
+  // The rest take turns to follow it, alone, while the cluster is whole.
   OUTAGE(0),
   LOST_ROWS(0),
   LOST_INDEX(0),

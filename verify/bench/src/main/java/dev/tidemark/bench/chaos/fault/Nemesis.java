@@ -37,6 +37,7 @@ public final class Nemesis {
   private record Step(long atMs, Runnable action) {}
 
   private final LocalCluster cluster;
+  private final Front front;
   private final Clients clients;
   private final Recorder recorder;
   private final Consumer<String> log;
@@ -45,6 +46,8 @@ public final class Nemesis {
   private final SplittableRandom dice;
   private final List<FaultKind> overlapping = new ArrayList<>();
   private final List<FaultKind> openings = new ArrayList<>();
+  private final boolean leavesBehind;
+  private int rounds;
 
   /** Who was last seen to lead each cell. */
   private final Map<String, LocalProcess> leaders = new ConcurrentHashMap<>();
@@ -58,6 +61,7 @@ public final class Nemesis {
       long seed,
       Consumer<String> log) {
     this.cluster = cluster;
+    this.front = front;
     this.clients = clients;
     this.recorder = recorder;
     this.log = log;
@@ -66,16 +70,21 @@ public final class Nemesis {
     this.injector = new Injector(cluster, machines, this::leaderOf);
     for (FaultKind kind : new TreeSet<>(kinds)) {
       overlapping.addAll(Collections.nCopies(kind.weight, kind));
-      if (kind.weight == 0) {
+      if (kind.weight == 0 && kind != FaultKind.LEFT_BEHIND) {
         openings.add(kind);
       }
     }
+    leavesBehind = kinds.contains(FaultKind.LEFT_BEHIND);
     Collections.shuffle(openings, dice);
     machines.saveDisks();
   }
 
   /** Returns after about that long, with every fault healed. */
   public void round(Duration length) throws IOException {
+    if (leavesBehind) {
+      leaveBehind();
+    }
+    rounds++;
     if (!openings.isEmpty()) {
       Collections.rotate(openings, 1);
       open(openings.getFirst(), length);
@@ -90,6 +99,18 @@ public final class Nemesis {
       case REUSED_ADDRESS -> reuseAddresses();
       default -> lose(kind);
     }
+  }
+
+  /** It draws no dice, so that a seed's other faults are the same with it and without. */
+  private void leaveBehind() {
+    String cell = cluster.cells().get(rounds / 2 % cluster.cells().size());
+    var fault =
+        new LeftBehind(machines, front, cluster.processes(cell, Role.COORDINATOR), rounds % 2 == 1);
+    note(fault.toString(), true);
+    fault.keepAway();
+    long fromUs = note(fault.toString(), false);
+    long snapshots = fault.awaitReturn();
+    recorder.record(new Event.Returned(fault.toString(), fromUs, recorder.nowUs(), snapshots));
   }
 
   private void lose(FaultKind kind) throws IOException {

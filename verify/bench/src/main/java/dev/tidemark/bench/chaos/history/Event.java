@@ -121,6 +121,9 @@ public sealed interface Event {
   /** A long pause was over at {@code fromUs}, and no other fault began before {@code untilUs}. */
   record Woken(String what, long fromUs, long untilUs) implements Event {}
 
+  /** A coordinator that was left behind came back, and installed so many snapshots to catch up. */
+  record Returned(String what, long fromUs, long untilUs, long snapshots) implements Event {}
+
   /** What another cluster held when it was made at freed addresses, and when it was stopped. */
   record Neighbour(long timeUs, List<String> made, List<String> found) implements Event {}
 

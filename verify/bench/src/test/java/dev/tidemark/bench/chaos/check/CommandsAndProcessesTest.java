@@ -17,6 +17,7 @@ import dev.tidemark.bench.chaos.history.Event.Commanded;
 import dev.tidemark.bench.chaos.history.Event.Defined;
 import dev.tidemark.bench.chaos.history.Event.Listed;
 import dev.tidemark.bench.chaos.history.Event.Neighbour;
+import dev.tidemark.bench.chaos.history.Event.Returned;
 import dev.tidemark.bench.chaos.history.Event.Stopped;
 import dev.tidemark.bench.chaos.history.Event.Woken;
 import dev.tidemark.bench.chaos.history.History;
@@ -71,6 +72,7 @@ class CommandsAndProcessesTest {
     story.events.add(new Stopped("n1", us(40), us(42)));
     story.events.add(new Neighbour(us(50), List.of("1 row"), List.of("1 row")));
     story.events.add(new Woken("a pause", us(60), us(70)));
+    story.events.add(new Returned("a leader", us(60), us(70), 1));
     story.events.add(Story.nodes(61, 40));
     story.events.add(new Event.Save(SHOP, 2, false, ok(62), 20));
     assertThat(story.broken()).isEmpty();
@@ -112,6 +114,8 @@ class CommandsAndProcessesTest {
   Stream<DynamicTest> processes() {
     var woken = new Woken("a pause", us(60), us(70));
     return Stream.of(
+        adding(Rule.EVIDENCE, "no snapshot is installed", new Returned("c1", us(40), us(45), 0)),
+        adding(Rule.DEADLINE, "a member never catches up", new Returned("c1", us(40), us(165), 1)),
         adding(Rule.GRACEFUL, "a node that ignores SIGTERM", new Stopped("n1", us(40), us(50))),
         breaks(
             Rule.RETRYABLE,
