@@ -23,7 +23,9 @@ Six more seeds paired a lone member with a fault that needs others, and did noth
 
 It cannot kill a thread, so it stops a member and then makes the files that a kill at that step would leave. Those states come from reading Ratis, and one that we did not think of is not tried. The seed does not fix the timing. It harms one disk at a time.
 
-Chaos was left as it was. One round of kills, partitions and lost disks, with seed 29, held every promise and sent one snapshot.
+## In chaos
+
+One round of kills, partitions and lost disks, with seed 29, sent one snapshot. A log is trimmed by whole files of 4 MiB, so few faults last long enough. Each round now starts by cutting off or killing a leader. The new term ends a file, and the leader stays away until the others have trimmed it. The rule `evidence` fails the run unless that member's `snapshots_installed_total` then rises. `ChaosTest.soDoesOneInWhichADeposedLeaderInstallsASnapshot` runs such a round.
 
 ## Directories that 0.4.0 really left
 
