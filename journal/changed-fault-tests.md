@@ -489,6 +489,6 @@ Nobody else has checked these yet.
 | The simulator's writer offers refused deletes again if their rows exist, and its engine leaves a plain delete plain. | Both follow the product ([MEM-3](bugs/MEM-3.md), [MEM-17](bugs/MEM-17.md)). The tests that they mend are unchanged, but that MEM-17's must also settle. |
 | `FloodTest`'s pinned readers are gone. | They never failed. See [MEM-10](bugs/MEM-10.md). |
 
-`OldCopyTest` now sends writes throughout each start of an old copy, and requires that none is acknowledged. Its expected failure became a passing case, and a narrower one took its place. Nobody else has checked that yet.
+### An old copy of a directory
 
-Still looser: `FrozenNodeTest` can pass after its copies were discarded, and the model seldom deletes by filter in a following draft. It also allows holes in a blocked copy, which is why it missed ROW-31 and ROW-32.
+`OldCopyTest` now sends writes throughout each start of an old copy, and requires that none is acknowledged. Its expected failure became a passing case, and a narrower one took its place. Nobody else has checked that yet.

@@ -57,6 +57,16 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 | Two restores at once both succeed. | Fixed: STORE-12 |
 | A restored first cell forgets which cells were forgotten. | Fixed: CELL-10 |
 | Members of a once-restored 0.2.0 cluster differ in their skipped epochs. | Fixed: LOG-12 |
+| A history that 0.4.0 had already spread to a majority wins the comparison of digests. | Reproduced on real processes, and open: LOG-27 |
+| Attendance entries have no fence. | Fixed: LOG-26 |
+| A disk that `--force` gave up may return with another history. | Reproduced on real processes, where it lost ten writes of ten. Fixed: LOG-24 |
+| Ratis syncs no directory after creating a log file. | Fixed with LOG-5. `OpeningTest.entriesAndNewNamesAreSyncedBeforeAnyIsConfirmed` |
+| `raft-meta.conf` has no checksum. | Fixed by [opening a directory](opening-a-directory.md), which removes it unread at every start. |
+| A roster of 0.4.0 may hold a wrong cluster number. | No loss. One bit was flipped before an upgrade. A group of three was held, and had all 3,001 rows once that member was emptied and given up. A lone coordinator served them all, its worker refused the store, no file was deleted, and status said what to do. |
+| A follower whose disk fills during a snapshot seems not to exit. | Fixed: LOG-22 |
+| A failover resends up to 350 MB of logged bytes. | True, and a cost in time alone. With the store out and 39 MiB logged for one node, three kills of the leader lost no row, and a new collection was served after 3.6 to 4.2 s. The large cell was not tried. |
+| In one run of the model of every call, a node that had just been restarted ended with no word in its log. | Not reproduced. A node with 24 collections was killed and started 30 times on an overloaded machine, at times before it was ready, and never ended by itself. |
+| A sick worker whose jobs others finish is not listed. | Fixed: SHOW-9 |
 | `roster` and `member` have no checksum. | Fixed: LOG-20. `member` is only compared with the flags, so damage to it stops the member. |
 | 0.4.0's Python client fails its writes for good on a slow store. | Fixed: CLIENT-13 |
 | A cancelled write of the Java client skips its immediate fence. | Fixed: CLIENT-19 |
@@ -89,9 +99,6 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 
 These came up in the checks, and have not been tried:
 
-- In one run of the model of every call, on an overloaded machine and a build with fixes taken out, a node that had just been restarted ended with no word in its log.
-- A history that 0.4.0 had already spread to a majority wins the comparison of digests.
-- Attendance entries have no fence.
 - A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
 - A full backup volume may fail `restore` after the old cluster has been evicted.

@@ -29,10 +29,13 @@ One round of kills, partitions and lost disks, with seed 29, sent one snapshot. 
 
 ## Directories that 0.4.0 really left
 
-Processes of 0.4.0 were driven into three states, killed, and started as 0.5.0.
+Processes of 0.4.0 were driven into these states, killed, and started as 0.5.0.
 
 | state | under 0.4.0 | after the upgrade |
 | --- | --- | --- |
 | LOG-1, five members | 2 of 22 rows | The wrong member exited and was started again. All rows of the majority were there. The one write that the wrong member had acknowledged was not. |
 | LOG-1, three members | no write was taken | The wrong member exited and was started again. All rows were there. |
+| LOG-2, after concurrent writes | three starts failed | It started. All 1,120 rows had their last acknowledged value. |
+| LOG-2, after a restore | three starts failed | It started, with all 100 rows. |
+| LOG-3, killed in a write | two starts failed | It started, with 16 writes, of which 14 had been acknowledged. |
 | LOG-4 | one member never ready | All ready, and all rows. |

@@ -21,8 +21,8 @@ The first fix had only the nodes. We had reasoned that a small write leaves no t
 | Jump at every start. | It would hide the loss that it is there for. Each jump also ends the sweep of all older files, so a cluster that restarts would never free what it had abandoned. Not built. |
 | Tell a copy by its files' inodes. | A machine or volume that is rolled back keeps them. Not built. |
 
-**Still open.** A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. To the coordinator, such a copy is the disk that a power cut at that moment would have left. Only the third or fourth option can tell them apart or make it not matter.
+**Still open.** A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. To the coordinator, such a copy is the disk that a power cut at that moment would have left. Only the third or fourth option can tell them apart or make it not matter. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
 
-**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. Its last case is the remainder, and is expected to fail. `TallyTest` has repeated starts, a damaged file and a full store. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
+**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore` is the remainder, and is expected to fail. `TallyTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
 
 **Cost.** While its catalog changes, a lone coordinator syncs one small file a second, and a node or worker puts, deletes and lists in the store for it. No change waits for that. Nodes load nothing from a restarted one until the store can be read, as with a group that has restarted. A copy that lacks nothing is refused too if the coordinator has run since.

@@ -79,21 +79,26 @@ final class Admission {
     if (needsWitness(round) && !consultWitness()) {
       return Optional.of(AWAITS_WITNESS);
     }
-    if (!round.neededBlanks().isEmpty() && !hasLeapt && round.isHeld(roster.self().id())) {
-      leap(round);
-      return Optional.of("until its term is past any that the lost disks may have");
-    }
-    return Optional.empty();
+    return leaps(round)
+        ? Optional.of("until its term is past any that the lost disks may have")
+        : Optional.empty();
   }
 
   /**
    * A disk that was given up may come back, with entries of terms that no other knew of. It then
-   * won the election, and overwrote all that had been saved since ({@code ReplacementTest}).
+   * won the election, and overwrote all that had been saved since ({@code ReplacementTest}). So
+   * terms leap at a forced start, or at the upgrade if an earlier release was forced.
    */
-  private void leap(RollCall round) throws IOException {
+  private boolean leaps(RollCall round) throws IOException {
     long known = round.heard().stream().mapToLong(MemberStatus::term).max().orElse(0);
-    term.raiseTo(Breaks.above(known, forcedAtMs));
+    boolean overdue = known < roster.forcedAtMs() && !round.doubtfulMajority().isEmpty();
+    boolean owed = overdue || !round.neededBlanks().isEmpty();
+    if (!owed || hasLeapt || !round.isHeld(roster.self().id())) {
+      return false;
+    }
+    term.raiseTo(Breaks.above(known, roster.forcedAtMs()));
     hasLeapt = true;
+    return true;
   }
 
   /** Whoever comes to lead must know that the log may have lost its end. */

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.known.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,18 @@ class DivergenceTest {
       group.confirmed.add("right");
       group.startAll().assertNothingLost();
       assertThat(group.get("c1").log.warning().orElseThrow()).contains("set-aside");
+    }
+  }
+
+  @Test
+  @KnownBug(id = "LOG-27", fails = "the history that is served")
+  void aHistoryThatRelease4SpreadToAMajorityIsNotServed() throws IOException {
+    try (var group = ofRelease4("wrong", "wrong", "right")) {
+      group.onlyCandidate = "c1";
+      startEach(group);
+      TestGroup.Running leader = group.get(group.leader());
+
+      assertThat(leader.ledger.entries()).as("the history that is served").contains("right");
     }
   }
 

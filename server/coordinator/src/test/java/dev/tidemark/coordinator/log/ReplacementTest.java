@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.group.LogEnd;
 import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.coordinator.group.Roster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -179,6 +180,20 @@ class ReplacementTest {
       group.stopAll();
       group.rollBack("c1");
       group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  void aGroupThatAnEarlierReleaseForcedLeapsAtTheUpgrade() throws IOException {
+    try (var group = new TestGroup(dir, 3, 1_000).startAll()) {
+      group.write(1);
+      group.stopAll();
+      long forcedAtMs =
+          new Roster(group.disk("c1").resolve("roster"), "c1", List.copyOf(group.members.values()))
+              .forceNow();
+
+      group.startAll().assertNothingLost();
+      assertThat(group.get("c2").log.status().logEnd().term()).isGreaterThan(forcedAtMs);
     }
   }
 
