@@ -38,7 +38,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +49,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private static final long NOON = 1_800_000_000_000L;
+  private static final Cells ALONE = new Cells(CellId.FIRST, 0, List.of());
+  private static final Cells.Member EAST = cell("east", 7, 0);
+  private static final Cells.Member WEST = cell("west", 8, 0);
 
   /** A write, and a setting that came right after it. */
   private record Sealed(String collection, Call.Write write, Call.Guarded<?> setting, long change) {
@@ -160,7 +163,7 @@ class BackupTest {
       }
 
       @Override
-      public void warnOff(List<String> addresses, List<Long> oldFirstCells) {
+      public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
         throw new AssertionError();
       }
 
@@ -393,6 +396,7 @@ class BackupTest {
     take(shop);
     Shop fresh = cluster("store");
     fresh.running.add(shop.coordinators());
+    fresh.reachable.put(shop.coordinators(), ALONE);
 
     assertThatThrownBy(() -> restore(fresh, NOON)).hasMessageContaining("--assume-stopped");
     assertKeepsItsStore(shop);
@@ -437,6 +441,7 @@ class BackupTest {
     take(shop);
     Shop copy = cluster("copy");
     copy.running.add(shop.coordinators());
+    copy.reachable.put(shop.coordinators(), ALONE);
     assertThat(restore(copy, NOON).store.tenancy().exchangeNotes(shop.group(), List.of()))
         .isEmpty();
 
@@ -446,6 +451,7 @@ class BackupTest {
     heir.running.add(shop.coordinators());
     assertThatThrownBy(() -> restore(heir, NOON + 1)).hasMessageContaining("the old first cell");
     heir.running.clear();
+    heir.reachable.put(EAST.coordinators(), listOf(EAST));
     restore(heir, NOON + 1);
 
     Shop third = cluster("third");
@@ -454,41 +460,109 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(id = "CELL-8", fails = "a restore over a first cell that runs")
   void norIsItTakenByABackupFromBeforeItHadOtherCells() throws IOException {
     take(shop);
-    addACell();
     Shop heir = cluster("heir");
     heir.running.add(shop.coordinators());
+    assertThatThrownBy(() -> restore(heir, NOON))
+        .as("cut off")
+        .hasMessageContaining("the backup's cluster is not known to be stopped");
 
-    assertThat(catchThrowable(() -> restore(heir, NOON)))
-        .as("a restore over a first cell that runs")
-        .isNotNull();
+    heir.reachable.put(shop.coordinators(), listOf(EAST));
+    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("the old first cell");
   }
 
   @Test
-  void theOtherCellsAreWarnedOffAFirstCellThatWasFoundStoppedButNotForATrialCopy()
+  @KnownBug(id = "CELL-8", fails = "a cell that the backup knows nothing of")
+  void aStoppedClusterThatHasGainedACellSinceItsBackupCannotBeOpenedAgain() throws IOException {
+    take(shop);
+    Shop heir = cluster("heir");
+    heir.reachable.put(EAST.coordinators(), listOf(EAST));
+
+    assertThat(catchThrowable(() -> restore(heir, NOON)) != null || hasBeenTold(heir, EAST))
+        .as("a cell that the backup knows nothing of")
+        .isTrue();
+  }
+
+  @Test
+  void aFirstCellIsRestoredOnlyOnceEveryOtherCellCanBeTold() throws IOException {
+    addACell();
+    take(shop);
+    Shop heir = cluster("heir");
+    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("cell east cannot be told");
+
+    heir.reachable.put(EAST.coordinators(), listOf(EAST, WEST));
+    assertThatThrownBy(() -> restore(heir, NOON))
+        .as("a cell that is newer than the backup")
+        .hasMessageContaining("cell west cannot be told");
+    assertThat(hasBeenTold(heir, EAST)).as("by a restore that was refused").isFalse();
+
+    heir.reachable.put(WEST.coordinators(), listOf(EAST, WEST));
+    restore(heir, NOON);
+    assertThat(List.of(EAST, WEST)).allMatch(cell -> hasBeenTold(heir, cell));
+  }
+
+  @Test
+  void aCellThatHasBeenRestoredSinceIsToldInThePlaceOfTheOldOne() throws IOException {
+    shop.apply(new CatalogRecord.CellsSet(listOf(EAST, WEST)));
+    take(shop);
+    Shop heir = cluster("heir");
+    Cells.Member restored = cell("west", 8, 100);
+    heir.running.add(WEST.coordinators());
+    heir.reachable.put(EAST.coordinators(), listOf(EAST, restored));
+    heir.reachable.put(restored.coordinators(), listOf(EAST, restored));
+
+    assertThat(hasBeenTold(restore(heir, NOON), restored)).isTrue();
+  }
+
+  @Test
+  void theFirstCellThatTheOthersFollowMustBeStoppedThoughNoNoteNamesIt() throws IOException {
+    addACell();
+    take(shop);
+    Shop heir = cluster("heir");
+    var successor =
+        new Cells.Member(CellId.FIRST, List.of(), false, new Coordinators(9, List.of("s1:7100")));
+    heir.running.add(successor.coordinators());
+    heir.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 2, List.of(successor, EAST)));
+
+    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("s1:7100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onTheOperatorsWordThoseInReachAreStillToldUnlessTheOldOneMayBeLive(boolean trial)
       throws IOException {
     addACell();
     take(shop);
-    assertThat(restore(cluster("new"), NOON).warned)
-        .isEqualTo(Map.of("e1:7100", List.of(shop.group())));
+    Shop heir = cluster("heir");
+    heir.reachable.put(EAST.coordinators(), listOf(EAST, WEST));
+    if (trial) {
+      heir.running.add(shop.coordinators());
+    }
+    Recovery.restore(heir, heir.store, backup, true, () -> NOON, _ -> {});
 
-    Shop trial = cluster("trial");
-    Recovery.restore(trial, trial.store, backup, true, () -> NOON + 60_000, _ -> {});
-    assertThat(trial.warned).isEmpty();
+    assertThat(hasBeenTold(heir, EAST)).isEqualTo(!trial);
+    assertThat(heir.catalog.directory().cells().orElseThrow().hasReplaced(shop.group()))
+        .as("for the cells that join it")
+        .isTrue();
+  }
+
+  private boolean hasBeenTold(Shop by, Cells.Member cell) {
+    return by.tell(cell.coordinators(), List.of()).orElseThrow().hasReplaced(shop.group());
+  }
+
+  private static Cells.Member cell(String name, long origin, long generation) {
+    var at = new Coordinators(origin + generation, List.of(name + generation + ":7100"));
+    return new Cells.Member(new CellId(name, origin, generation), List.of(), false, at);
+  }
+
+  private Cells listOf(Cells.Member... later) {
+    var first = new Cells.Member(CellId.FIRST, List.of(), false, shop.coordinators());
+    return new Cells(CellId.FIRST, 1, Stream.concat(Stream.of(first), Stream.of(later)).toList());
   }
 
   private void addACell() {
-    List<Cells.Member> both =
-        List.of(
-            new Cells.Member(CellId.FIRST, List.of(), false, shop.coordinators()),
-            new Cells.Member(
-                new CellId("east", 7, 0),
-                List.of(),
-                false,
-                new Coordinators(7, List.of("e1:7100"))));
-    shop.apply(new CatalogRecord.CellsSet(new Cells(CellId.FIRST, 1, both)));
+    shop.apply(new CatalogRecord.CellsSet(listOf(EAST)));
   }
 
   @ParameterizedTest

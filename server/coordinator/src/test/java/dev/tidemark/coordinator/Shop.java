@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
@@ -29,11 +30,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A catalog and its store, which a test changes as a planner and a worker would. */
 final class Shop implements LiveCatalog {
@@ -46,8 +48,8 @@ final class Shop implements LiveCatalog {
   /** The other clusters that have not been stopped. */
   final List<Coordinators> running = new ArrayList<>();
 
-  /** What it has told the coordinators of other cells. */
-  final Map<String, List<Long>> warned = new HashMap<>();
+  /** The lists of cells of the other clusters that it can reach. */
+  final Map<Coordinators, Cells> reachable = new ConcurrentHashMap<>();
 
   private final long group = new Random().nextLong();
   Catalog catalog = new Catalog();
@@ -151,8 +153,9 @@ final class Shop implements LiveCatalog {
   }
 
   @Override
-  public void warnOff(List<String> addresses, List<Long> oldFirstCells) {
-    addresses.forEach(address -> warned.put(address, oldFirstCells));
+  public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
+    return Optional.ofNullable(
+        reachable.computeIfPresent(cell, (_, list) -> list.replacing(oldFirstCells)));
   }
 
   @Override

@@ -7,14 +7,15 @@ import dev.tidemark.coordinator.CoordinatorProcess;
 import dev.tidemark.coordinator.backup.LiveCatalog;
 import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.coordinator.group.Member;
+import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
@@ -22,6 +23,7 @@ import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,26 +37,38 @@ import org.junit.jupiter.api.io.TempDir;
 class FirstCellTest {
   private static final String OPEN = "open";
   private static final String FENCED = "has not been replaced";
+  private static final String RETIRED = "a restore has put another cluster";
 
   @TempDir Path dir;
   private final Map<String, String> addresses = new HashMap<>();
   private final Map<String, CoordinatorProcess> running = new HashMap<>();
 
   @BeforeEach
-  void loseTheFirstCellAndRestoreIt() throws IOException {
+  void startTwoCells() throws IOException {
     start("old", Optional.empty());
-    startEast("old");
+    join("east", "old");
+  }
+
+  /** Takes the steps of a restore, which itself needs a store. */
+  private void loseTheFirstCellAndRestoreIt(String... told) throws IOException {
     CatalogImage backup = operate("old", RemoteCatalog::image);
     Coordinators old = operate("old", RemoteCatalog::coordinators);
     stop("old");
 
     start("new", Optional.empty());
+    List<Long> replaced = List.of(old.group());
+    for (String cell : told) {
+      Coordinators at = operate(cell, RemoteCatalog::coordinators);
+      assertThat(this.<Optional<Cells>>operate("new", catalog -> catalog.tell(at, replaced)))
+          .isPresent();
+    }
     operate(
         "new",
         catalog -> {
-          catalog.warnOff(List.of(address("east")), List.of(old.group()));
           catalog.restore(
-              backup.with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1))),
+              backup
+                  .replacing(replaced)
+                  .with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1))),
               Restore.base(System.currentTimeMillis()),
               new LiveCatalog.Source(old, false));
           return true;
@@ -67,9 +81,10 @@ class FirstCellTest {
   }
 
   @Test
-  void aCellThatTheRestoreHasWarnedGoesOnAndOpensOnlyTheSuccessor() throws Exception {
+  void aCellThatHasBeenToldGoesOnAndOpensOnlyTheSuccessor() throws Exception {
+    loseTheFirstCellAndRestoreIt("east");
     start("old", Optional.empty());
-    assertThat(fenceAfterSomeReports("old")).contains(FENCED);
+    assertNeverOpensAndRetires();
     assertThat(fence("east")).isEqualTo(OPEN);
 
     stop("old");
@@ -80,26 +95,67 @@ class FirstCellTest {
   }
 
   @Test
-  void aCellFencesTheFirstCellThatItLeaves() throws Exception {
-    stop("east");
+  void aFirstCellThatOneCellHasLeftForItsSuccessorIsOpenedByNoOther() throws Exception {
+    join("west", "old");
+    loseTheFirstCellAndRestoreIt();
     start("old", Optional.empty());
-    startEast("old");
+    Eventually.holds(() -> assertThat(fence("old")).isEqualTo(OPEN));
 
     stop("east");
-    startEast("new");
-    assertThat(fenceAfterSomeReports("old")).contains(FENCED);
+    join("east", "new");
+    assertNeverOpensAndRetires();
+    stop("old");
+    start("old", Optional.empty());
+    assertNeverOpensAndRetires();
     assertThat(fence("new")).isEqualTo(OPEN);
   }
 
   @Test
-  @KnownBug(id = "CELL-17", fails = "the old first cell's fence")
+  void aCellFencesAFirstCellThatItLeavesForAStrangerAndCanGoBack() throws Exception {
+    start("new", Optional.empty());
+    stop("east");
+    join("east", "new");
+    assertThat(fence("old")).contains(FENCED);
+
+    stop("east");
+    join("east", "old");
+  }
+
+  @Test
   void aCellThatRestartsWithTheOldAddressesDoesNotOpenTheOldFirstCell() throws Exception {
+    loseTheFirstCellAndRestoreIt("east");
     stop("east");
     start("old", Optional.empty());
     start("east", Optional.of("old"));
-    Eventually.holds(() -> operate("east", RemoteCatalog::image));
 
-    assertThat(fenceAfterSomeReports("old")).as("the old first cell's fence").contains(FENCED);
+    assertNeverOpensAndRetires();
+  }
+
+  @Test
+  void norDoesACellThatNeverJoinedIt() throws Exception {
+    loseTheFirstCellAndRestoreIt("east");
+    stop("east");
+    start("old", Optional.empty());
+    start("west", Optional.of("old"));
+    operate("west", RemoteCatalog::image);
+
+    assertThat(fenceAfterSomeReports("old")).contains(FENCED);
+  }
+
+  /** Returns once that is in its log. */
+  private void assertNeverOpensAndRetires() {
+    var seen = new HashSet<String>();
+    long group = operate("old", RemoteCatalog::coordinators).group();
+    Eventually.holds(
+        () -> {
+          seen.add(fence("old"));
+          if (!seen.contains(OPEN)) {
+            assertThat(fence("old")).contains(RETIRED);
+            assertThat(new Catalog(operate("old", RemoteCatalog::image)).directory().cells())
+                .hasValueSatisfying(cells -> assertThat(cells.hasReplaced(group)).isTrue());
+          }
+        });
+    assertThat(seen).as("the old first cell's fence").doesNotContain(OPEN);
   }
 
   private String address(String name) {
@@ -125,9 +181,9 @@ class FirstCellTest {
   }
 
   /** Returns once that first cell has recognised it. */
-  private void startEast(String first) throws IOException {
-    start("east", Optional.of(first));
-    Eventually.holds(() -> assertThat(fence("east")).isEqualTo(OPEN));
+  private void join(String cell, String first) throws IOException {
+    start(cell, Optional.of(first));
+    Eventually.holds(() -> assertThat(fence(cell)).isEqualTo(OPEN));
   }
 
   private void stop(String name) {

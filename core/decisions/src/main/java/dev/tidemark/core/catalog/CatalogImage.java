@@ -1,6 +1,9 @@
 package dev.tidemark.core.catalog;
 
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +54,22 @@ public record CatalogImage(
         provenance);
   }
 
+  /** A first cell's backup, as it is restored in the place of those groups. */
+  public CatalogImage replacing(List<Long> groups) {
+    if (groups.isEmpty()) {
+      return this;
+    }
+    CellDirectory.Image old =
+        Objects.requireNonNullElse(
+            directory, new CellDirectory.Image(new Cells(CellId.FIRST, 0, List.of()), Map.of()));
+    return with(new CellDirectory.Image(old.cells().replacing(groups), old.homes()), provenance);
+  }
+
   public CatalogImage with(Provenance other) {
+    return with(directory, other);
+  }
+
+  private CatalogImage with(CellDirectory.@Nullable Image cells, Provenance other) {
     return new CatalogImage(
         position,
         term,
@@ -62,7 +80,7 @@ public record CatalogImage(
         nodes,
         collections,
         receipts,
-        directory,
+        cells,
         revisions,
         skippedEpochs,
         other);

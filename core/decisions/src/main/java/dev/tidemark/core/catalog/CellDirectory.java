@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.DraftName;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -89,6 +90,7 @@ public final class CellDirectory {
     }
     var members = new LinkedHashMap<String, Cells.Member>();
     var homes = new LinkedHashMap<String, String>();
+    Lineage lineage = saved == null ? Lineage.NONE : saved.cells().lineage();
     if (saved != null) {
       // With no gateways, a copy that is restored for a trial cannot reach the real cells.
       for (Cells.Member member : saved.cells().all()) {
@@ -99,6 +101,7 @@ public final class CellDirectory {
     if (here != null) {
       here.cells().all().forEach(member -> members.put(member.name(), member));
       homes.putAll(here.homes());
+      lineage = here.cells().lineage().replacing(lineage.replaced());
     }
     namesOf(backup).forEach(name -> homes.put(name, source.name()));
     return new Image(
@@ -107,7 +110,9 @@ public final class CellDirectory {
             base,
             new ArrayList<>(members.values()),
             saved == null ? List.of() : saved.cells().forgotten(),
-            here == null ? List.of() : here.cells().clashes()),
+            here == null ? List.of() : here.cells().clashes(),
+            0,
+            lineage),
         homes);
   }
 
@@ -119,7 +124,7 @@ public final class CellDirectory {
     CellId source = idOf(backup);
     boolean stays = !live.all().isEmpty() && backup.provenance().restoredFrom() == null;
     var self = new CellId(source.name(), stays ? live.self().origin() : source.origin(), base);
-    return new Cells(self, live.revision(), live.all(), live.forgotten(), live.clashes());
+    return live.resumed(self, live.all());
   }
 
   /**
@@ -128,9 +133,7 @@ public final class CellDirectory {
    */
   void remain(CellId self) {
     if (cells != null && !self.isFirst()) {
-      cells =
-          new Cells(
-              self.afterBreak(), cells.revision(), cells.all(), cells.forgotten(), cells.clashes());
+      cells = cells.resumed(self.afterBreak(), cells.all());
     }
   }
 
@@ -139,7 +142,7 @@ public final class CellDirectory {
     if (cells != null && cells.self().isFirst()) {
       List<Cells.Member> all =
           cells.all().stream().map(each -> awaited(each, each.gateways())).toList();
-      cells = new Cells(cells.self(), cells.revision(), all, cells.forgotten(), cells.clashes());
+      cells = cells.resumed(cells.self(), all);
     }
   }
 

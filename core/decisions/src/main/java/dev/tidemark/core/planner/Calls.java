@@ -321,6 +321,7 @@ final class Calls {
       case Call.WhichStore c -> store(c.proposed());
       case Call.Restamp c -> restamp(c);
       case Call.Enrol c -> membership.enrol(c.id());
+      case Call.NoteReplaced c -> membership.noteReplaced(c.groups());
       case Call.ReportCell c -> membership.report(c);
       case Call.Join c -> registrar.join(c.report(), c.base(), c.first());
       case Call.Reserve c -> registrar.reserve(c);

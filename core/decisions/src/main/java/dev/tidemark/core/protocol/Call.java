@@ -560,6 +560,9 @@ public sealed interface Call<R> {
   /** Makes a cluster that has no collection into a cell that has yet to join. */
   record Enrol(CellId id) implements OnCells {}
 
+  /** Puts on a cell's record that these groups are the first cell no more. */
+  record NoteReplaced(List<Long> groups) implements OnCells {}
+
   /** Has a cell take in the list of cells, if that is news, and describe itself. */
   record ReportCell(String cell, @Nullable Cells heard, boolean withNames)
       implements Call<CellReport> {

@@ -4,8 +4,10 @@ import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The cells of a service, as one of them knows them. Only the first cell changes the list. Every
@@ -23,10 +25,12 @@ public record Cells(
     List<Member> all,
     List<CellId> forgotten,
     List<Clash> clashes,
-    long homesFrom) {
+    long homesFrom,
+    Lineage lineage) {
   public Cells {
     forgotten = Objects.requireNonNullElse(forgotten, List.of()); // Format 1 has none.
     clashes = Objects.requireNonNullElse(clashes, List.of()); // Nor have formats 2 and 3.
+    lineage = Objects.requireNonNullElse(lineage, Lineage.NONE);
   }
 
   /**
@@ -61,13 +65,41 @@ public record Cells(
   }
 
   public Cells(CellId self, long revision, List<Member> all) {
-    this(self, revision, all, List.of(), List.of());
+    this(self, revision, all, List.of(), List.of(), 0, Lineage.NONE);
   }
 
   /** After a break, which ends every create that was under way. */
-  public Cells(
-      CellId self, long revision, List<Member> all, List<CellId> forgotten, List<Clash> clashes) {
-    this(self, revision, all, forgotten, clashes, 0);
+  public Cells resumed(CellId id, List<Member> members) {
+    return new Cells(id, revision, members, forgotten, clashes, 0, lineage);
+  }
+
+  /** With those groups on record as former first cells. */
+  public Cells replacing(List<Long> groups) {
+    return new Cells(self, revision, all, forgotten, clashes, homesFrom, lineage.replacing(groups));
+  }
+
+  public boolean hasReplaced(long group) {
+    return lineage.replaced().contains(group);
+  }
+
+  /** The later cells that have been in touch with this list's first cell. */
+  public List<Member> met() {
+    return all.stream().filter(cell -> !cell.id().isFirst() && !cell.isUnmet()).toList();
+  }
+
+  /**
+   * Whether the word of these cells shows that no restore has taken the first cell's place. A
+   * restore tells all but the newcomers, and always some cell.
+   *
+   * @param groups of those that have given their word, by their cells' names
+   */
+  public boolean isVouchedFor(Set<Map.Entry<String, Long>> groups) {
+    List<Member> vouching =
+        all.stream()
+            .filter(cell -> groups.stream().anyMatch(it -> cell.is(it.getKey(), it.getValue())))
+            .toList();
+    return vouching.stream().anyMatch(cell -> !lineage.newcomers().contains(cell.name()))
+        || (!vouching.isEmpty() && vouching.containsAll(met()));
   }
 
   /** Whether that cell was written off, and has not been restored since. */
@@ -101,6 +133,12 @@ public record Cells(
 
     public String name() {
       return id.name();
+    }
+
+    /** Whether that group is this cell, as far as is known. */
+    public boolean is(String cell, long group) {
+      return name().equals(cell)
+          && (coordinators.equals(Coordinators.UNKNOWN) || coordinators.group() == group);
     }
   }
 
@@ -140,7 +178,8 @@ public record Cells(
             newer.all,
             newer.forgotten,
             newer.clashes,
-            newer.homesFrom)
+            newer.homesFrom,
+            newer.lineage.replacing(lineage.replaced()))
         : this;
   }
 }

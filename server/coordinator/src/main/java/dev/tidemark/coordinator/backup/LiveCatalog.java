@@ -2,8 +2,10 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import java.util.List;
+import java.util.Optional;
 
 /** The catalog of a running cluster, as backup and restore need it. */
 public interface LiveCatalog {
@@ -23,8 +25,12 @@ public interface LiveCatalog {
   /** Whether another cluster is known to be stopped. */
   boolean isStopped(Coordinators other);
 
-  /** Tells the coordinators at those addresses that these groups are the first cell no more. */
-  void warnOff(List<String> addresses, List<Long> oldFirstCells);
+  /**
+   * Has another cluster put in its log that these groups are the first cell no more.
+   *
+   * @return its list of cells, or nothing if it is not known to have done so
+   */
+  Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells);
 
   /** Whether its nodes and workers find notes of that group in their store. */
   boolean findsNotesOf(long group);

@@ -75,7 +75,8 @@ public final class Recovery {
     long base = Restore.base(unixTimeMs.getAsLong());
     earlier.requireBelow(base, live);
     var succession = new Succession(catalog, cluster, store, assumeStopped);
-    succession.requireFirstCellsPlace(live, manifest, earlier.heirs());
+    var place = new FirstCellsPlace(catalog, cluster, manifest, earlier.heirs(), assumeStopped);
+    place.require(live);
     Set<Long> tenants = succession.tenants(manifest);
     Collection<List<StoredObject>> files =
         manifest.objects().stream().collect(Collectors.groupingBy(StoredObject::file)).values();
@@ -87,9 +88,9 @@ public final class Recovery {
     succession.evict(tenants);
     earlier.note(base);
     requireUndamaged(Transfers.run(files, recovery::put));
-    succession.takeFirstCellsPlace(live, manifest, earlier.heirs());
+    List<Long> replaced = place.take(catalog.image());
     catalog.restore(
-        manifest.catalog().with(Provenance.ofRestore(manifest.id())),
+        manifest.catalog().replacing(replaced).with(Provenance.ofRestore(manifest.id())),
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),
         new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
     earlier.note(catalog.image().floor()); // Copying took time, and the leader has a clock too.

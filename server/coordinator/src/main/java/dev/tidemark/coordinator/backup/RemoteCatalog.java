@@ -1,13 +1,14 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.cells.Predecessors;
+import dev.tidemark.coordinator.cells.Vouching;
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -93,8 +95,17 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   @Override
-  public void warnOff(List<String> members, List<Long> oldFirstCells) {
-    CellHeartbeat.warnOff(wire, members, oldFirstCells);
+  public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
+    if (cell.addresses().isEmpty() || isStopped(cell)) {
+      return Optional.empty();
+    }
+    var other = new RemoteCatalog(wire, cell.addresses());
+    var notice = new Vouching.Notice(cell.group(), oldFirstCells);
+    try {
+      return Optional.of(patiently(() -> ask(other.leader(), Vouching.TELL, notice)));
+    } catch (TidemarkException _) {
+      return Optional.empty();
+    }
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.backup;
 
-import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.CellDirectory;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
@@ -14,53 +12,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/**
- * What a restore takes from other clusters: a store, or the first cell's place. It takes neither
- * from one that may be running. A later cell's place is for the first cell to give.
- */
+/** How a restore takes a store from other clusters. It takes none from one that may be running. */
 record Succession(LiveCatalog catalog, long cluster, ObjectStore store, boolean assumeStopped) {
-  /** The other cells will leave the old first cell, which would go on by itself. */
-  void requireFirstCellsPlace(CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
-    oldFirstCells(live, manifest, heirs).forEach(old -> requireStopped(old, "the old first cell"));
-  }
-
-  /**
-   * Keeps the backup's other cells from opening an old first cell that comes back. One that is only
-   * assumed to be stopped may be the live one beside a trial copy, so its cells are left alone.
-   */
-  void takeFirstCellsPlace(CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
-    requireFirstCellsPlace(live, manifest, heirs);
-    List<Coordinators> old = oldFirstCells(live, manifest, heirs);
-    CellDirectory.Image directory = manifest.catalog().directory();
-    if (assumeStopped || old.isEmpty() || directory == null) {
-      return;
-    }
-    catalog.warnOff(
-        directory.cells().all().stream()
-            .filter(cell -> !cell.id().isFirst())
-            .flatMap(cell -> cell.coordinators().addresses().stream())
-            .toList(),
-        old.stream().map(Coordinators::group).toList());
-    requireFirstCellsPlace(live, manifest, heirs); // One may have been opened meanwhile.
-  }
-
-  private List<Coordinators> oldFirstCells(
-      CatalogImage live, Manifest manifest, List<Coordinators> heirs) {
-    CatalogImage backup = manifest.catalog();
-    return CellDirectory.idOf(backup).isFirst() && (hasOtherCells(backup) || hasOtherCells(live))
-        ? Stream.concat(Stream.of(manifest.coordinators()), heirs.stream())
-            .filter(old -> old.group() != cluster)
-            .toList()
-        : List.of();
-  }
-
-  private static boolean hasOtherCells(CatalogImage image) {
-    CellDirectory.Image directory = image.directory();
-    return directory != null && directory.cells().all().size() > 1;
-  }
-
   /**
    * The clusters that the store must be taken from, which are stopped. Two clusters with the same
    * files would each delete what the other still needs. It changes nothing.

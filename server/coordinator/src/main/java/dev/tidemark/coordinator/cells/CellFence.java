@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
-import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -28,6 +28,10 @@ public final class CellFence {
   /** Less than the silence after which a cell may be forgotten, by one heartbeat. */
   static final long SLEEP_MS = 2_000;
 
+  private static final Cells NONE = new Cells(CellId.FIRST, 0, List.of());
+  private static final String RETIRED =
+      "a restore has put another cluster in this first cell's place. Stop this one or, to go back to its data, back it up and restore that";
+
   /** What a member tells the others of its group. */
   enum Testimony {
     /** It has been awake since the cell was last recognised. */
@@ -47,6 +51,7 @@ public final class CellFence {
   private final long[] lastMs;
   private final Eviction eviction;
   private volatile @Nullable Cells cells;
+  private volatile boolean retired;
   private long wakings;
   private boolean witness;
 
@@ -76,10 +81,8 @@ public final class CellFence {
 
   /** Whether no other cell could say that this one has been replaced. */
   boolean isAlone() {
-    Cells known = cells;
-    return known == null
-        || (known.self().isFirst()
-            && known.all().stream().allMatch(cell -> cell.id().isFirst() || cell.isUnmet()));
+    Cells known = cells();
+    return known.self().isFirst() && known.met().isEmpty();
   }
 
   /** Makes the call if the fence is open, and passes its outcome on if it still is. */
@@ -95,6 +98,9 @@ public final class CellFence {
   }
 
   private @Nullable TidemarkException obstacle(Call<?> call) {
+    if (retired && !(call instanceof Call.Cluster)) {
+      return new TidemarkException(ErrorCode.UNAVAILABLE, RETIRED);
+    }
     if (isNeededToMend(Call.unguarded(call))) {
       return null;
     }
@@ -123,12 +129,12 @@ public final class CellFence {
   }
 
   /**
-   * With these an operator sees what is wrong, writes off a cell that will never answer, and
-   * restores into a cell that is refused, for which it needs a store.
+   * With these an operator sees what is wrong, writes off or restores a cell that will never
+   * answer, and restores into a cell that is refused, for which it needs a store.
    */
   private static boolean isNeededToMend(Call<?> call) {
     return call instanceof Call.Cluster
-        || call instanceof Call.ForgetCell
+        || call instanceof Call.Replacing
         || call instanceof Call.WhichStore
         || call instanceof Call.Restamp;
   }
@@ -149,16 +155,23 @@ public final class CellFence {
         && (known == null || !known.hasUnseenBreak() || isAlone() || isCleared());
   }
 
-  /** The first cell that this one last heard from. */
-  Coordinators firstCoordinators() {
-    Cells known = cells;
-    return known == null ? Coordinators.UNKNOWN : known.firstCoordinators();
+  /** The catalog's list of cells. */
+  Cells cells() {
+    return Objects.requireNonNullElse(cells, NONE);
   }
 
-  /** The names that two cells have. */
-  List<Cells.Clash> clashes() {
-    Cells known = cells;
-    return known == null ? List.of() : known.clashes();
+  /** Whether this cell has it on record that a restore took that first cell's place. */
+  boolean hasReplaced(long group) {
+    return cells().hasReplaced(group);
+  }
+
+  /** Closes for good: this is a first cell, and has heard that a restore has taken its place. */
+  void retire() {
+    retired = true;
+  }
+
+  Optional<String> whyRetired() {
+    return retired ? Optional.of(RETIRED) : Optional.empty();
   }
 
   /** The present spell. To be called well within every {@link #SLEEP_MS}. */
@@ -229,6 +242,9 @@ public final class CellFence {
 
   /** Why the cell's processes must stop serving, if the first cell has put another in its place. */
   synchronized @Nullable String whyReplaced() {
+    if (retired) {
+      return RETIRED;
+    }
     return !isAlone() && refusal != null && refusal.code() == ErrorCode.FORBIDDEN
         ? refusal.getMessage()
         : null;

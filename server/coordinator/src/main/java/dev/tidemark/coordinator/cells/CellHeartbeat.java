@@ -1,9 +1,6 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.coordinator.CoordinatorConfig;
-import dev.tidemark.coordinator.group.MemberStatus;
-import dev.tidemark.coordinator.group.Network;
-import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
@@ -43,12 +40,6 @@ public final class CellHeartbeat implements AutoCloseable {
   private static final Method<Boolean, CellFence.Testimony> TESTIFY =
       Method.cbor(13, Boolean.class, CellFence.Testimony.class);
 
-  /** Takes the groups of first cells that a restore has found stopped, and is about to replace. */
-  private static final Method<Replaced, Boolean> SHUN =
-      Method.cbor(16, Replaced.class, Boolean.class);
-
-  private record Replaced(List<Long> groups) {}
-
   private static final long TIMEOUT_MS = 1_000;
   private static final long JOIN_TIMEOUT_MS = 5_000;
 
@@ -74,7 +65,6 @@ public final class CellHeartbeat implements AutoCloseable {
   // Confined to the thread.
   private @Nullable FirstCell first;
   private CellFence.@Nullable Spell lastSpell;
-  private long shunned = Wire.NO_CLUSTER;
   private long dueMs;
   private String news = "";
 
@@ -99,49 +89,8 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   public Handlers addTo(Handlers handlers) {
-    return handlers
-        .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()))
-        .serveAnyCluster(SHUN, (_, old) -> CompletableFuture.supplyAsync(() -> shun(old), thread));
-  }
-
-  /**
-   * Has those coordinators of later cells that answer keep away from the old first cells, until
-   * they are restarted. Their lines would open one that came back (FirstCellTest). It blocks.
-   */
-  public static void warnOff(Wire wire, List<String> addresses, List<Long> oldFirstCells) {
-    addresses.stream()
-        .map(
-            address ->
-                wire.call(address, SHUN, new Replaced(oldFirstCells), JOIN_TIMEOUT_MS)
-                    .exceptionally(_ -> false))
-        .toList()
-        .forEach(CompletableFuture::join);
-  }
-
-  private boolean shun(Replaced old) {
-    long group = fence.firstCoordinators().group();
-    boolean meant = joining != null && old.groups().contains(group);
-    if (meant) {
-      shunned = group;
-      hangUp();
-    }
-    return meant;
-  }
-
-  /**
-   * The restored first cell may have the old one's addresses, so a look must tell which is there.
-   */
-  private void requireSuccessorAt(List<String> addresses) {
-    List<Long> groups =
-        Poller.poll(Network.over(wire), addresses, List.of()).values().stream()
-            .map(MemberStatus::group)
-            .filter(group -> group != Wire.NO_CLUSTER)
-            .toList();
-    if (groups.isEmpty() || groups.contains(shunned)) {
-      throw new TidemarkException(
-          ErrorCode.UNAVAILABLE,
-          "a restore has replaced the first cell. Restart this cell's coordinators with the new one as --join, or as they are to go back to the old one");
-    }
+    return Vouching.addTo(handlers, roster::group, planner)
+        .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
   }
 
   /** Whether a peer of the first cell is a later cell's coordinator. */
@@ -152,6 +101,11 @@ public final class CellHeartbeat implements AutoCloseable {
   private void tick() {
     if (roster.group() != Roster.NO_GROUP) {
       eviction.tick(roster.group(), roster.members(), wire.nowMs());
+    }
+    if (fence.hasReplaced(roster.group())) {
+      fence.retire();
+    } else if (leading && fence.whyRetired().isPresent()) {
+      var _ = planner.call(new Call.NoteReplaced(List.of(roster.group())));
     }
     beatIfDue();
     String evicted = eviction.whyEvicted();
@@ -181,12 +135,13 @@ public final class CellHeartbeat implements AutoCloseable {
         return;
       }
       if (joining != null && first == null && wire.cluster() != Wire.NO_CLUSTER) {
-        if (shunned != Wire.NO_CLUSTER && shunned == fence.firstCoordinators().group()) {
-          requireSuccessorAt(joining.first());
-        }
         first =
             new FirstCell(
-                joining.cell(), wire.cluster(), wire.id(), joining.first(), wire.options());
+                FirstCell.lineId(joining.cell(), wire.cluster(), wire.id()),
+                joining.first(),
+                wire.options(),
+                () -> Vouching.ofLine(planner, fence),
+                fence::hasReplaced);
       }
       if (joining != null && first != null) {
         report(joining.cell(), first);
@@ -218,10 +173,13 @@ public final class CellHeartbeat implements AutoCloseable {
       heard = to.call(join(ownReport(cell, null, true)), JOIN_TIMEOUT_MS);
     }
     if (heard.revision() > report.revision()) {
-      Coordinators former = fence.firstCoordinators();
+      Coordinators former = fence.cells().firstCoordinators();
       if (!former.equals(Coordinators.UNKNOWN)
           && former.group() != heard.firstCoordinators().group()) {
-        to.leave(former); // Before the catalog forgets where they are.
+        // Before the catalog forgets where they are.
+        to.leave(
+            former,
+            heard.hasReplaced(former.group()) ? Predecessors.Wish.RETIRE : Predecessors.Wish.FENCE);
       }
       ownReport(cell, heard, false);
     }
@@ -259,29 +217,18 @@ public final class CellHeartbeat implements AutoCloseable {
     String why = absence;
     return why != null && joining != null
         ? Optional.of("this cell is not in touch with the first: " + why)
-        : fence.clashes().stream().findFirst().map(Cells.Clash::describe);
+        : fence
+            .whyRetired()
+            .or(() -> fence.cells().clashes().stream().findFirst().map(Cells.Clash::describe));
   }
 
   private CellReport ownReport(String cell, @Nullable Cells heard, boolean withNames) {
     return Failures.await(planner.call(new Call.ReportCell(cell, heard, withNames)));
   }
 
-  /** A report would not do, since it may have waited in a socket while this member slept. */
   private void hearAnotherCell() {
-    List<CompletableFuture<?>> pings =
-        peers.peers().stream()
-            .filter(CellHeartbeat::isAnotherCell)
-            .<CompletableFuture<?>>map(peer -> peers.ping(peer, TIMEOUT_MS))
-            .toList();
-    var any = new CompletableFuture<Boolean>();
-    var _ =
-        CompletableFuture.allOf(
-                pings.stream()
-                    .map(ping -> ping.thenRun(() -> any.complete(true)))
-                    .toArray(CompletableFuture<?>[]::new))
-            .whenComplete((_, _) -> any.complete(false));
-    if (!any.join()) {
-      throw new TidemarkException(ErrorCode.UNAVAILABLE, "no other cell is in touch");
+    if (!Vouching.isVouchedFor(peers, fence.cells(), roster.group(), fence::retire)) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "no other cell vouches for this one");
     }
   }
 

@@ -4,21 +4,25 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /**
  * A later cell's line to the first cell's coordinators. One thread uses it.
  *
- * <p>A line opens the first cell's {@link CellFence}, even that of one that has been restored
- * elsewhere meanwhile. So a cell closes that fence again when it leaves for another first cell.
- * Only a leader has a line, or a follower with the old address would undo that.
+ * <p>The first cell asks for this one's {@link Vouching word} over it. Only a leader has a line.
  */
 final class FirstCell implements AutoCloseable {
   /** In the id of a line, and in no process's. */
@@ -27,6 +31,8 @@ final class FirstCell implements AutoCloseable {
   private final String id;
   private final List<String> addresses;
   private final WireOptions options;
+  private final Supplier<Handlers> served;
+  private final LongPredicate isReplaced;
   private Wire wire;
   private CoordinatorLink link;
   private volatile boolean closed;
@@ -34,19 +40,32 @@ final class FirstCell implements AutoCloseable {
   /**
    * Starts to connect.
    *
-   * @param member with its cell and its cluster, since a restored cell has the ids of the old one
+   * @param isReplaced whether a group is a former first cell, whose answers count for nothing
    */
-  FirstCell(String cell, long cluster, String member, List<String> addresses, WireOptions options) {
-    this.id = lineId(cell, cluster, member);
+  FirstCell(
+      String id,
+      List<String> addresses,
+      WireOptions options,
+      Supplier<Handlers> served,
+      LongPredicate isReplaced) {
+    this.id = id;
     this.addresses = addresses;
     this.options = options;
+    this.served = served;
+    this.isReplaced = isReplaced;
     wire = new Wire(id, 1, options);
-    link = new CoordinatorLink(wire, addresses, _ -> {});
+    link = new CoordinatorLink(wire, addresses, _ -> {}, served);
   }
 
-  /** What a coordinator is called in another cell. */
+  /** What a coordinator is called in another cell. A restored cell has the ids of the old one. */
   static String lineId(String cell, long cluster, String member) {
     return String.join(SEPARATOR, cell, Long.toHexString(cluster), member);
+  }
+
+  /** The cell and the group in a {@link #lineId}. */
+  static Map.Entry<String, Long> cellOf(String lineId) {
+    String[] parts = lineId.split(SEPARATOR, -1);
+    return Map.entry(parts[0], Long.parseUnsignedLong(parts[1], 16));
   }
 
   Cells call(Call.OnCells call, long timeoutMs) {
@@ -54,21 +73,28 @@ final class FirstCell implements AutoCloseable {
       // The first cell has been made anew at the same addresses, as for a restore.
       hangUp();
       wire = new Wire(id, 1, options);
-      link = new CoordinatorLink(wire, addresses, _ -> {});
+      link = new CoordinatorLink(wire, addresses, _ -> {}, served);
     }
-    return Failures.await(link.call(call, timeoutMs));
+    CompletableFuture<Cells> answer = link.call(call, timeoutMs);
+    answer.handle((_, _) -> true).join();
+    if (isReplaced.test(wire.cluster())) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE,
+          "a restore has replaced the first cell. Restart this cell's coordinators with the new one as --join");
+    }
+    return Failures.await(answer);
   }
 
   /**
    * Fences the first cell that this one has left, and blocks for one attempt. Silence does not keep
    * the cell from moving, since lost machines stay silent, but they are tried until this is closed.
    */
-  void leave(Coordinators former) {
+  void leave(Coordinators former, Predecessors.Wish wish) {
     var tried = new CompletableFuture<Boolean>();
     Thread.startVirtualThread(
         () -> {
           try (var apart = new Wire(id, 1, options)) {
-            while (!closed && !Predecessors.fence(apart, former)) {
+            while (!closed && !Predecessors.fence(apart, former, wish, Wire.NO_CLUSTER)) {
               tried.complete(true);
               LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CellReport.PERIOD_MS));
             }

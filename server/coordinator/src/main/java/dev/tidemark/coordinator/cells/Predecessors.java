@@ -26,7 +26,16 @@ public final class Predecessors {
   private static final Method<Ask, Standing> ASK = Method.cbor(14, Ask.class, Standing.class);
   private static final int TIMEOUT_MS = 1_500;
 
-  private record Ask(Coordinators old, boolean fence) {}
+  /** {@code by} is the group of the first cell that asks, if one does. */
+  private record Ask(Coordinators old, Wish wish, long by) {}
+
+  /** What is asked of a coordinator. */
+  enum Wish {
+    LOOK,
+    FENCE,
+    /** It is a first cell that a restore has replaced, and closes for good. */
+    RETIRE
+  }
 
   /** How a coordinator was found, from best to worst. */
   private enum Standing {
@@ -47,15 +56,23 @@ public final class Predecessors {
     if (ask.old().group() != own.group()) {
       return Standing.GONE;
     }
+    if (fence.hasReplaced(ask.by())) {
+      return Standing.RUNNING; // It would forget its cells, and then wait for none.
+    }
+    if (ask.wish() == Wish.RETIRE) {
+      fence.retire();
+    }
     // A member that was put in while the cell was cut off is not asked, and may go on.
-    return ask.fence() && ask.old().addresses().containsAll(own.addresses()) && fence.dismiss()
+    return ask.wish() != Wish.LOOK
+            && ask.old().addresses().containsAll(own.addresses())
+            && fence.dismiss()
         ? Standing.FENCED
         : Standing.RUNNING;
   }
 
   /** Whether none of them runs. It blocks. */
   public static boolean areStopped(Wire wire, Coordinators old) {
-    return worst(wire, old, false) == Standing.GONE;
+    return worst(wire, new Ask(old, Wish.LOOK, Wire.NO_CLUSTER)) == Standing.GONE;
   }
 
   /**
@@ -71,7 +88,8 @@ public final class Predecessors {
             Call.Absence absence = Failures.await(planner.call(new Call.WhoIsReplaced(call)));
             try (var line =
                 new Wire(FirstCell.lineId("first", own.cluster(), own.id()), 1, own.options())) {
-              if (absence.groups().stream().allMatch(old -> fence(line, old))) {
+              if (absence.groups().stream()
+                  .allMatch(old -> fence(line, old, Wish.FENCE, own.cluster()))) {
                 Failures.await(planner.call(new Call.ConfirmAbsence(absence)));
               }
             }
@@ -83,17 +101,17 @@ public final class Predecessors {
   }
 
   /** One that started meanwhile may have had a witness's word, so a second round must find none. */
-  static boolean fence(Wire wire, Coordinators old) {
-    Standing found = worst(wire, old, true);
+  static boolean fence(Wire wire, Coordinators old, Wish wish, long by) {
+    var ask = new Ask(old, wish, by);
+    Standing found = worst(wire, ask);
     if (found == Standing.RUNNING) {
-      found = worst(wire, old, true);
+      found = worst(wire, ask);
     }
     return found.compareTo(Standing.FENCED) <= 0;
   }
 
-  private static Standing worst(Wire wire, Coordinators old, boolean fence) {
-    List<String> addresses = old.addresses();
-    var ask = new Ask(old, fence);
+  private static Standing worst(Wire wire, Ask ask) {
+    List<String> addresses = ask.old().addresses();
     return addresses.stream()
         .gather(Gatherers.mapConcurrent(Math.max(1, addresses.size()), at -> find(wire, at, ask)))
         .max(Standing::compareTo)

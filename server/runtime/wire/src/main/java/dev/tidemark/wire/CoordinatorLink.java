@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class CoordinatorLink implements AutoCloseable {
 
   private final EventLoop loop;
   private final Consumer<ToPeer> receiver;
+  private final Supplier<Handlers> served;
   private final Wire wire;
   private final Belonging belonging;
   private final Map<String, Dialer> dialers = new ConcurrentHashMap<>();
@@ -65,6 +67,13 @@ public final class CoordinatorLink implements AutoCloseable {
    *     It must not block, and may be called before this constructor returns.
    */
   public CoordinatorLink(Wire wire, List<String> coordinators, Consumer<ToPeer> receiver) {
+    this(wire, coordinators, receiver, Handlers::new);
+  }
+
+  /** Starts to connect, and also serves the coordinators what {@code served} makes. */
+  public CoordinatorLink(
+      Wire wire, List<String> coordinators, Consumer<ToPeer> receiver, Supplier<Handlers> served) {
+    this.served = served;
     this.loop = wire.linkLoop();
     this.receiver = receiver;
     this.calls = new LeaderCalls(loop, this::leaderConnection, this::absentMembers);
@@ -229,7 +238,8 @@ public final class CoordinatorLink implements AutoCloseable {
 
   private void dial(String address) {
     Handlers handlers =
-        new Handlers()
+        served
+            .get()
             .watchPeer()
             .onHello(
                 from -> {
@@ -244,7 +254,6 @@ public final class CoordinatorLink implements AutoCloseable {
                   review();
                 })
             .serve(GroupNotes.EXCHANGE, (_, asked) -> exchangeNotes(asked))
-            .serve(CoordinatorProtocol.PING, (_, empty) -> CompletableFuture.completedFuture(empty))
             .receive(
                 CoordinatorProtocol.TO_PEER, (from, message) -> received(address, from, message))
             .receive(CoordinatorProtocol.CELLS, (_, heard) -> learn(heard))

@@ -24,9 +24,6 @@ final class CoordinatorProtocol {
 
   static final Topic<Admission> ADMISSION = Topic.cbor(6, Admission.class);
 
-  /** Shows that the peer still belongs to the caller's cluster. Both payloads are empty. */
-  static final Method<byte[], byte[]> PING = new Method<>(7, Codec.BYTES, Codec.BYTES);
-
   /** Says that the sender has the store, and so can keep the {@link GroupNotes}. */
   static final Topic<Boolean> KEEPS_NOTES = Topic.cbor(18, Boolean.class);
 

@@ -82,13 +82,14 @@ public final class PeerServer {
         .thenApplyAsync(Codec.<R>positional(call.replyType())::toBytes, from.eventLoop());
   }
 
-  /** Completes if the peer answers, which it does only to its own cluster. */
-  public CompletableFuture<?> ping(String peer, long timeoutMs) {
+  /** Asks a peer, which answers only its own cluster. */
+  public <Q, R> CompletableFuture<R> ask(
+      String peer, Method<Q, R> method, Q request, long timeoutMs) {
     Connection connection = seats.holder(peer);
     return connection == null
         ? CompletableFuture.failedFuture(
             new TidemarkException(ErrorCode.UNAVAILABLE, peer + " is not connected"))
-        : connection.call(CoordinatorProtocol.PING, new byte[0], timeoutMs);
+        : connection.call(method, request, timeoutMs);
   }
 
   /** What each connected process has last said of itself, by its id. */

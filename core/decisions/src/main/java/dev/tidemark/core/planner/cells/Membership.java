@@ -47,6 +47,14 @@ public final class Membership {
     return cells();
   }
 
+  public Cells noteReplaced(List<Long> groups) {
+    Cells noted = cells().replacing(groups);
+    if (!noted.equals(cells())) {
+      planner.record(new CatalogRecord.CellsSet(noted));
+    }
+    return noted;
+  }
+
   public CellReport report(Call.ReportCell call) {
     requireToBe(call.cell());
     Cells heard = call.heard();

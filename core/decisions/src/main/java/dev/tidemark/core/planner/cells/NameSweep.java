@@ -43,7 +43,14 @@ final class NameSweep {
     long next = cells.revision() + 1;
     planner.record(
         new CatalogRecord.CellsSet(
-            new Cells(cells.self(), next, cells.all(), cells.forgotten(), cells.clashes(), next)));
+            new Cells(
+                cells.self(),
+                next,
+                cells.all(),
+                cells.forgotten(),
+                cells.clashes(),
+                next,
+                cells.lineage())));
     askedFor.clear();
     unswept.clear();
     cells.all().forEach(cell -> unswept.add(cell.name()));

@@ -3,12 +3,14 @@ package dev.tidemark.core.planner.cells;
 import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.core.protocol.Lineage;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ForgottenCell;
@@ -46,6 +48,10 @@ public final class Registrar {
   private final CellDirectory directory;
   private final NameSweep sweep;
   private final Map<String, Room> rooms = new LinkedHashMap<>();
+
+  /** The revision of the list that each cell last reported. */
+  private final Map<String, Long> revisions = new LinkedHashMap<>();
+
   private final Map<String, Call.Absence> confirmed = new LinkedHashMap<>();
 
   public Registrar(PlannerState planner, Membership membership) {
@@ -61,7 +67,7 @@ public final class Registrar {
 
     CellId id = report.cell().id();
     if (!id.isFirst()) {
-      takeInLosses(report);
+      takeInLosses(report, own);
     }
     Cells cells = membership.cells();
     Optional<Cells.Member> known = cells.find(id.name());
@@ -109,8 +115,10 @@ public final class Registrar {
       }
     }
     List<Cells.Member> all = List.copyOf(members.values());
+    revisions.put(id.name(), report.revision());
     // A cell is ahead of a first cell that was started afresh.
     if (!all.equals(cells.all())
+        || !newcomersAmong(all).equals(cells.lineage().newcomers())
         || !clashes.equals(cells.clashes())
         || report.revision() > cells.revision()) {
       set(all, cells.forgotten(), clashes, Math.max(report.revision(), cells.revision()));
@@ -120,10 +128,15 @@ public final class Registrar {
   }
 
   /** A directory that was restored may list cells that have since been forgotten. */
-  private void takeInLosses(CellReport report) {
+  private void takeInLosses(CellReport report, Coordinators own) {
     if (directory.cells().isEmpty()) {
       var _ = namesIn(report); // Nothing is recorded for a report that must be sent again.
       planner.record(new CatalogRecord.Bound(FIRST, membership.names()));
+      // Its backup knew of no cell, so the restore told none. Those that move here learn it now.
+      Provenance.BackupId source = planner.catalog().provenance().restoredFrom();
+      if (source != null && source.cluster() != own.group() && report.revision() > 0) {
+        var _ = membership.noteReplaced(List.of(source.cluster()));
+      }
     }
     for (CellId gone : report.forgotten()) {
       if (!membership.cells().hasForgotten(gone)) {
@@ -344,7 +357,27 @@ public final class Registrar {
                 all,
                 forgotten,
                 List.copyOf(clashes),
-                membership.cells().homesFrom())));
+                membership.cells().homesFrom(),
+                new Lineage(membership.cells().lineage().replaced(), newcomersAmong(all)))));
+  }
+
+  /** A cell's coordinators are newcomers until every other cell has a list that names them. */
+  private List<String> newcomersAmong(List<Cells.Member> all) {
+    Cells cells = membership.cells();
+    var newcomers = new ArrayList<String>();
+    for (Cells.Member cell : all) {
+      Stream<Cells.Member> others =
+          cells.met().stream().filter(it -> !it.name().equals(cell.name()));
+      boolean listed =
+          cells.all().stream().anyMatch(it -> it.is(cell.name(), cell.coordinators().group()));
+      if (listed
+          ? cells.lineage().newcomers().contains(cell.name())
+              && others.anyMatch(it -> revisions.getOrDefault(it.name(), -1L) != cells.revision())
+          : !cell.id().isFirst() && others.findAny().isPresent()) {
+        newcomers.add(cell.name());
+      }
+    }
+    return List.copyOf(newcomers);
   }
 
   public Call.Home lookUp(String collection) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
@@ -19,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +36,49 @@ class RegistrarTest {
 
   private static ErrorCode refusal(Runnable call) {
     return catchThrowableOfType(TidemarkException.class, call::run).code();
+  }
+
+  @Test
+  void aCellsWordAloneOpensTheFirstOnlyOnceEveryOtherHasHeardOfIt() {
+    east.join(first);
+    assertThat(isVouchedForBy(east)).isTrue();
+    Group west = Group.cell("west", 8).join(first).join(first);
+
+    assertThat(isVouchedForBy(west)).as("whom a restore would not find").isFalse();
+    assertThat(isVouchedForBy(east)).isTrue();
+    assertThat(isVouchedForBy(Group.cell("east", 9))).as("other coordinators").isFalse();
+    east.join(first).join(first);
+    assertThat(isVouchedForBy(west)).isTrue();
+
+    Group north = Group.cell("north", 10).join(first);
+    Group south = Group.cell("south", 11).join(first);
+    first.forget("east", BASE);
+    first.forget("west", BASE);
+    assertThat(isVouchedForBy(south)).isFalse();
+    assertThat(isVouchedForBy(north, south)).as("newcomers, and nobody else").isTrue();
+  }
+
+  private boolean isVouchedForBy(Group... cells) {
+    return first
+        .membership
+        .cells()
+        .isVouchedFor(
+            Stream.of(cells)
+                .map(it -> Map.entry(it.membership.cells().self().name(), it.coordinators.group()))
+                .collect(Collectors.toSet()));
+  }
+
+  @Test
+  void aCellThatMovesToACopyOfItsFirstCellKeepsThatOnRecord() {
+    CatalogImage backup =
+        first
+            .image()
+            .with(
+                Provenance.ofRestore(new Provenance.BackupId(first.coordinators.group(), 1, 1, 1)));
+    east.join(first).join(Group.alone().restore(backup)).join(Group.alone());
+
+    assertThat(east.forced(4 * BASE).membership.cells().hasReplaced(first.coordinators.group()))
+        .isTrue();
   }
 
   @Test

@@ -1,0 +1,23 @@
+package dev.tidemark.core.protocol;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What keeps a first cell that has been restored elsewhere from being opened again. It waits for
+ * another cell's word after it has been down, so a restore tells every cell whose word it would
+ * take.
+ *
+ * @param replaced the groups that were the first cell until a restore. No cell that has one on
+ *     record vouches for it again.
+ * @param newcomers the cells that some other has yet to hear of. A restore might not find them, so
+ *     their word alone does not open the first cell.
+ */
+public record Lineage(List<Long> replaced, List<String> newcomers) {
+  public static final Lineage NONE = new Lineage(List.of(), List.of());
+
+  public Lineage replacing(List<Long> groups) {
+    return new Lineage(
+        Stream.concat(replaced.stream(), groups.stream()).distinct().toList(), newcomers);
+  }
+}

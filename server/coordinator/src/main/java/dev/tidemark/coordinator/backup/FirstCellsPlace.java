@@ -1,0 +1,204 @@
+package dev.tidemark.coordinator.backup;
+
+import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * How a restore takes the first cell's place. The old one must be stopped, and must stay closed if
+ * it starts again. It then waits for another cell's word, so every cell must have it in its log
+ * that the old one is replaced. A later cell's place is for the first cell to give.
+ *
+ * @param cluster that is being restored into
+ * @param heirs the clusters that the backup was restored into before
+ */
+record FirstCellsPlace(
+    LiveCatalog catalog,
+    long cluster,
+    Manifest manifest,
+    List<Coordinators> heirs,
+    boolean assumeStopped) {
+
+  /**
+   * What the backup, the new cluster and the later cells know of the service.
+   *
+   * @param reached the cells that have answered
+   */
+  private record Survey(List<Cells> lists, List<Cells.Member> reached) {
+    Stream<Cells.Member> laterCells() {
+      return lists.stream()
+          .flatMap(list -> list.all().stream())
+          .filter(cell -> !cell.id().isFirst() && !isGone(cell.id()));
+    }
+
+    /** Whether it was forgotten, or restored elsewhere, so that its word counts no more. */
+    private boolean isGone(CellId id) {
+      return lists.stream()
+          .anyMatch(
+              list ->
+                  list.hasForgotten(id)
+                      || list.find(id.name())
+                          .filter(it -> it.id().succeeds(id))
+                          .filter(it -> !it.id().beforeBreaks().equals(id.beforeBreaks()))
+                          .isPresent());
+    }
+  }
+
+  /** Throws unless it can be taken. It changes nothing. */
+  void require(CatalogImage live) {
+    if (!assumeStopped) {
+      var _ = check(live);
+    }
+  }
+
+  /** Tells the other cells, which cannot be undone, and returns the groups that are replaced. */
+  List<Long> take(CatalogImage live) {
+    Survey survey = check(live);
+    if (survey.lists().isEmpty()) {
+      return List.of();
+    }
+    List<Coordinators> old = oldFirstCells(survey);
+    // One that is only assumed to be stopped may be the live one beside a trial copy.
+    List<Long> stopped =
+        groups(assumeStopped ? old.stream().filter(catalog::isStopped).toList() : old);
+    if (!stopped.isEmpty()) {
+      Map<Cells.Member, Cells> told = tell(survey.reached(), stopped);
+      requireReached(new Survey(survey.lists(), List.copyOf(told.keySet())));
+      requireStopped(old); // One may have been opened meanwhile.
+    }
+    return groups(old);
+  }
+
+  /** Returns an empty survey if the restore takes no first cell's place. */
+  private Survey check(CatalogImage live) {
+    boolean ofFirst = CellDirectory.idOf(manifest.catalog()).isFirst();
+    if (!ofFirst || lists(live).allMatch(list -> list.all().size() < 2)) {
+      if (ofFirst) {
+        requireKnownToBeACopy();
+      }
+      return new Survey(List.of(), List.of());
+    }
+    Survey survey = survey(live);
+    if (survey.lists().stream().anyMatch(list -> list.hasReplaced(cluster))) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "an earlier restore has replaced these coordinators; restore into new ones");
+    }
+    requireStopped(oldFirstCells(survey));
+    requireReached(survey);
+    return survey;
+  }
+
+  /**
+   * The backup's cluster may have been cut off, and may have become a first cell since. So it must
+   * be stopped, or say itself that it is on its own. Earlier releases' backups have no addresses.
+   */
+  private void requireKnownToBeACopy() {
+    Coordinators source = manifest.coordinators();
+    if (assumeStopped
+        || source.addresses().isEmpty()
+        || source.group() == cluster
+        || catalog.isStopped(source)) {
+      return;
+    }
+    Optional<Cells> cells = catalog.tell(source, List.of());
+    if (cells.isEmpty() || !cells.get().met().isEmpty()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          source.whyNotReplaced(cells.isEmpty() ? "the backup's cluster" : "the old first cell"));
+    }
+  }
+
+  private static List<Long> groups(List<Coordinators> all) {
+    return all.stream()
+        .map(Coordinators::group)
+        .filter(it -> it != Coordinators.UNKNOWN.group())
+        .toList();
+  }
+
+  private Stream<Cells> lists(CatalogImage live) {
+    return Stream.of(manifest.catalog().directory(), live.directory())
+        .filter(Objects::nonNull)
+        .map(CellDirectory.Image::cells);
+  }
+
+  /** Cells that are newer than the backup are found through those that it names. */
+  private Survey survey(CatalogImage live) {
+    var survey = new Survey(new ArrayList<>(lists(live).toList()), new ArrayList<>());
+    var asked = new HashSet<Coordinators>();
+    while (true) {
+      List<Cells.Member> next =
+          survey.laterCells().filter(cell -> asked.add(cell.coordinators())).toList();
+      if (next.isEmpty()) {
+        return survey;
+      }
+      Map<Cells.Member, Cells> answers = tell(next, List.of());
+      survey.reached().addAll(answers.keySet());
+      survey.lists().addAll(answers.values());
+    }
+  }
+
+  private Map<Cells.Member, Cells> tell(Collection<Cells.Member> cells, List<Long> replaced) {
+    var answers = new LinkedHashMap<Cells.Member, Cells>();
+    cells.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                Math.max(1, cells.size()),
+                cell -> catalog.tell(cell.coordinators(), replaced).map(it -> Map.entry(cell, it))))
+        .flatMap(Optional::stream)
+        .forEachOrdered(answer -> answers.put(answer.getKey(), answer.getValue()));
+    return answers;
+  }
+
+  /** With whichever each cell follows now, which may be a restore that left no note here. */
+  private List<Coordinators> oldFirstCells(Survey survey) {
+    Stream<Coordinators> followed =
+        survey.lists().stream()
+            .map(Cells::firstCoordinators)
+            .filter(first -> !first.equals(Coordinators.UNKNOWN));
+    return Stream.of(Stream.of(manifest.coordinators()), heirs.stream(), followed)
+        .flatMap(each -> each)
+        .filter(old -> old.group() != cluster)
+        .distinct()
+        .toList();
+  }
+
+  private void requireStopped(List<Coordinators> old) {
+    for (Coordinators each : old) {
+      if (!assumeStopped && !catalog.isStopped(each)) {
+        throw new TidemarkException(ErrorCode.CONFLICT, each.whyNotReplaced("the old first cell"));
+      }
+    }
+  }
+
+  private void requireReached(Survey survey) {
+    for (Cells.Member cell : survey.laterCells().toList()) {
+      if (!assumeStopped && survey.reached().stream().noneMatch(other -> speaksFor(other, cell))) {
+        throw new TidemarkException(
+            ErrorCode.CONFLICT,
+            "cell %s cannot be told that the old first cell is replaced, and would let it acknowledge writes again: no coordinator leads it at %s. Start it with the new cluster as --join or, if it is lost, the coordinators that it will be restored into. If you are sure that the old first cell will not start again, add --assume-stopped"
+                .formatted(cell.name(), cell.coordinators().addresses()));
+      }
+    }
+  }
+
+  /** When the whole service is lost, each stopped cell has new coordinators under its name. */
+  private boolean speaksFor(Cells.Member reached, Cells.Member cell) {
+    return cell.is(reached.name(), reached.coordinators().group())
+        || (reached.name().equals(cell.name()) && catalog.isStopped(cell.coordinators()));
+  }
+}
