@@ -2,15 +2,19 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.coordinator.backup.RemoteCatalog;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
 import dev.tidemark.wire.FaultPlan;
+import dev.tidemark.wire.Wire;
+import dev.tidemark.wire.WireOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -22,13 +26,19 @@ class GhostCellTest {
 
   @Test
   void aForgottenCellAcknowledgesNothingFromItsFirstMomentAwake() {
-    try (LocalCluster cluster = Clusters.named("ghost").cells(2).nodes(1).start()) {
+    try (LocalCluster cluster =
+        Clusters.named("ghost").cells(2).nodes(1).faultHooks(true).start()) {
       var service = new Http(cluster.url());
       var ghost = new Http(cluster.process("cell2-n1").url());
       Eventually.holds(() -> service.put(SHOP, IN_SECOND).ok());
       Eventually.holds(() -> ghost.post(SHOP + "/rows", "{\"id\": \"a\"}").ok());
       List<LocalProcess> second =
           cluster.processes().stream().filter(process -> process.cell().equals(SECOND)).toList();
+
+      // A request to fence would wait in the ghost's sockets, and do what its sleep alone must.
+      List<LocalProcess> first = cluster.processes("first", Role.COORDINATOR);
+      Set<String> fencers = linesOf(first);
+      cluster.processes(SECOND, Role.COORDINATOR).forEach(member -> cutOff(member, fencers));
 
       second.forEach(LocalProcess::pause);
       // These wait in the ghost's sockets, so they are the first things that it reads.
@@ -39,7 +49,6 @@ class GhostCellTest {
           () -> assertThat(cli.fails("forget-cell", SECOND)).contains("not known to be stopped"));
       cli.ok("forget-cell", SECOND, "--assume-stopped");
       // With the first cell silent too, nobody tells the ghost.
-      List<LocalProcess> first = cluster.processes("first", Role.COORDINATOR);
       first.forEach(LocalProcess::pause);
       second.forEach(LocalProcess::resume);
       assertThat(search.join().status()).isEqualTo(503);
@@ -73,6 +82,17 @@ class GhostCellTest {
       cli.ok("forget-cell", SECOND);
 
       assertThat(ghost.post(SHOP + "/rows", "{\"id\": \"lost\"}").status()).isEqualTo(503);
+    }
+  }
+
+  /** What the first cell's coordinators are called when they ask another's to fence. */
+  private static Set<String> linesOf(List<LocalProcess> first) {
+    try (var wire = new Wire("operator", 1, WireOptions.DEFAULT)) {
+      long group =
+          new RemoteCatalog(wire, List.of(first.getFirst().address())).coordinators().group();
+      return first.stream()
+          .map(it -> "first/%x/%s".formatted(group, it.id()))
+          .collect(Collectors.toSet());
     }
   }
 
