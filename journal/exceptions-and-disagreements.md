@@ -10,7 +10,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 
 | | 0.4.0's manual allowed that | verdict |
 | --- | --- | --- |
-| X1 | a replaced cell that is cut off goes on acknowledging writes | Narrowed: it must be found stopped, or fenced. **Open** in [CELL-8](bugs/CELL-8.md) and [CELL-16](bugs/CELL-16.md). |
+| X1 | a replaced cell that is cut off goes on acknowledging writes | Narrowed: it must be found stopped, or fenced. **Open** in [CELL-8](bugs/CELL-8.md) for clusters that share nothing. |
 | X2 | `--force` with an old disk loses changes, and a lone coordinator must not lose files | The first stands, at the operator's word. A lone one now refuses a damaged directory. An older copy of it is **open**, as a known issue. |
 | X3 | the scrub finds damage by chance, and skips drafts and checkpoints | Gone (`Scrub`, [STORE-6](bugs/STORE-6.md)). `drafts.md` still said so, and is corrected. What every holder has lost is still lost. |
 | X4 | `import --replace` undoes a write made since the export, and a discard or rollback drops writes | Stands: the caller asks for it. A pipe's draft now begins before its first row. |

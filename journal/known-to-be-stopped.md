@@ -26,7 +26,7 @@ A cell reports its coordinators' addresses. Before a replacement, the first cell
 
 A member may start between two of those looks and get a witness's word, so a second round must find nobody open. The cell may also report again after it was fenced, which opens it. So the finding names the cell's last report, and the planner refuses it once there has been another.
 
-A first cell cannot be fenced like this, since any other cell opens it again, and a cluster on its own has nobody to wait for. For those only "stopped" will do. Their addresses come from the backup, from its notes of earlier restores, and from the store. A stopped first cell can start again, so the other cells are [kept from opening it](bugs/CELL-16.md).
+A first cell cannot be fenced like this, since any other cell opens it again, and a cluster on its own has nobody to wait for. For those only "stopped" will do. Their addresses come from the backup, from its notes of earlier restores, and from the store. A stopped first cell can start again, so the other cells are [kept from opening it](whose-word-opens-the-first-cell.md).
 
 The note in the store is read where a restarted group already looks for replaced members. The restore looks for the old coordinators again after writing it, since one that started just before has not read it. Our first version left that note in every store that it restored into, to mark its own progress. One node of the live cluster with a staging copy's `--store` would then have stopped them all.
 

@@ -1,11 +1,15 @@
-# A cell that was not warned opens a replaced first cell until it moves (open)
+# A cell that was not warned opened a replaced first cell
 
-**Found by** the model that fixed [CELL-16](CELL-16.md), as what its fix leaves.
+**Found by** the model that fixed [CELL-16](CELL-16.md), as what its fix left.
 
-**How it shows.** A first cell is restored elsewhere, and starts again. Another cell still has it in `--join`, and was down or out of reach during the restore, is newer than the backup, or has restarted since. Or the restore had `--assume-stopped`. The old first cell acknowledges writes until the last such cell moves and fences it, and for good if that cell dies first.
+**How it showed.** A first cell was restored elsewhere, and started again. Another cell still had it in `--join`, and had been down during the restore, was newer than the backup, or had restarted since. The old first cell acknowledged writes until the last such cell moved.
 
-**Cause.** The restore's warning reaches only coordinators that run, and they keep it in memory.
+**Cause.** The restore's warning reached only coordinators that ran, and they kept it in memory. And the line of any coordinator at all opened the first cell, even one that was no cell of its.
 
-**Open.** For a cell that was down, no message has passed between the two sides, so [the old one cannot find out](../known-to-be-stopped.md). The restore could refuse until every cell has joined the new cluster or is vouched for, which reverses the order that 0.4.0's manual gives. A warning that outlives a restart needs a record in the catalog, and a command to take it back. Neither was tried, for lack of time.
+**Fix.** A restore goes ahead only once every cell whose word the old first cell would take has it in its log that this one is replaced. [Whose word opens the first cell](../whose-word-opens-the-first-cell.md) has the rule, its argument and the options.
 
-**Test.** `FirstCellTest.aCellThatRestartsWithTheOldAddressesDoesNotOpenTheOldFirstCell` is expected to fail.
+**Test.** `FirstCellTest.aCellThatRestartsWithTheOldAddressesDoesNotOpenTheOldFirstCell` was expected to fail. That class has four more cases on real coordinators. `BackupTest.aFirstCellIsRestoredOnlyOnceEveryOtherCellCanBeTold` and the three after it cover the restore, and `RegistrarTest.aCellsWordAloneOpensTheFirstOnlyOnceEveryOtherHasHeardOfIt` the cells that it could not find.
+
+**What is left** is the operator's word with `--assume-stopped`, and an old cluster that shares no running cell with the backup, which is [CELL-8](CELL-8.md).
+
+**Cost.** The other cells' coordinators, or their successors, must be up for the restore. It cannot be taken back, so going back to the old first cell takes a backup and a restore. A first cell that restarts while one cell is down is not opened by a cell that joined during that outage. Each later cell's leader confirms its office once a second. The list of cells has two more fields, in format 4.

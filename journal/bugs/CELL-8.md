@@ -8,8 +8,12 @@
 
 **Fix.** Nothing is taken from a cluster until each of its coordinators is found stopped, or has been fenced, or the operator vouches for it. A restore leaves a note in a store that it takes, which stops the old cluster if it starts again. [Replacing only what is known to be stopped](../known-to-be-stopped.md) has the options and the proof.
 
-**Open.** A backup that knows of no other cell is restored as a copy. If its cluster has since become a first cell and runs on, cut off, nothing tells the restore so. To refuse every restore beside a running cluster would close that, and would refuse every trial and staging copy. Its test is `BackupTest.norIsItTakenByABackupFromBeforeItHadOtherCells`.
+A backup that knows of no other cell was still restored as a copy, whatever had become of its cluster. That cluster must now be stopped, or itself answer that it has no other cells. `BackupTest.norIsItTakenByABackupFromBeforeItHadOtherCells` was expected to fail.
+
+**Open.** The old cluster shares no store with the new one, and no running cell that the backup names. It is left running, or is started again together with the cells that it waits for, if any. The test is `BackupTest.aStoppedClusterThatHasGainedACellSinceItsBackupCannotBeOpenedAgain`.
+
+No fix is possible that still restores a lost cluster. Take a cluster whose disks are destroyed, and one that is only stopped. The restore reads the same backup and meets the same refused connections, and can write nowhere that the old one reads. So it goes ahead in both or in neither. The stopped one then has the inputs of any restart, so it [must go on](../known-to-be-stopped.md). To ask for `--assume-stopped` in every restore would change the command and not the outcome. What can be done is done later: a cell that moves to the copy records that the original is replaced, and closes it for good if it runs.
 
 **Test.** `RegistrarTest.aCellThatRunsOnCutOffIsNeitherForgottenNorRestoredOver` takes the place of the test that was expected to fail. Without the check it fails, and so does `CellHistoriesTest`, with "who acknowledges a at step 76 of seed 2". On real processes: `GhostCellTest.aCellThatRunsOnIsKeptWhileOutOfReachAndFencedBeforeItIsForgotten` and `EvictedClusterTest`.
 
-**Cost.** Writing off a cell whose machines are off, paused or out of reach needs `--assume-stopped`. A lone coordinator that restarts needs the store once, as a group does. Each coordinator has the store's notes listed every 3 s. A write costs nothing more.
+**Cost.** Writing off a cell whose machines are off, paused or out of reach needs `--assume-stopped`, and so does restoring such a cluster anywhere. A lone coordinator that restarts needs the store once, as a group does. Each coordinator has the store's notes listed every 3 s. A write costs nothing more.

@@ -38,7 +38,10 @@ class GhostCellTest {
       // A request to fence would wait in the ghost's sockets, and do what its sleep alone must.
       List<LocalProcess> first = cluster.processes("first", Role.COORDINATOR);
       Set<String> fencers = linesOf(first);
-      cluster.processes(SECOND, Role.COORDINATOR).forEach(member -> cutOff(member, fencers));
+      for (LocalProcess member : cluster.processes(SECOND, Role.COORDINATOR)) {
+        cutOff(member, fencers);
+        Eventually.holds(() -> assertThat(member.log()).content().contains("Fault hooks: "));
+      }
 
       second.forEach(LocalProcess::pause);
       // These wait in the ghost's sockets, so they are the first things that it reads.
