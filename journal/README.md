@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Slow saves on an S3 store](saving-on-s3.md) †: which part was the store's, and which ours.
 - [When a worker may delete its own upload](uploads-in-doubt.md) †: only when no change can name it.
 - [Replacing only what is known to be stopped](known-to-be-stopped.md): why silence proves nothing, and what does.
+- [Whose word opens the first cell](whose-word-opens-the-first-cell.md): how a restore keeps the old one closed.
 - [Recording which store, and which backup](recorded-identity.md): a mark in the store, and descent in the catalog.
 - [Putting back one object of a lost file](restoring-lost-objects.md): side files that reads fall back to.
 - [Finding a lost file early, and mending only what is lost](finding-a-loss-early.md): probes of queued files, and rebuilding one index.
