@@ -22,7 +22,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | X10 | a late plain write can overwrite a newer one | Narrowed: a fence now stops it. The rest is **open**, and CALL-9 shows why no node can cure it. |
 | X11 | a restore loses later writes, and trusts a clock | The loss stands. A clock that is behind is mostly refused, and the rest is **open** in [STORE-7](bugs/STORE-7.md). |
 | X12 | the sweep is safe only while claims stay, and a wrong store shows late | Gone, through marks and renewed claims. What an S3 server must honour stands. |
-| X13 | an automatic checkpoint can end early | **Open**: see Y14. |
+| X13 | an automatic checkpoint can end early | Fixed: [STORE-20](bugs/STORE-20.md). |
 | X14 | an upgrade stops the cluster, with no way back | Stands. What 0.3.0's checkpoints lack cannot be added. |
 | X15 | `import` guesses | Stands, with each guess stated. It now remarks on a decimal point that nothing shows. |
 | X16 | one client may see older data than another has | Stands: the promise is to each client. A node that is cut off still has no time limit. |
@@ -64,7 +64,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | Y11 | that a lost leader costs one or two seconds, and that it cost 4.1 | The promise stays, with a link to the miss. **Open** at 300 nodes, and not measured again. |
 | Y12 | that deletes always pass, and that they stop at 98% | A quota never stops them (`Quota`). On full nodes they go as fast as compaction frees rows, as `failures.md` says. |
 | Y13 | that searches go on when data does not fit, and that a collection may not load | The README now says what is served, and that a shard with no copy is not. Pinned readers have [MEM-10](bugs/MEM-10.md). |
-| Y14 | that a publish's checkpoint lasts a day, or less; that writers go on, or pause | The pause is now said in both places. The day stays, and is **open**, with no test: `Checkpoints` drops the oldest in silence, past 300 or when their heap is short. |
+| Y14 | that a publish's checkpoint lasts a day, or less; that writers go on, or pause | The pause is now said in both places. The day now holds: [STORE-20](bugs/STORE-20.md). |
 | Y15 | that a position is saved for good, and that it can move back | It goes with the rows (`CollectionEdit`), as the caller of a rollback asks. `rows.md` now says so. |
 | Y16 | three things about small writes while the store is down | `backlog` comes from segments that are not compacted (`PushBack`). A full log sends a write to the store, where it fails (`Sealer`). Corrected, and `memory.md` lists two more causes of `backlog`. |
 | Y17 | that `write` may publish, and that `import` changes types | Another definition needs `admin` (`PublishChecks`, `Drafts`). `import.md` and `openapi.yaml` now say so. |

@@ -359,8 +359,8 @@ class SwitchesTest {
 
     sim.call(steering.guarded(new Call.Rollback(SHOP, oldest)));
 
-    assertThat(sim.state(SHOP).checkpoints()).hasSize(301);
-    assertThat(sim.state(SHOP).checkpoint(oldest)).isEmpty();
+    assertThat(sim.state(SHOP).checkpoints()).hasSize(302);
+    assertThat(sim.state(SHOP).checkpoint(oldest)).isPresent();
     sim.convergence.require();
   }
 

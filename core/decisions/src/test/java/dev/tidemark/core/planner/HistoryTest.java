@@ -3,6 +3,7 @@ package dev.tidemark.core.planner;
 import static dev.tidemark.core.planner.Rig.MB;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.Restore;
@@ -128,15 +129,30 @@ class HistoryTest {
     rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, (int) MB)));
   }
 
-  private int fillTheRoom() {
-    for (int taken = 0; ; taken++) {
-      logAfresh();
-      guarded(new Call.Rollback("shop", "first"));
-      int kept = rig.state("shop").checkpoints().size();
-      if (kept <= taken) {
+  /** Rolls back until that is refused, and requires that every checkpoint stays. */
+  private int fillTheRoom(Runnable change, String refusal) {
+    for (int kept = 1; ; kept++) {
+      change.run();
+      assertThat(rig.state("shop").checkpoints()).as("the checkpoints that are kept").hasSize(kept);
+      long saved = rig.state("shop").counters().change();
+      Throwable refused = catchThrowable(() -> guarded(new Call.Rollback("shop", "first")));
+      if (refused != null) {
+        assertThat(refused).hasMessageContaining(refusal);
+        assertThat(rig.state("shop").counters().change()).isEqualTo(saved);
         return kept;
       }
     }
+  }
+
+  @Test
+  void pastTheirNumberNoAutomaticCheckpointEndsEarlyAndTheCureWorks() {
+    checkpoint("shop", "first");
+    rig.checks = false;
+    assertThat(fillTheRoom(() -> {}, "tidemark checkpoint shop before-2 --delete"))
+        .isEqualTo(1_501);
+
+    guarded(new Call.SetCheckpoint("shop", "before-2", false));
+    guarded(new Call.Rollback("shop", "first"));
   }
 
   @Test
@@ -150,14 +166,15 @@ class HistoryTest {
   }
 
   @Test
-  void pastTheirRoomNamedCheckpointsAreRefusedAndAutomaticOnesGiveWay() {
+  void pastTheirRoomNewCheckpointsAreRefusedAndNoneEndsEarly() {
     checkpoint("shop", "first");
     rig.create("other", 1, 1);
     rig.call(rig.submit("other", rig.loggedSeal("other", 0, (int) MB)));
 
-    assertThat(fillTheRoom()).as("half of 256 MiB").isBetween(120, 129);
+    assertThat(fillTheRoom(this::logAfresh, "a larger heap"))
+        .as("half of 256 MiB")
+        .isBetween(120, 129);
     assertThat(rig.state("shop").checkpoints()).extracting(Checkpoint::name).contains("first");
-    logAfresh();
     assertThatThrownBy(() -> checkpoint("shop", "more")).hasMessageContaining("a larger heap");
     checkpoint("other", "itsShare");
 

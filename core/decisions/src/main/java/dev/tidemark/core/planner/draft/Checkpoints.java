@@ -11,7 +11,6 @@ import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CheckpointList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -21,8 +20,8 @@ public final class Checkpoints {
   private static final long AUTOMATIC_MS = TimeUnit.DAYS.toMillis(1);
   private static final int MAX_NAMED = 100;
 
-  /** Enough for a publish every five minutes. Past it the oldest goes before its day is over. */
-  private static final int MAX_AUTOMATIC = 300;
+  /** Enough for a publish every minute. */
+  private static final int MAX_AUTOMATIC = 1_500;
 
   private final PlannerState planner;
   private final Runtimes runtimes;
@@ -89,30 +88,32 @@ public final class Checkpoints {
     while (runtime.state().checkpoint(name).isPresent()) {
       name += "-"; // The user has taken the name.
     }
-    List<Checkpoint> givingWay = givingWayTo(runtime.state(), name);
+    requireRoomForAutomatic(runtime.state(), name);
     runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
     ledger.book(runtime.state());
     runtime.replicas().record(record);
-    // Only now, since a rollback may be to one of them (SwitchesTest).
-    givingWay.forEach(each -> drop(runtime, each));
     runtime.replicas().wake();
     return change;
   }
 
   /**
-   * A publish or rollback is never refused for its checkpoint, which is no larger than the rows
-   * that it takes over. The collection's oldest automatic ones give way to it.
+   * Each was promised a day, and may be all that is left of its rows, so none gives way. A
+   * collection's first is never refused, as it is no larger than the rows that it takes over.
    */
-  private List<Checkpoint> givingWayTo(CollectionState state, String name) {
+  private void requireRoomForAutomatic(CollectionState state, String name) {
     List<Checkpoint> automatic = state.checkpoints().stream().filter(Checkpoint::expires).toList();
-    var kept = new ArrayList<>(with(state, name));
-    int gone = 0;
-    while (gone < automatic.size()
-        && (automatic.size() - gone >= MAX_AUTOMATIC || ledger.lack(state, kept) > 0)) {
-      String oldest = automatic.get(gone++).name();
-      kept.removeIf(each -> each.name().equals(oldest));
+    boolean tooMany = automatic.size() >= MAX_AUTOMATIC;
+    if (tooMany || (!automatic.isEmpty() && ledger.lack(state, with(state, name)) > 0)) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "%s. Wait until older ones expire, or delete some, as with: tidemark checkpoint %s %s --delete"
+              .formatted(
+                  tooMany
+                      ? "a collection keeps at most " + MAX_AUTOMATIC + " automatic checkpoints"
+                      : "the coordinators need a larger heap to keep a checkpoint of the rows that this replaces",
+                  state.spec().name(),
+                  automatic.getFirst().name()));
     }
-    return automatic.subList(0, gone);
   }
 
   /** To be called as each upload epoch begins. */
