@@ -12,7 +12,7 @@ Compaction deletes a segment soon after its successor is current, and a backup m
 | Start again from a newer image, copying only what is missing | No state in the cluster | With 1,200 collections, some object is always gone, so it may never end. |
 | **The same, for each collection alone** | No state in the cluster. A busy collection does not send the others round again. | Collections are from different moments. |
 
-No change spans two collections, so the last loses nothing that Tidemark promises. Each pass copies only what was written during the one before, so it converges if copying is faster than rewriting, and it gives up after 100 passes. An object that is gone while a later image still uses it was lost, not deleted, and fails the backup at once.
+No change spans two collections, so the last loses nothing that Tidemark promises. Each pass copies only what was written during the one before, so it converges if copying is faster than rewriting, and since 0.5.0 the later passes [hold their files](bugs/STORE-21.md), so it ends even if not. An object that is gone while a later image still uses it was lost, not deleted, and fails the backup at once.
 
 A key must count after a restore exactly if the backup has what its call did. A receipt too many acknowledges a retry and drops it. One too few saves a write twice, which [the model](a-model-of-every-call.md) found on real processes. A receipt is a hash, and did not say whose it is.
 

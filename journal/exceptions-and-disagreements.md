@@ -40,7 +40,7 @@ All of it is by reading, and nothing was run. Where a verdict names a class, tha
 | X28 | a node that cannot free needs a restart, and one that restarts without a majority serves nothing | Stands. |
 | X29 | `drain --check` ignores the load of searches | Gone ([MEM-11](bugs/MEM-11.md)). The 0.89% was not measured again, and `--wait` may still never return under writes. |
 | X30 | a call without a token, or a cell that was down, may have to wait | Stands: each is a retryable refusal that safety needs. |
-| X31 | a backup fails if compaction outruns it, and an election loses traces | Both stand. The first is **open**, with no test: `Backup` holds no files, and gives up after its last round. |
+| X31 | a backup fails if compaction outruns it, and an election loses traces | The first is fixed: [STORE-21](bugs/STORE-21.md). The second stands. |
 | X32 | a node is ready with a collection that none can load, or without coordinators | Stands, so that the rest is still served. |
 | X33 | a certificate makes a full member for good, and store and backups are not encrypted | Stands. Files are now made for their owner alone. |
 | X34 | a bad token file keeps the old tokens | Gone ([GUARD-6](bugs/GUARD-6.md)). Open loopback, and rates for each node, stand. |

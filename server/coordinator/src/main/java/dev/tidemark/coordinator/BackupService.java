@@ -58,6 +58,7 @@ final class BackupService {
   Handlers addTo(Handlers handlers) {
     return handlers
         .serveAnyCluster(RemoteCatalog.EXPORT, (_, at) -> inTurn(() -> export(at)))
+        .serveAnyCluster(RemoteCatalog.HOLD, (_, files) -> inbox.call(files))
         .serveAnyCluster(RemoteCatalog.IMPORT, (_, part) -> inTurn(() -> take(part)));
   }
 

@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,11 @@ class BackupTest {
 
   /** After each of its first images, both collections get a seal, and one is compacted. */
   private LiveCatalog busyFor(int rounds) {
+    return busyFor(rounds, () -> {}, _ -> {});
+  }
+
+  private LiveCatalog busyFor(
+      int rounds, Runnable beforeCompaction, Consumer<List<String>> onHold) {
     return new LiveCatalog() {
       @Override
       public CatalogImage image() {
@@ -144,6 +150,7 @@ class BackupTest {
           if (images.incrementAndGet() <= rounds) {
             writeAndSet("busy");
             writeAndSet("quiet");
+            beforeCompaction.run();
             shop.compact("busy");
           }
         } catch (IOException e) {
@@ -155,6 +162,11 @@ class BackupTest {
       @Override
       public Coordinators coordinators() {
         return shop.coordinators();
+      }
+
+      @Override
+      public void hold(Call.HoldFiles files) {
+        onHold.accept(files.files());
       }
 
       @Override
@@ -201,6 +213,38 @@ class BackupTest {
     assertThat(copied).hasValue(manifest.objects().size());
     assertThat(restore(cluster("new"), NOON).state("busy").current().pieces())
         .isEqualTo(shop.state("busy").current().pieces());
+  }
+
+  /** A file that is held is given back, as if the hold had come before its deletion. */
+  @Test
+  void oneThatIsAlwaysCompactedFasterThanItIsCopiedHasItsFilesHeld() throws IOException {
+    var holds = new ArrayList<List<String>>();
+    Runnable remember =
+        () -> shop.state("busy").files().forEach(file -> link(file, "store", "deleted"));
+    Consumer<List<String>> giveBack =
+        files -> {
+          holds.add(files);
+          files.forEach(file -> link(file, "deleted", "store"));
+        };
+    take(busyFor(Integer.MAX_VALUE, remember, giveBack));
+
+    assertThat(holds)
+        .extracting(List::size)
+        .as("the files of busy, and then none")
+        .containsExactly(1, 0);
+    assertThat(restore(cluster("new"), NOON).state("busy").current().pieces()).hasSize(1);
+  }
+
+  private void link(String file, String from, String to) {
+    Path link = dir.resolve(to).resolve(file);
+    try {
+      if (!Files.exists(link)) {
+        Files.createDirectories(link.getParent());
+        Files.createLink(link, dir.resolve(from).resolve(file));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
@@ -146,6 +147,9 @@ final class Shop implements LiveCatalog {
   public Coordinators coordinators() {
     return new Coordinators(group, List.of("c1:7100"));
   }
+
+  @Override
+  public void hold(Call.HoldFiles files) {}
 
   @Override
   public boolean isStopped(Coordinators other) {

@@ -7,6 +7,7 @@ import dev.tidemark.core.catalog.Fences;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
 import dev.tidemark.core.planner.draft.Drafts;
+import dev.tidemark.core.planner.jobs.HeldFiles;
 import dev.tidemark.core.planner.runtime.CollectionRuntime;
 import dev.tidemark.core.planner.runtime.DropGuard;
 import dev.tidemark.core.planner.runtime.Runtimes;
@@ -49,6 +50,7 @@ final class Calls {
   private final Membership membership;
   private final Registrar registrar;
   private final Drafts drafts;
+  private final HeldFiles held;
 
   Calls(
       PlannerState planner,
@@ -57,7 +59,9 @@ final class Calls {
       Statuses statuses,
       Listings listings,
       Drafts drafts,
-      Membership membership) {
+      Membership membership,
+      HeldFiles held) {
+    this.held = held;
     this.planner = planner;
     this.drafts = drafts;
     this.runtimes = runtimes;
@@ -174,7 +178,12 @@ final class Calls {
       case Call.Unused c ->
           planner
               .garbage()
-              .judge(planner.catalog(), planner.uploads().withoutKept(c.files()), outcome::answer);
+              .judge(
+                  planner.catalog(),
+                  planner.uploads().withoutKept(c.files()).stream()
+                      .filter(file -> !held.holds(file))
+                      .toList(),
+                  outcome::answer);
       case Call.InUse c ->
           planner.garbage().listUsed(planner.catalog(), c.collection(), outcome::answer);
       case Call.Drain c -> {
@@ -318,6 +327,10 @@ final class Calls {
       case Call.ListDrafts c -> drafts.list(runtimes.get(c.collection()));
       case Call.ListCheckpoints c -> drafts.checkpoints().list(runtimes.get(c.collection()));
 
+      case Call.HoldFiles c -> {
+        held.hold(c, planner.now());
+        yield true;
+      }
       case Call.WhichStore c -> store(c.proposed());
       case Call.Restamp c -> restamp(c);
       case Call.Enrol c -> membership.enrol(c.id());

@@ -94,7 +94,14 @@ public final class Planner {
     drafts = new Drafts(state, runtimes, statuses, jobs, lifecycle::drop);
     calls =
         new Calls(
-            state, runtimes, lifecycle, statuses, listings, drafts, new Membership(state, ledgers));
+            state,
+            runtimes,
+            lifecycle,
+            statuses,
+            listings,
+            drafts,
+            new Membership(state, ledgers),
+            jobs.held());
     chores = new Chores(jobs::survey, this::advanceTicked, allocator::consult, listings::advance);
   }
 

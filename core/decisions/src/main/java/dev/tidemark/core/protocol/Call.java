@@ -490,6 +490,17 @@ public sealed interface Call<R> {
     }
   }
 
+  /** Keeps these files in the store for a backup, in place of those that it last named. */
+  record HoldFiles(long backup, List<String> files) implements Call<Boolean> {
+    public static final long LEASE_MS = 30_000;
+    public static final int MAX_FILES = 50_000;
+
+    @Override
+    public Class<Boolean> replyType() {
+      return Boolean.class;
+    }
+  }
+
   /** Asks which files are neither in use nor possible to commit. */
   record Unused(List<String> files) implements Call<FileList> {
     @Override

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How jobs reach workers, and what becomes of those that fail or are overtaken. */
 class JobsTest {
@@ -215,6 +217,25 @@ class JobsTest {
     assertThat(worker.work(3_000, Job.Delete.class))
         .extracting(job -> job.files().size())
         .containsExactly(1_000, 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupsFilesStayUntilItLetsGoOrFallsSilent(boolean dies) {
+    rig.create("shop", 1, 1);
+    rig.write("shop", 200_000);
+    List<String> files = List.copyOf(rig.state("shop").files());
+    rig.call(new Call.HoldFiles(1, files));
+    rig.call(new Call.Drop("shop"));
+    assertThat(worker.work(Call.HoldFiles.LEASE_MS - 5_000, Job.Delete.class)).isEmpty();
+    assertThat(rig.call(new Call.Unused(files)).files()).as("for a sweep").isEmpty();
+
+    if (!dies) {
+      rig.call(new Call.HoldFiles(1, List.of()));
+    }
+    assertThat(worker.work(dies ? 6_000 : 1_000, Job.Delete.class))
+        .flatMap(Job.Delete::files)
+        .containsExactlyInAnyOrderElementsOf(files);
   }
 
   @Test

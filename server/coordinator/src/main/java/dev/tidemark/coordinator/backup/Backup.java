@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
  *
  * <p>Compaction may delete an object before its turn comes. A newer image of the catalog is then
  * taken, and only the collections that are not whole yet are copied from it, so that a busy one
- * does not send the others round for ever.
+ * does not send the others round for ever. Their files are then under a {@link Hold}.
  *
  * <p>A key counts after a restore exactly if the backup has what its call did. The receipts are the
  * last image's, so none is missing. One for a write names a change, which the restored collection
@@ -100,7 +100,10 @@ public final class Backup {
           all.stream().filter(family -> !copied.containsKey(idOf(family))).toList();
       List<CollectionState> states = left.stream().flatMap(List::stream).toList();
       checkNoneIsLost(states, gone);
-      gone = Set.copyOf(Transfers.run(missing(states), this::fetch));
+      List<StoredObject> wanted = missing(states);
+      try (var _ = pass == 0 ? null : new Hold(catalog, wanted)) {
+        gone = Set.copyOf(Transfers.run(wanted, this::fetch));
+      }
       List<List<CollectionState>> whole =
           left.stream().filter(family -> missing(family).isEmpty()).toList();
       whole.forEach(family -> copied.put(idOf(family), family));
@@ -113,7 +116,7 @@ public final class Backup {
       }
     }
     throw new IOException(
-        "objects are replaced faster than they can be copied; use a faster disk or link");
+        "objects were deleted before they could be copied, again and again; run this when no other backup runs, and the coordinators keep their leader");
   }
 
   private CatalogImage withCopies(CatalogImage last, Collection<List<CollectionState>> all) {

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import java.util.List;
@@ -21,6 +22,9 @@ public interface LiveCatalog {
 
   /** Its own. Their group is the number under which the cluster claims a store. */
   Coordinators coordinators();
+
+  /** Keeps files from being deleted, for a while or until the next leader. */
+  void hold(Call.HoldFiles files);
 
   /** Whether another cluster is known to be stopped. */
   boolean isStopped(Coordinators other);

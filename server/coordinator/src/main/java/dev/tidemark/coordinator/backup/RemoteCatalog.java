@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.group.MemberStatus;
 import dev.tidemark.coordinator.group.Network;
 import dev.tidemark.coordinator.group.Poller;
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
@@ -42,6 +43,9 @@ public final class RemoteCatalog implements LiveCatalog {
 
   /** Answers {@link #findsNotesOf}. */
   public static final Method<Long, Boolean> FIND_NOTES = Method.cbor(15, Long.class, Boolean.class);
+
+  public static final Method<Call.HoldFiles, Boolean> HOLD =
+      Method.cbor(25, Call.HoldFiles.class, Boolean.class);
 
   /** Where a part begins. Its caller draws a number for each transfer. */
   public record Place(long transfer, long offset) {}
@@ -87,6 +91,11 @@ public final class RemoteCatalog implements LiveCatalog {
   public Coordinators coordinators() {
     MemberStatus leader = patiently(this::leader);
     return new Coordinators(leader.group(), Member.addresses(leader.roster()));
+  }
+
+  @Override
+  public void hold(Call.HoldFiles files) {
+    patiently(() -> ask(leader(), HOLD, files));
   }
 
   @Override

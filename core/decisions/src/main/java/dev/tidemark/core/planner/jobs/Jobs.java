@@ -50,6 +50,7 @@ public final class Jobs {
   private final Set<CollectionJobs> urgent = new LinkedHashSet<>();
 
   private final Deque<String> undeleted = new ArrayDeque<>();
+  private final HeldFiles held = new HeldFiles();
   private Job.@Nullable Sweep sweep;
   private Optional<Problem> failedSweep = Optional.empty();
   private long lastJob;
@@ -134,22 +135,31 @@ public final class Jobs {
     }
   }
 
+  public HeldFiles held() {
+    return held;
+  }
+
   public void orderSweep() {
     sweep = sweep == null ? new Job.Sweep(planner.catalog().uploadFloor()) : sweep;
   }
 
   public void tick() {
     workers.silent().forEach(this::remove);
-    planner.garbage().collect(planner.catalog(), planner.now()).stream()
+    Stream.of(
+            held.released(planner.now()),
+            planner.garbage().collect(planner.catalog(), planner.now()))
+        .flatMap(List::stream)
         .limit(Math.max(0, MAX_UNDELETED - undeleted.size()))
         .forEach(undeleted::add);
     if (!undeleted.isEmpty() && workers.idlest(true) != null) {
-      start(
-          null,
-          new Job.Delete(
-              Stream.generate(undeleted::poll)
-                  .limit(Math.min(FILES_PER_DELETE, undeleted.size()))
-                  .toList()));
+      List<String> files =
+          Stream.generate(undeleted::poll)
+              .limit(Math.min(FILES_PER_DELETE, undeleted.size()))
+              .filter(file -> !held.spares(file))
+              .toList();
+      if (!files.isEmpty()) {
+        start(null, new Job.Delete(files));
+      }
     }
     if (sweep != null && start(null, sweep)) {
       sweep = null;
