@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -478,6 +480,31 @@ class BackupTest {
         .isThrownBy(() -> restore(cluster("store"), NOON))
         .withMessageContaining("damaged");
     assertKeepsItsStore(shop);
+  }
+
+  /** A file in the place of the notes' folder fails them as a full volume does. */
+  @Test
+  void aBackupThatFailsToTakeANoteTakesNothingAndFailsNoRestoreThatIsDone() throws IOException {
+    take(shop);
+    shop.compact("busy");
+    Path notes = Files.createFile(backup.resolve("restores"));
+    Shop fresh = cluster("store");
+    assertThatIOException().isThrownBy(() -> restore(fresh, NOON));
+    assertKeepsItsStore(shop);
+
+    Files.delete(notes);
+    LongConsumer fillTheVolume =
+        _ -> {
+          synchronized (notes) {
+            if (notes.toFile().isDirectory()) {
+              assertThatNoException().isThrownBy(() -> Files.move(notes, dir.resolve("moved")));
+              assertThatNoException().isThrownBy(() -> Files.createFile(notes));
+            }
+          }
+        };
+    Recovery.restore(fresh, fresh.store, backup, false, () -> NOON, fillTheVolume);
+    assertThat(notes).isRegularFile();
+    assertThat(fresh.catalog.collections()).hasSize(2);
   }
 
   @Test

@@ -12,6 +12,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a clock that is behind from giving out the numbers of an earlier restore again. Each
@@ -25,6 +27,7 @@ import java.util.regex.Pattern;
  * @param source that the backup was taken of
  */
 record EarlierRestores(BackupDirectory directory, Tenancy store, Coordinators own, long source) {
+  private static final Logger LOG = LoggerFactory.getLogger(EarlierRestores.class);
   private static final Pattern NOTE = Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})$");
 
   void requireBelow(long base, CatalogImage live) throws IOException {
@@ -69,9 +72,26 @@ record EarlierRestores(BackupDirectory directory, Tenancy store, Coordinators ow
     return List.copyOf(heirs);
   }
 
-  void note(long base) throws IOException {
-    String note = Long.toHexString(own.group()) + "-" + base;
-    store.addRestore(source, note);
-    directory.addRestore(note, own.addresses());
+  void noteInBackup(long base) throws IOException {
+    directory.addRestore(note(base), own.addresses());
+  }
+
+  /** From then on, the source's files in the store no longer show that it is the source's. */
+  void noteInStore(long base) throws IOException {
+    store.addRestore(source, note(base));
+  }
+
+  /** The restore has taken effect and cannot be run again, so this does not fail it. */
+  void noteOutcome(long base) {
+    try {
+      noteInStore(base);
+      noteInBackup(base);
+    } catch (IOException e) {
+      LOG.warn("The restore is done, and its notes say only when it began: {}", e.toString());
+    }
+  }
+
+  private String note(long base) {
+    return Long.toHexString(own.group()) + "-" + base;
   }
 }

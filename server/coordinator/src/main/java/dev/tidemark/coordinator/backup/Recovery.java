@@ -85,15 +85,17 @@ public final class Recovery {
       // The old cluster may be all that is left if the backup is damaged.
       requireUndamaged(Transfers.run(files, recovery::has));
     }
+    earlier.noteInBackup(base); // Its volume may be full, so this comes before anything is taken.
     succession.evict(tenants);
-    earlier.note(base);
+    earlier.noteInStore(base);
     requireUndamaged(Transfers.run(files, recovery::put));
     List<Long> replaced = place.take(catalog.image());
     catalog.restore(
         manifest.catalog().replacing(replaced).with(Provenance.ofRestore(manifest.id())),
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),
         new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
-    earlier.note(catalog.image().floor()); // Copying took time, and the leader has a clock too.
+    // Copying took time, and the leader has a clock too.
+    earlier.noteOutcome(catalog.image().floor());
     return manifest;
   }
 
