@@ -96,6 +96,7 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 | A compaction of 64 shards with loads of 20 to 90 s took 174 s. | Capacity, by arithmetic, and not run again. It was 2.5 times the node's free memory, so it needs three rounds of loads, each as long as its slowest. Promise 5 needs links that carry what waits. |
 | Chaos excuses objects that are lent to pins for any length of time. | Fixed: a loan must end within a minute of the last page of an older version. `JudgeTest` |
 | A full backup volume may fail `restore` after the old cluster has been evicted. | Fixed: STORE-22 |
+| Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence. | Fixed: STORE-23 |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
@@ -104,7 +105,6 @@ These came up in the checks, and have not been tried:
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
 - A full backup volume may fail `restore` after the old cluster has been evicted.
 - An opaque collection's settings pass through a `double`, so `1e400` reaches its engine as a string. A merge on another node may fail if its parts pass 32 MiB.
-- Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence.
 
 ## What 0.4.0 left stuck
 

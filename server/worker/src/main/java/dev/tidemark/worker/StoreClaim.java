@@ -111,7 +111,9 @@ final class StoreClaim implements AutoCloseable {
       store.claim(wire.cluster()); // It shows that this worker can write.
       stamp.requireLatest();
     }
-    others = store.renewClaim(wire.cluster());
+    // A restore into this store wants the claim gone, and the mark left to say whom to evict.
+    List<String> claims = store.renewClaim(wire.cluster());
+    others = claims.isEmpty() ? store.otherMarks(wire.cluster()) : claims;
     List<String> addresses = link.members();
     if (!addresses.equals(recorded)) {
       store.tenancy().addAddresses(wire.cluster(), addresses);

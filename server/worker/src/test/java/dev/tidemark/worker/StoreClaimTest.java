@@ -157,6 +157,18 @@ class StoreClaimTest extends WorkerFixture {
     assertThat(storedFiles()).contains(theirs, "1/1-pipeline");
   }
 
+  @Test
+  void aMarkThatLimitsTheSweepIsNamedUntilItIsDeleted() throws Exception {
+    var gone = new StoreId(FakeCoordinator.GROUP + 1, 1);
+    store.mark(gone);
+    store.put("1/1-pipeline", Payload.of(new byte[1]));
+    awaitWarning(gone.key());
+
+    store.removeMark(gone);
+    assertThat(failureOf(new Job.Sweep(2))).isNull();
+    assertThat(storedFiles()).doesNotContain("1/1-pipeline");
+  }
+
   /** One that has dropped its collections uses no file, but has yet to delete them. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
