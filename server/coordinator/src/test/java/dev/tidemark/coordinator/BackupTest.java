@@ -233,8 +233,8 @@ class BackupTest {
     assertThat(holds)
         .extracting(List::size)
         .as("the files of busy, and then none")
-        .containsExactly(1, 0);
-    assertThat(restore(cluster("new"), NOON).state("busy").current().pieces()).hasSize(1);
+        .containsExactly(2, 0);
+    assertThat(restore(cluster("new"), NOON).state("busy").current().pieces()).hasSize(2);
   }
 
   private void link(String file, String from, String to) {
