@@ -18,6 +18,7 @@ import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
+import dev.tidemark.wire.Method;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
 import java.io.IOException;
@@ -28,12 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A first cell that is restored elsewhere, and comes back. Each cell is one coordinator. */
+/** A first cell that is restored elsewhere, and comes back. Most cells are one coordinator. */
 class FirstCellTest {
   private static final String OPEN = "open";
   private static final String FENCED = "has not been replaced";
@@ -142,6 +144,43 @@ class FirstCellTest {
     assertThat(fenceAfterSomeReports("old")).contains(FENCED);
   }
 
+  @Test
+  void aCopyOfTheFirstCellCannotFenceACellThatDoesNotFollowIt() throws Exception {
+    loseTheFirstCellAndRestoreIt();
+
+    var forget = new Call.ForgetCell("east", 0, false);
+    Eventually.holds(
+        () -> assertThat(outcome("new", forget)).matches(OPEN + "|.*not known to be stopped.*"));
+    assertThat(fence("east")).isEqualTo(OPEN);
+  }
+
+  @Test
+  void followersThatWereFencedAreWitnessesAgainOnceTheirCellIsRecognised() throws Exception {
+    List<Member> three =
+        Stream.of("g1", "g2", "g3").map(id -> new Member(id, address(id))).toList();
+    for (Member member : three) {
+      running.put(
+          member.id(),
+          CoordinatorProcess.start(
+              CoordinatorConfig.of(member.id(), three, dir.resolve(member.id()))));
+    }
+    for (String first : List.of("g1", "old", "g1")) {
+      stop("east");
+      join("east", first);
+    }
+
+    Method<Boolean, String> testify = Method.cbor(13, Boolean.class, String.class);
+    try (var wire = new Wire("member", 1, WireOptions.DEFAULT)) {
+      wire.joinCluster(operate("g1", RemoteCatalog::coordinators).group());
+      Eventually.holds(
+          () ->
+              assertThat(three)
+                  .extracting(
+                      member -> Failures.await(wire.call(member.address(), testify, true, 1_000)))
+                  .containsOnly("WITNESS"));
+    }
+  }
+
   /** Returns once that is in its log. */
   private void assertNeverOpensAndRetires() {
     var seen = new HashSet<String>();
@@ -204,9 +243,13 @@ class FirstCellTest {
 
   /** {@link #OPEN}, or why a call is refused. */
   private String fence(String name) {
+    return outcome(name, new Call.Confirm(List.of()));
+  }
+
+  private String outcome(String name, Call<?> call) {
     try (var wire = new Wire("caller-" + System.nanoTime(), 1, WireOptions.DEFAULT);
         var link = new CoordinatorLink(wire, List.of(address(name)), _ -> {})) {
-      return link.call(new Call.Confirm(List.of()), 3_000)
+      return link.call(call, 3_000)
           .handle((_, failure) -> failure == null ? OPEN : Failures.refusal(failure).getMessage())
           .join();
     }

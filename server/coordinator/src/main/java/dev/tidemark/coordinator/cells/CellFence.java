@@ -210,6 +210,10 @@ public final class CellFence {
     return already;
   }
 
+  synchronized boolean isDismissed() {
+    return dismissed;
+  }
+
   synchronized void refused(TidemarkException why) {
     refusal = why;
     witness = false;

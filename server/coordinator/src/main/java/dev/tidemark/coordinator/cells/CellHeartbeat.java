@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.coordinator.CoordinatorConfig;
+import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Roster;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +41,10 @@ public final class CellHeartbeat implements AutoCloseable {
   /** Takes any value. */
   private static final Method<Boolean, CellFence.Testimony> TESTIFY =
       Method.cbor(13, Boolean.class, CellFence.Testimony.class);
+
+  /** Takes any value. Answers whether the member's next beat has had the cell recognised. */
+  private static final Method<Boolean, Boolean> AWAIT_BEAT =
+      Method.cbor(26, Boolean.class, Boolean.class);
 
   private static final long TIMEOUT_MS = 1_000;
   private static final long JOIN_TIMEOUT_MS = 5_000;
@@ -59,6 +65,8 @@ public final class CellHeartbeat implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("cell-heartbeat").factory());
 
+  private final AtomicReference<CompletableFuture<Boolean>> nextBeat =
+      new AtomicReference<>(new CompletableFuture<>());
   private volatile boolean leading;
   private volatile @Nullable String absence;
 
@@ -90,6 +98,7 @@ public final class CellHeartbeat implements AutoCloseable {
 
   public Handlers addTo(Handlers handlers) {
     return Vouching.addTo(handlers, roster::group, planner)
+        .serve(AWAIT_BEAT, (_, _) -> nextBeat.get().copy())
         .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
   }
 
@@ -122,17 +131,22 @@ public final class CellHeartbeat implements AutoCloseable {
         spell.term() > 0 && !fence.isCleared() && fence.testimony() != CellFence.Testimony.REFUSED;
     if (waiting || !spell.equals(lastSpell) || wire.nowMs() >= dueMs) {
       lastSpell = spell;
-      beat(spell);
+      CompletableFuture<Boolean> outcome = nextBeat.getAndSet(new CompletableFuture<>());
+      outcome.complete(beat(spell));
       dueMs = wire.nowMs() + CellReport.PERIOD_MS - Timing.TICK_MS;
     }
   }
 
-  private void beat(CellFence.Spell spell) {
+  /** Says whether another cell has recognised this one. */
+  private boolean beat(CellFence.Spell spell) {
     try {
       if (spell.term() == 0) {
         hangUp();
         fence.heard(spell, askGroup());
-        return;
+        if (fence.isDismissed()) {
+          awaitLeadersBeat(spell);
+        }
+        return false;
       }
       if (joining != null && first == null && wire.cluster() != Wire.NO_CLUSTER) {
         first =
@@ -150,6 +164,7 @@ public final class CellHeartbeat implements AutoCloseable {
       }
       fence.recognised(spell);
       log(null);
+      return true;
     } catch (RuntimeException e) {
       TidemarkException failure = Failures.refusal(e);
       log(failure);
@@ -158,6 +173,24 @@ public final class CellHeartbeat implements AutoCloseable {
       } else if (!fence.isCleared()) {
         fence.heard(spell, askGroup());
       }
+      return false;
+    }
+  }
+
+  /**
+   * A follower that was fenced has no line, and could not take over while the other cells are down.
+   * A recognition that its leader asks for from now on holds for it too (FirstCellTest).
+   */
+  private void awaitLeadersBeat(CellFence.Spell spell) {
+    for (Member member : roster.others()) {
+      var _ =
+          wire.call(member.address(), AWAIT_BEAT, true, JOIN_TIMEOUT_MS)
+              .thenAccept(
+                  recognised -> {
+                    if (recognised) {
+                      fence.recognised(spell);
+                    }
+                  });
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.wire.Addresses;
@@ -56,8 +57,8 @@ public final class Predecessors {
     if (ask.old().group() != own.group()) {
       return Standing.GONE;
     }
-    if (fence.hasReplaced(ask.by())) {
-      return Standing.RUNNING; // It would forget its cells, and then wait for none.
+    if (!obeys(fence.cells(), ask.by())) {
+      return Standing.RUNNING;
     }
     if (ask.wish() == Wish.RETIRE) {
       fence.retire();
@@ -68,6 +69,15 @@ public final class Predecessors {
             && fence.dismiss()
         ? Standing.FENCED
         : Standing.RUNNING;
+  }
+
+  /**
+   * A later cell is fenced only by its own first cell. A trial copy has its addresses too, and one
+   * that was replaced would forget its cells and then wait for none (FirstCellTest).
+   */
+  private static boolean obeys(Cells cells, long asker) {
+    return cells.self().isFirst()
+        || (cells.firstCoordinators().group() == asker && !cells.hasReplaced(asker));
   }
 
   /** Whether none of them runs. It blocks. */
