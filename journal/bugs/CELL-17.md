@@ -8,7 +8,7 @@
 
 **Fix.** A restore goes ahead only once every cell whose word the old first cell would take has it in its log that this one is replaced. [Whose word opens the first cell](../whose-word-opens-the-first-cell.md) has the rule, its argument and the options.
 
-**Test.** `FirstCellTest.aCellThatRestartsWithTheOldAddressesDoesNotOpenTheOldFirstCell` was expected to fail. That class has four more cases on real coordinators. `BackupTest.aFirstCellIsRestoredOnlyOnceEveryOtherCellCanBeTold` and the three after it cover the restore, and `RegistrarTest.aCellsWordAloneOpensTheFirstOnlyOnceEveryOtherHasHeardOfIt` the cells that it could not find.
+**Test.** `FirstCellTest.aCellThatRestartsWithTheOldAddressesDoesNotOpenTheOldFirstCell` was expected to fail. That class has four more cases on real coordinators. `BackupTest.aFirstCellIsRestoredOnlyOnceEveryOtherCellCanBeTold` and the three after it cover the restore, and `RegistrarTest.aCellsWordAloneOpensTheFirstOnlyOnceEveryOtherHasHeardOfIt` the cells that it could not find. With any line's word counting, `FirstCellTest.norDoesACellThatNeverJoinedIt` found the fence "open".
 
 **What is left** is the operator's word with `--assume-stopped`, and an old cluster that shares no running cell with the backup, which is [CELL-8](CELL-8.md).
 

@@ -8,6 +8,6 @@
 
 **Fix.** A later cell is fenced only by the first cell that it follows. Another's fence meant nothing, since its own first cell opened it again. A fenced follower waits for a heartbeat that its leader begins afterwards, and is a witness again if that is recognised. The leader's mere testimony would not do, as it may not have been fenced yet.
 
-**Test.** `FirstCellTest.aCopyOfTheFirstCellCannotFenceACellThatDoesNotFollowIt` and `followersThatWereFencedAreWitnessesAgainOnceTheirCellIsRecognised`.
+**Test.** `FirstCellTest.aCopyOfTheFirstCellCannotFenceACellThatDoesNotFollowIt` and `followersThatWereFencedAreWitnessesAgainOnceTheirCellIsRecognised`. Without the fixes they printed "this cell has been down" and `["UNSURE", "WITNESS", "UNSURE"]`.
 
 **Cost.** A restored first cell can forget or replace a running cell that has not joined it only once that is stopped.

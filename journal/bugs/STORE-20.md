@@ -10,6 +10,6 @@
 
 To drop the number altogether was weighed. The heap would bound them, but the planner reads a collection's list at each publish and each epoch. To skip the new checkpoint would break the same promise, for the undo that is most wanted.
 
-**Test.** `HistoryTest.pastTheirNumberNoAutomaticCheckpointEndsEarlyAndTheCureWorks` and `pastTheirRoomNewCheckpointsAreRefusedAndNoneEndsEarly`.
+**Test.** `HistoryTest.pastTheirNumberNoAutomaticCheckpointEndsEarlyAndTheCureWorks` and `pastTheirRoomNewCheckpointsAreRefusedAndNoneEndsEarly`. Without the fix the first printed "Expected size: 302 but was: 301".
 
 **Cost.** A job that publishes more than once a minute all day, or whose checkpoints fill their share of the heap, is refused until some are deleted, which takes an `admin` token.

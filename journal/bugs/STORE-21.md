@@ -10,6 +10,6 @@
 
 To pause all deletions was weighed, and would grow the store by all that is replaced during the backup. A temporary checkpoint has no drafts, and outlives a command that is killed.
 
-**Test.** `BackupTest.oneThatIsAlwaysCompactedFasterThanItIsCopiedHasItsFilesHeld`, and `JobsTest.aBackupsFilesStayUntilItLetsGoOrFallsSilent` for the planner.
+**Test.** `BackupTest.oneThatIsAlwaysCompactedFasterThanItIsCopiedHasItsFilesHeld`, and `JobsTest.aBackupsFilesStayUntilItLetsGoOrFallsSilent` for the planner. Without the hold the first ran out of passes, and the second saw the files deleted.
 
 **Cost.** The store keeps one image of the collections that were outrun, while they are copied. Four backups can hold 50,000 names each in the leader's heap.

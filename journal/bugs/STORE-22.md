@@ -8,6 +8,6 @@
 
 **Fix.** The backup takes its note before anything is taken from another cluster. A failure of the last notes is a warning.
 
-**Test.** `BackupTest.aBackupThatFailsToTakeANoteTakesNothingAndFailsNoRestoreThatIsDone`.
+**Test.** `BackupTest.aBackupThatFailsToTakeANoteTakesNothingAndFailsNoRestoreThatIsDone`, which without the fix finds the old cluster's mark gone.
 
 **Cost.** A restore that is refused at the eviction leaves a note. A full volume still stops a restore until it has room for one small file, or is read-only.

@@ -8,6 +8,6 @@
 
 **Fix.** Once no other claim is left, the warning names the other marks. They are not named together, since a restore into that store needs the mark to know whom to evict, and removes it itself.
 
-**Test.** `StoreClaimTest.aMarkThatLimitsTheSweepIsNamedUntilItIsDeleted`.
+**Test.** `StoreClaimTest.aMarkThatLimitsTheSweepIsNamedUntilItIsDeleted`, which without the fix waits for the warning in vain.
 
 **Cost.** One more listing by each worker every 3 s.

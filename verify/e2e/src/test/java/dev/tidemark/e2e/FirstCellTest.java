@@ -105,11 +105,12 @@ class FirstCellTest {
 
     stop("east");
     join("east", "new");
+    Eventually.holds(() -> assertThat(fence("old")).contains(RETIRED));
     assertNeverOpensAndRetires();
     stop("old");
     start("old", Optional.empty());
     assertNeverOpensAndRetires();
-    assertThat(fence("new")).isEqualTo(OPEN);
+    Eventually.holds(() -> assertThat(fence("new")).isEqualTo(OPEN));
   }
 
   @Test
@@ -117,7 +118,7 @@ class FirstCellTest {
     start("new", Optional.empty());
     stop("east");
     join("east", "new");
-    assertThat(fence("old")).contains(FENCED);
+    Eventually.holds(() -> assertThat(fence("old")).contains(FENCED));
 
     stop("east");
     join("east", "old");
