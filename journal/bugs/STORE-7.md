@@ -10,7 +10,9 @@
 
 To leap past the note was weighed. It would put the numbers ahead of the time of day, so a third restore that saw no note would go backwards even with a right clock. An operator can always set a clock.
 
-**Open.** A restore from another or a read-only copy of the backup, into a new store, has exactly the inputs that it would have if there had been no earlier one. Only a clock can order the two, so no fix is possible. A note also gives only where the earlier numbers began: a clock that is behind, but has just passed that moment, is not found out. At 1,000 changes a second to one collection, that is the first hundredth of the time between the two restores.
+A restore of a first cell also asks the other cells, whose lists are numbered from any restore that they have seen. `BackupTest.orByTheListOfACellThatHasSeenIt` shows it.
+
+**Open.** A restore from another or a read-only copy of the backup, into a new store, with no cell that has seen the earlier one. No fix is possible there. Its inputs are the backup, an empty cluster and two clocks. With those clocks set back, they are exactly the inputs of an earlier restore, so it draws its numbers just as that one did, and is no likelier to come out above it than below. Random numbers would make a repeat unlikely, but versions must also rise. To refuse is to refuse every restore. A note also gives only where the earlier numbers began: a clock that is behind, but has just passed that moment, is not found out. At 1,000 changes a second to one collection, that is the first hundredth of the time between the two restores.
 
 **Test.** `BackupTest.aClockThatIsBehindAnEarlierRestoreIsFoundOutByWhatTheyShare` has the case that was expected to fail. The open one is `numbersRiseEvenIfEveryClockIsBehindAnEarlierRestoreThatLeftNoTrace`.
 

@@ -652,6 +652,18 @@ class BackupTest {
     assertThat(restore(second, NOON + 60_001).state("busy").current().number()).isGreaterThan(seen);
   }
 
+  @Test
+  void orByTheListOfACellThatHasSeenIt() throws IOException {
+    addACell();
+    take(shop);
+    Shop heir = cluster("heir");
+    heir.reachable.put(
+        EAST.coordinators(), new Cells(EAST.id(), Restore.base(NOON + 60_000), listOf(EAST).all()));
+
+    assertThatThrownBy(() -> restore(heir, NOON + 1))
+        .hasMessageContaining("that the other cells have seen");
+  }
+
   private void useAnotherCopyOfTheBackup() throws IOException {
     backup = dir.resolve("copy");
     take(shop);

@@ -135,6 +135,19 @@ class FirstCellTest {
   }
 
   @Test
+  void norDoesOneThatHasBeenWithTheSuccessor() throws Exception {
+    loseTheFirstCellAndRestoreIt();
+    stop("east");
+    join("east", "new");
+    stop("east");
+    start("old", Optional.empty());
+    start("east", Optional.of("old"));
+
+    assertNeverOpensAndRetires();
+    assertThat(fence("new")).doesNotContain(RETIRED);
+  }
+
+  @Test
   void norDoesACellThatNeverJoinedIt() throws Exception {
     loseTheFirstCellAndRestoreIt("east");
     stop("east");

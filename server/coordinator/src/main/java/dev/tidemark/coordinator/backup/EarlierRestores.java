@@ -53,7 +53,7 @@ record EarlierRestores(BackupDirectory directory, Tenancy store, Coordinators ow
     }
   }
 
-  private static TidemarkException behind(String which) {
+  static TidemarkException behind(String which) {
     return new TidemarkException(
         ErrorCode.CONFLICT, "this machine's clock is behind an earlier restore " + which);
   }

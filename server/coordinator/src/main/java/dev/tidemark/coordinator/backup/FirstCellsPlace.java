@@ -2,14 +2,12 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
-import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.CellSurvey;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,40 +22,16 @@ import java.util.stream.Stream;
  * that the old one is replaced. A later cell's place is for the first cell to give.
  *
  * @param cluster that is being restored into
+ * @param base where its numbers resume
  * @param heirs the clusters that the backup was restored into before
  */
 record FirstCellsPlace(
     LiveCatalog catalog,
     long cluster,
+    long base,
     Manifest manifest,
     List<Coordinators> heirs,
     boolean assumeStopped) {
-
-  /**
-   * What the backup, the new cluster and the later cells know of the service.
-   *
-   * @param reached the cells that have answered
-   */
-  private record Survey(List<Cells> lists, List<Cells.Member> reached) {
-    Stream<Cells.Member> laterCells() {
-      return lists.stream()
-          .flatMap(list -> list.all().stream())
-          .filter(cell -> !cell.id().isFirst() && !isGone(cell.id()));
-    }
-
-    /** Whether it was forgotten, or restored elsewhere, so that its word counts no more. */
-    private boolean isGone(CellId id) {
-      return lists.stream()
-          .anyMatch(
-              list ->
-                  list.hasForgotten(id)
-                      || list.find(id.name())
-                          .filter(it -> it.id().succeeds(id))
-                          .filter(it -> !it.id().beforeBreaks().equals(id.beforeBreaks()))
-                          .isPresent());
-    }
-  }
-
   /** Throws unless it can be taken. It changes nothing. */
   void require(CatalogImage live) {
     if (!assumeStopped) {
@@ -67,7 +41,7 @@ record FirstCellsPlace(
 
   /** Tells the other cells, which cannot be undone, and returns the groups that are replaced. */
   List<Long> take(CatalogImage live) {
-    Survey survey = check(live);
+    CellSurvey survey = check(live);
     if (survey.lists().isEmpty()) {
       return List.of();
     }
@@ -77,22 +51,26 @@ record FirstCellsPlace(
         groups(assumeStopped ? old.stream().filter(catalog::isStopped).toList() : old);
     if (!stopped.isEmpty()) {
       Map<Cells.Member, Cells> told = tell(survey.reached(), stopped);
-      requireReached(new Survey(survey.lists(), List.copyOf(told.keySet())));
+      requireReached(new CellSurvey(survey.lists(), List.copyOf(told.keySet())));
       requireStopped(old); // One may have been opened meanwhile.
     }
     return groups(old);
   }
 
   /** Returns an empty survey if the restore takes no first cell's place. */
-  private Survey check(CatalogImage live) {
+  private CellSurvey check(CatalogImage live) {
     boolean ofFirst = CellDirectory.idOf(manifest.catalog()).isFirst();
     if (!ofFirst || lists(live).allMatch(list -> list.all().size() < 2)) {
       if (ofFirst) {
         requireKnownToBeACopy();
       }
-      return new Survey(List.of(), List.of());
+      return new CellSurvey(List.of(), List.of());
     }
-    Survey survey = survey(live);
+    var survey = CellSurvey.of(lists(live).toList(), cells -> tell(cells, List.of()));
+    // A list is numbered from its first cell's last restore, which may have left no note.
+    if (survey.lists().stream().anyMatch(list -> list.revision() >= base)) {
+      throw EarlierRestores.behind("that the other cells have seen");
+    }
     if (survey.lists().stream().anyMatch(list -> list.hasReplaced(cluster))) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
@@ -136,22 +114,6 @@ record FirstCellsPlace(
         .map(CellDirectory.Image::cells);
   }
 
-  /** Cells that are newer than the backup are found through those that it names. */
-  private Survey survey(CatalogImage live) {
-    var survey = new Survey(new ArrayList<>(lists(live).toList()), new ArrayList<>());
-    var asked = new HashSet<Coordinators>();
-    while (true) {
-      List<Cells.Member> next =
-          survey.laterCells().filter(cell -> asked.add(cell.coordinators())).toList();
-      if (next.isEmpty()) {
-        return survey;
-      }
-      Map<Cells.Member, Cells> answers = tell(next, List.of());
-      survey.reached().addAll(answers.keySet());
-      survey.lists().addAll(answers.values());
-    }
-  }
-
   private Map<Cells.Member, Cells> tell(Collection<Cells.Member> cells, List<Long> replaced) {
     var answers = new LinkedHashMap<Cells.Member, Cells>();
     cells.stream()
@@ -164,13 +126,8 @@ record FirstCellsPlace(
     return answers;
   }
 
-  /** With whichever each cell follows now, which may be a restore that left no note here. */
-  private List<Coordinators> oldFirstCells(Survey survey) {
-    Stream<Coordinators> followed =
-        survey.lists().stream()
-            .map(Cells::firstCoordinators)
-            .filter(first -> !first.equals(Coordinators.UNKNOWN));
-    return Stream.of(Stream.of(manifest.coordinators()), heirs.stream(), followed)
+  private List<Coordinators> oldFirstCells(CellSurvey survey) {
+    return Stream.of(Stream.of(manifest.coordinators()), heirs.stream(), survey.firstCells())
         .flatMap(each -> each)
         .filter(old -> old.group() != cluster)
         .distinct()
@@ -185,20 +142,14 @@ record FirstCellsPlace(
     }
   }
 
-  private void requireReached(Survey survey) {
-    for (Cells.Member cell : survey.laterCells().toList()) {
-      if (!assumeStopped && survey.reached().stream().noneMatch(other -> speaksFor(other, cell))) {
-        throw new TidemarkException(
-            ErrorCode.CONFLICT,
-            "cell %s cannot be told that the old first cell is replaced, and would let it acknowledge writes again: no coordinator leads it at %s. Start it with the new cluster as --join or, if it is lost, the coordinators that it will be restored into. If you are sure that the old first cell will not start again, add --assume-stopped"
-                .formatted(cell.name(), cell.coordinators().addresses()));
-      }
+  private void requireReached(CellSurvey survey) {
+    Optional<Cells.Member> missing =
+        assumeStopped ? Optional.empty() : survey.missing(catalog::isStopped);
+    if (missing.isPresent()) {
+      throw new TidemarkException(
+          ErrorCode.CONFLICT,
+          "cell %s cannot be told that the old first cell is replaced, and would let it acknowledge writes again: no coordinator leads it at %s. Start it with the new cluster as --join or, if it is lost, the coordinators that it will be restored into. If you are sure that the old first cell will not start again, add --assume-stopped"
+              .formatted(missing.get().name(), missing.get().coordinators().addresses()));
     }
-  }
-
-  /** When the whole service is lost, each stopped cell has new coordinators under its name. */
-  private boolean speaksFor(Cells.Member reached, Cells.Member cell) {
-    return cell.is(reached.name(), reached.coordinators().group())
-        || (reached.name().equals(cell.name()) && catalog.isStopped(cell.coordinators()));
   }
 }

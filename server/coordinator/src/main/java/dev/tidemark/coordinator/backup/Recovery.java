@@ -75,7 +75,8 @@ public final class Recovery {
     long base = Restore.base(unixTimeMs.getAsLong());
     earlier.requireBelow(base, live);
     var succession = new Succession(catalog, cluster, store, assumeStopped);
-    var place = new FirstCellsPlace(catalog, cluster, manifest, earlier.heirs(), assumeStopped);
+    var place =
+        new FirstCellsPlace(catalog, cluster, base, manifest, earlier.heirs(), assumeStopped);
     place.require(live);
     Set<Long> tenants = succession.tenants(manifest);
     Collection<List<StoredObject>> files =

@@ -97,7 +97,7 @@ public final class CellHeartbeat implements AutoCloseable {
   }
 
   public Handlers addTo(Handlers handlers) {
-    return Vouching.addTo(handlers, roster::group, planner)
+    return Vouching.addTo(handlers, roster::group, planner, fence)
         .serve(AWAIT_BEAT, (_, _) -> nextBeat.get().copy())
         .serve(TESTIFY, (_, _) -> CompletableFuture.completedFuture(fence.testimony()));
   }

@@ -38,13 +38,18 @@ public final class Vouching {
 
   private Vouching() {}
 
-  static Handlers addTo(Handlers handlers, LongSupplier group, CellHeartbeat.Planner planner) {
+  static Handlers addTo(
+      Handlers handlers, LongSupplier group, CellHeartbeat.Planner planner, CellFence fence) {
     return handlers.serveAnyCluster(
         TELL,
         (_, notice) -> {
           if (notice.to() != group.getAsLong()) {
             throw new TidemarkException(
                 ErrorCode.CONFLICT, "these are another cell's coordinators");
+          }
+          if (fence.isDismissed() || fence.whyReplaced() != null) {
+            // Its list lacks the cells that came after it.
+            throw new TidemarkException(ErrorCode.CONFLICT, "this cell may have been replaced");
           }
           return planner.call(new Call.NoteReplaced(notice.replaced()));
         });

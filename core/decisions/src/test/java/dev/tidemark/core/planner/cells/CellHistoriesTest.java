@@ -9,16 +9,22 @@ import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.CellSurvey;
+import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.Change;
+import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -94,7 +100,14 @@ class CellHistoriesTest {
       }
     }
     assertThat(done)
-        .containsKeys("doubted", "fenced", "forgotten", "restored", "first restored", "replaced");
+        .containsKeys(
+            "doubted",
+            "fenced",
+            "forgotten",
+            "restored",
+            "first restored",
+            "replaced",
+            "told a newer cell");
   }
 
   private void act(String cell, String name) {
@@ -164,6 +177,7 @@ class CellHistoriesTest {
     Backup backup = pick(own);
     Group restored;
     if (cell.equals(FIRST)) {
+      replaceFirst(backup);
       service.get(FIRST).reach = Reach.STOPPED;
       service.get(FIRST).open = false;
       restored = new Group(Restore.into(Group.alone().image(), backup.image(), base), 1 << 30);
@@ -182,6 +196,62 @@ class CellHistoriesTest {
     heir.open = cell.equals(FIRST);
     heir.owed.putAll(copy(backup.writes()));
     count(cell.equals(FIRST) ? "first restored" : "restored");
+  }
+
+  /** Tells the other cells as a restore does, and starts the old first cell beside all of them. */
+  private void replaceFirst(Backup backup) {
+    Cells saved = new Catalog(backup.image()).directory().cells().orElse(null);
+    Cells old = first().membership.cells();
+    // A backup that names none of its present cells is restored as a copy.
+    if (saved == null
+        || saved.met().stream()
+            .noneMatch(
+                cell ->
+                    old.met().stream()
+                        .anyMatch(it -> it.is(cell.name(), cell.coordinators().group())))) {
+      return;
+    }
+    CellSurvey survey =
+        CellSurvey.of(
+            List.of(saved),
+            cells -> {
+              var answers = new LinkedHashMap<Cells.Member, Cells>();
+              cells.forEach(
+                  cell ->
+                      answering(cell)
+                          .forEach(life -> answers.put(cell, life.group.membership.cells())));
+              return answers;
+            });
+    if (survey
+        .missing(at -> livesAt(at).allMatch(life -> life.reach == Reach.STOPPED))
+        .isPresent()) {
+      throw new TidemarkException(ErrorCode.CONFLICT, "a cell is not known to be told");
+    }
+    long group = first().coordinators.group();
+    survey.reached().stream()
+        .flatMap(this::answering)
+        .forEach(life -> life.group.membership.noteReplaced(List.of(group)));
+
+    Set<Map.Entry<String, Long>> vouching =
+        lives.stream()
+            .filter(
+                life ->
+                    !life.cell.equals(FIRST) && !life.group.membership.cells().hasReplaced(group))
+            .map(life -> Map.entry(life.cell, life.group.coordinators.group()))
+            .collect(Collectors.toSet());
+    assertThat(old.isVouchedFor(vouching))
+        .as("whether the old first cell opens at %s", where)
+        .isFalse();
+    count(survey.reached().size() > saved.met().size() ? "told a newer cell" : "told");
+  }
+
+  private Stream<Life> livesAt(Coordinators at) {
+    return lives.stream().filter(life -> life.group.coordinators.group() == at.group());
+  }
+
+  private Stream<Life> answering(Cells.Member cell) {
+    return livesAt(cell.coordinators())
+        .filter(life -> life.reach == Reach.WHOLE || life.reach == Reach.ONE_WAY);
   }
 
   private void clearWayFor(Call.Replacing call) {
