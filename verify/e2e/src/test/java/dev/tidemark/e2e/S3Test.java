@@ -20,7 +20,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 /** A cluster whose store is a real S3 server. {@code server/runtime/store/with-s3} starts one. */
 @EnabledIfEnvironmentVariable(named = "TIDEMARK_TEST_S3", matches = ".+")
 class S3Test {
-  private static String newStore() {
+  static String newStore() {
     String endpoint = System.getenv("TIDEMARK_TEST_S3");
     String bucket = "e2e-" + UUID.randomUUID();
     String store = "s3://" + bucket + "/cell?region=us-east-1&endpoint=" + endpoint;

@@ -8,6 +8,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
+import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.Trees;
 import dev.tidemark.model.status.CheckpointList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -33,8 +35,18 @@ class UpgradeTest {
 
   @Test
   void aBackupOfFormat2IsServedWhole(@TempDir Path temp) {
+    serveFormat2(Clusters.named("upgraded"), temp);
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = "TIDEMARK_TEST_S3", matches = ".+")
+  void soItIsFromAnS3Server(@TempDir Path temp) {
+    serveFormat2(Clusters.named("upgraded-s3").store(S3Test.newStore()), temp);
+  }
+
+  private static void serveFormat2(ClusterOptions options, Path temp) {
     Trees.copy(BACKUP, temp.resolve("backup"));
-    try (LocalCluster cluster = Clusters.named("upgraded").nodes(1).start();
+    try (LocalCluster cluster = options.nodes(1).start();
         TidemarkClient client = Clusters.client(cluster)) {
       restore(cluster, temp.resolve("backup"));
       List.of("first", "second").forEach(name -> check(client, name));
@@ -60,7 +72,7 @@ class UpgradeTest {
     new Cli(
             List.of(
                 "--coordinators=" + cluster.process("c1").address(),
-                "--store=" + cluster.dir().resolve("store")))
+                "--store=" + cluster.store("first")))
         .ok("restore", backup);
   }
 
