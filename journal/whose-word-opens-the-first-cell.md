@@ -33,3 +33,5 @@ To have every move put the former first cell on record was weighed. One mistyped
 ## What we first got wrong
 
 Our first rule counted cells that a restored directory has yet to meet. A service that is restored cell by cell would have closed its first cell from the second restore to the last.
+
+We also let any coordinators that answered under a stopped cell's name stand for it. `CellHistoriesTest` found at step 65 of seed 44 that they may be a forgotten cell's, with the real one untold. Only those that have joined the new cluster count now.

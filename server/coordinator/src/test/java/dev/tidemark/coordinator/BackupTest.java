@@ -587,6 +587,24 @@ class BackupTest {
   }
 
   @Test
+  void soAreTheNewCoordinatorsOfALostCellOnceTheyHaveJoined() throws IOException {
+    addACell();
+    take(shop);
+    Shop heir = cluster("heir");
+    var fresh =
+        new Cells.Member(
+            cell("east", 9, 0).id(), List.of(), false, cell("new", 9, 0).coordinators());
+    var joined = new Cells(CellId.FIRST, 1, List.of(fresh));
+    heir.apply(new CatalogRecord.CellsSet(joined));
+    heir.reachable.put(fresh.coordinators(), joined);
+    heir.running.add(EAST.coordinators());
+    assertThatThrownBy(() -> restore(heir, NOON)).hasMessageContaining("cell east cannot be told");
+
+    heir.running.clear();
+    assertThat(hasBeenTold(restore(heir, NOON), fresh)).isTrue();
+  }
+
+  @Test
   void theFirstCellThatTheOthersFollowMustBeStoppedThoughNoNoteNamesIt() throws IOException {
     addACell();
     take(shop);

@@ -46,25 +46,36 @@ public record CellSurvey(List<Cells> lists, List<Cells.Member> reached) {
 
   /**
    * A cell that the restore needs, and has not reached. When the whole service is lost, each
-   * stopped cell has new coordinators under its name, and those will do.
+   * stopped cell has new coordinators under its name, and those will do. Any others of that name
+   * may be ones that it has replaced (CellHistoriesTest).
+   *
+   * @param joined the cells of the new cluster
    */
-  public Optional<Cells.Member> missing(Predicate<Coordinators> isStopped) {
+  public Optional<Cells.Member> missing(
+      List<Cells.Member> joined, Predicate<Coordinators> isStopped) {
     return laterCells()
-        .filter(
-            cell -> reached.stream().noneMatch(it -> cell.is(it.name(), it.coordinators().group())))
+        .filter(cell -> !isReached(cell))
         .filter(
             cell ->
-                reached.stream().noneMatch(it -> it.name().equals(cell.name()))
+                joined.stream().noneMatch(it -> it.name().equals(cell.name()) && isReached(it))
                     || !isStopped.test(cell.coordinators()))
         .findFirst();
   }
 
+  private boolean isReached(Cells.Member cell) {
+    return reached.stream()
+        .anyMatch(
+            it ->
+                cell.is(it.name(), it.coordinators().group())
+                    && (isCurrent(it) || !cell.coordinators().equals(Coordinators.UNKNOWN)));
+  }
+
+  private boolean isCurrent(Cells.Member cell) {
+    return !cell.id().isFirst() && lists.stream().noneMatch(list -> isGone(cell.id(), list));
+  }
+
   private Stream<Cells.Member> laterCells() {
-    return lists.stream()
-        .flatMap(list -> list.all().stream())
-        .filter(
-            cell ->
-                !cell.id().isFirst() && lists.stream().noneMatch(list -> isGone(cell.id(), list)));
+    return lists.stream().flatMap(list -> list.all().stream()).filter(this::isCurrent);
   }
 
   /** Whether it was forgotten, or restored elsewhere, so that its word counts no more. */

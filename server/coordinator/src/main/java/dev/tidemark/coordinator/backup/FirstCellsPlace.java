@@ -51,7 +51,7 @@ record FirstCellsPlace(
         groups(assumeStopped ? old.stream().filter(catalog::isStopped).toList() : old);
     if (!stopped.isEmpty()) {
       Map<Cells.Member, Cells> told = tell(survey.reached(), stopped);
-      requireReached(new CellSurvey(survey.lists(), List.copyOf(told.keySet())));
+      requireReached(new CellSurvey(survey.lists(), List.copyOf(told.keySet())), live);
       requireStopped(old); // One may have been opened meanwhile.
     }
     return groups(old);
@@ -77,7 +77,7 @@ record FirstCellsPlace(
           "an earlier restore has replaced these coordinators; restore into new ones");
     }
     requireStopped(oldFirstCells(survey));
-    requireReached(survey);
+    requireReached(survey, live);
     return survey;
   }
 
@@ -142,9 +142,11 @@ record FirstCellsPlace(
     }
   }
 
-  private void requireReached(CellSurvey survey) {
+  private void requireReached(CellSurvey survey, CatalogImage live) {
+    CellDirectory.Image directory = live.directory();
+    List<Cells.Member> joined = directory == null ? List.of() : directory.cells().met();
     Optional<Cells.Member> missing =
-        assumeStopped ? Optional.empty() : survey.missing(catalog::isStopped);
+        assumeStopped ? Optional.empty() : survey.missing(joined, catalog::isStopped);
     if (missing.isPresent()) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,

@@ -223,7 +223,7 @@ class CellHistoriesTest {
               return answers;
             });
     if (survey
-        .missing(at -> livesAt(at).allMatch(life -> life.reach == Reach.STOPPED))
+        .missing(List.of(), at -> livesAt(at).allMatch(life -> life.reach == Reach.STOPPED))
         .isPresent()) {
       throw new TidemarkException(ErrorCode.CONFLICT, "a cell is not known to be told");
     }
