@@ -636,6 +636,20 @@ class BackupTest {
         .isTrue();
   }
 
+  @Test
+  void aTrialCopyTellsNobodyOfALiveFirstCellThatHasMovedSinceTheBackup() throws IOException {
+    addACell();
+    take(shop);
+    Shop trial = cluster("trial");
+    var moved = new Coordinators(shop.group(), List.of("moved:7100"));
+    var first = new Cells.Member(CellId.FIRST, List.of(), false, moved);
+    trial.running.add(moved);
+    trial.reachable.put(EAST.coordinators(), new Cells(EAST.id(), 2, List.of(first, EAST)));
+    Recovery.restore(trial, trial.store, backup, true, () -> NOON, _ -> {});
+
+    assertThat(hasBeenTold(trial, EAST)).isFalse();
+  }
+
   private boolean hasBeenTold(Shop by, Cells.Member cell) {
     return by.tell(cell.coordinators(), List.of()).orElseThrow().hasReplaced(shop.group());
   }

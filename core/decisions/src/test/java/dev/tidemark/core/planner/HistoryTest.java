@@ -156,6 +156,20 @@ class HistoryTest {
   }
 
   @Test
+  void theCureForARefusedRollbackSparesItsTargetAndEndsInTheRollback() {
+    checkpoint("shop", "first");
+    fillTheRoom(this::logAfresh, "a larger heap");
+    List<String> names = rig.state("shop").checkpoints().stream().map(Checkpoint::name).toList();
+    var undo = new Call.Rollback("shop", names.get(1));
+    assertThatThrownBy(() -> guarded(undo))
+        .hasMessageContaining("shop " + names.get(2) + " --delete");
+
+    guarded(new Call.SetCheckpoint("shop", names.get(2), false));
+    guarded(new Call.SetCheckpoint("shop", names.get(3), false));
+    guarded(undo);
+  }
+
+  @Test
   void checkpointsOfTheSameRowsAreChargedOnce() {
     for (String name : List.of("a", "b", "c")) {
       rig.create(name, 1, 1);

@@ -47,8 +47,12 @@ record FirstCellsPlace(
     }
     List<Coordinators> old = oldFirstCells(survey);
     // One that is only assumed to be stopped may be the live one beside a trial copy.
-    List<Long> stopped =
-        groups(assumeStopped ? old.stream().filter(catalog::isStopped).toList() : old);
+    // A group that has moved is listed twice, and nothing runs at its former addresses.
+    List<Long> unstopped =
+        assumeStopped
+            ? groups(old.stream().filter(it -> !catalog.isStopped(it)).toList())
+            : List.of();
+    List<Long> stopped = groups(old).stream().filter(group -> !unstopped.contains(group)).toList();
     if (!stopped.isEmpty()) {
       Map<Cells.Member, Cells> told = tell(survey.reached(), stopped);
       requireReached(new CellSurvey(survey.lists(), List.copyOf(told.keySet())), live);

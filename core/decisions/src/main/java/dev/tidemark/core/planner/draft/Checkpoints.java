@@ -14,6 +14,7 @@ import dev.tidemark.model.status.CheckpointList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes, lists and expires checkpoints, and saves the editions that leave one behind. */
 public final class Checkpoints {
@@ -72,10 +73,15 @@ public final class Checkpoints {
    * Saves {@code rows} as the collection's next edition if they fit, and keeps what they replace.
    *
    * @param above the highest change number that their own line of versions has given out
+   * @param target the checkpoint that this rolls back to, if it does
    * @return the edition's change
    */
   long open(
-      CollectionRuntime runtime, SavedRows rows, long above, CatalogRecord.OfCollection record) {
+      CollectionRuntime runtime,
+      SavedRows rows,
+      long above,
+      @Nullable String target,
+      CatalogRecord.OfCollection record) {
     Waiting.Seal edition = rows.asEditionOf(runtime.state().spec());
     runtime.gate().quota().admitEdition(edition);
     runtime.writes().admitEdition(edition);
@@ -88,7 +94,7 @@ public final class Checkpoints {
     while (runtime.state().checkpoint(name).isPresent()) {
       name += "-"; // The user has taken the name.
     }
-    requireRoomForAutomatic(runtime.state(), name);
+    requireRoomForAutomatic(runtime.state(), name, target);
     runtime.replicas().record(new CatalogRecord.Checkpointed(runtime.name(), name, expiresAt));
     ledger.book(runtime.state());
     runtime.replicas().record(record);
@@ -98,15 +104,20 @@ public final class Checkpoints {
 
   /**
    * Each was promised a day, and may be all that is left of its rows, so none gives way. A
-   * collection's first is never refused, as it is no larger than the rows that it takes over.
+   * collection's first is never refused, as it is no larger than the rows that it takes over. Nor
+   * does a rollback count its target, which the refusal must not name (HistoryTest).
    */
-  private void requireRoomForAutomatic(CollectionState state, String name) {
-    List<Checkpoint> automatic = state.checkpoints().stream().filter(Checkpoint::expires).toList();
+  private void requireRoomForAutomatic(
+      CollectionState state, String name, @Nullable String target) {
+    List<Checkpoint> automatic =
+        state.checkpoints().stream()
+            .filter(each -> each.expires() && !each.name().equals(target))
+            .toList();
     boolean tooMany = automatic.size() >= MAX_AUTOMATIC;
     if (tooMany || (!automatic.isEmpty() && ledger.lack(state, with(state, name)) > 0)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
-          "%s. Wait until older ones expire, or delete some, as with: tidemark checkpoint %s %s --delete"
+          "%s. Wait until others expire, or delete some, as with: tidemark checkpoint %s %s --delete"
               .formatted(
                   tooMany
                       ? "a collection keeps at most " + MAX_AUTOMATIC + " automatic checkpoints"

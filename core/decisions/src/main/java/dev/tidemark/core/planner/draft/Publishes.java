@@ -155,6 +155,7 @@ final class Publishes {
             collection,
             SavedRows.of(state),
             state.counters().change(),
+            null,
             new CatalogRecord.Published(
                 collection.name(), draft.name(), checks.call().discardChanges()));
     last.keySet().removeIf(each -> each.replicas().isDropped());

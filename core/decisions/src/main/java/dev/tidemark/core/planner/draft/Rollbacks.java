@@ -82,7 +82,8 @@ final class Rollbacks {
       throw wouldStrand(conversions.failure().orElseThrow());
     }
     if (Drafts.isServed(stage)) {
-      OptionalLong change = keeps ? publish(collection, stage) : save(collection, checkpoint, rows);
+      OptionalLong change =
+          keeps ? publish(collection, stage, checkpoint) : save(collection, checkpoint, rows);
       drop.accept(stage);
       return change;
     }
@@ -113,16 +114,22 @@ final class Rollbacks {
   private OptionalLong save(CollectionRuntime collection, String checkpoint, SavedRows rows) {
     return OptionalLong.of(
         checkpoints.open(
-            collection, rows, 0, new CatalogRecord.RolledBack(collection.name(), checkpoint)));
+            collection,
+            rows,
+            0,
+            checkpoint,
+            new CatalogRecord.RolledBack(collection.name(), checkpoint)));
   }
 
-  private OptionalLong publish(CollectionRuntime collection, CollectionRuntime stage) {
+  private OptionalLong publish(
+      CollectionRuntime collection, CollectionRuntime stage, String checkpoint) {
     CollectionState state = stage.state();
     return OptionalLong.of(
         checkpoints.open(
             collection,
             SavedRows.of(state),
             state.counters().change(),
+            checkpoint,
             new CatalogRecord.Published(collection.name(), stage.name(), false)));
   }
 
