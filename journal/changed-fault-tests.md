@@ -457,6 +457,15 @@ is said to take memory for four days, not one. A restart of a majority needs abs
 pin can end with a restart of its copies. The README no longer says that no client sees data go
 backwards after a restore or an accepted loss, or that a whole replacement rolls through full nodes.
 
+Not yet checked by anybody else, of cells and checkpoints:
+
+| change | why |
+| --- | --- |
+| `GhostCellTest` cuts the ghost off from the first cell's requests to fence. | It is as strict as it first was: with sleep not closing the fence, its search gets 200. |
+| `FirstCellTest` tells cells through their logs, and a cell fences a first cell that it leaves for a stranger. | The warning in memory is gone. A replaced first cell must now never open, and close for good. |
+| `BackupTest`'s restores beside a running cluster, or of a first cell, let the other clusters answer. | Silence now refuses them, which has cases of its own. Those take the place of the warning's test. |
+| `HistoryTest` and `SwitchesTest` no longer require the oldest automatic checkpoint to go. | They asserted [STORE-20](bugs/STORE-20.md), and now assert that it stays. |
+
 Not yet checked by anybody else: `UpTest`'s case without a store. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.
 
 ### Writes that lie in a paused process, again

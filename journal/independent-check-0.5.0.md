@@ -103,8 +103,6 @@ These came up in the checks, and have not been tried:
 
 - A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
-- A full backup volume may fail `restore` after the old cluster has been evicted.
-- An opaque collection's settings pass through a `double`, so `1e400` reaches its engine as a string. A merge on another node may fail if its parts pass 32 MiB.
 
 ## What 0.4.0 left stuck
 
