@@ -501,13 +501,3 @@ Nobody else has checked these yet.
 ### An old copy of a directory
 
 `OldCopyTest` now sends writes throughout each start of an old copy, and requires that none is acknowledged. Its expected failure became a passing case, and a narrower one took its place. Nobody else has checked that yet.
-Still looser: `FrozenNodeTest` can pass after its copies were discarded, and the model seldom deletes by filter in a following draft. It also allows holes in a blocked copy, which is why it missed ROW-31 and ROW-32.
-
-Not yet checked by anybody else, of cells and checkpoints:
-
-| change | why |
-| --- | --- |
-| `GhostCellTest` cuts the ghost off from the first cell's requests to fence. | It is as strict as it first was: with sleep not closing the fence, its search gets 200. |
-| `FirstCellTest` tells cells through their logs, and a cell fences a first cell that it leaves for a stranger. | The warning in memory is gone. A replaced first cell must now never open, and close for good. |
-| `BackupTest`'s restores beside a running cluster, or of a first cell, let the other clusters answer. | Silence now refuses them, which has cases of its own. Those take the place of the warning's test. |
-| `HistoryTest` and `SwitchesTest` no longer require the oldest automatic checkpoint to go. | They asserted [STORE-20](bugs/STORE-20.md), and now assert that it stays. |
