@@ -445,11 +445,11 @@ The same model read the edits that answered its verdicts, and the last changes.
 | change | verdict |
 | --- | --- |
 | The restored cases of `MemoryTest`, `SwitchesTest`, `OlderDraftsTest`, `StrandedWritesTest` and `NodeProcessTest`, and the order of `OwnEngineTest`'s wait. | As strict as the originals. |
-| `OldCopyTest` checks rows and version after `accept-loss`. | **Still looser** than the script by a write that is acknowledged before the stop. |
-| `GhostCellTest` and three scripts replace a paused cell with `--assume-stopped`. | **Slightly looser**, which corrects the verdict above. The request to fence waits in the ghost's socket, so only `CellFenceTest` shows that sleep alone closes its fence. Cutting that link first would restore it. |
-| `RebuildTest`'s blocked following copy is expected to fail, and the model allows its discarding publish a 409. | **Looser**, as half of ROW-29's fix was undone. Remove `mustDiscard` when it is fixed. The model is stricter in allowing no skipped write. |
-| `FloodTest`'s large pages are no longer expected to fail. | The test is the same, on one node. But on two, [the manual](../docs/performance.md) has 654 and 720 MiB against 650 after the fix, so **it does not show that MEM-9 is gone**. It is an expected failure again. |
-| CELL-16's test gave way to `FirstCellTest`. STORE-19's checks the message. `FullRestoreTest` has more cases. | Stricter. What is left of CELL-16 is an expected failure. |
+| `OldCopyTest` checks rows and version after `accept-loss`. | Looser than the script by a write that is acknowledged before the stop. **Restored** [below](#an-old-copy-of-a-directory). |
+| `GhostCellTest` and three scripts replace a paused cell with `--assume-stopped`. | **Slightly looser**, which corrects the verdict above. The request to fence waits in the ghost's socket, so only `CellFenceTest` shows that sleep alone closes its fence. Cutting that link first has **restored** the test, but not the scripts. |
+| `RebuildTest`'s blocked following copy is expected to fail, and the model allows its discarding publish a 409. | Looser, as half of ROW-29's fix was undone. **Restored** with its second fix. The model is stricter in allowing no skipped write. |
+| `FloodTest`'s large pages are no longer expected to fail. | The test is the same, on one node. But on two, [the manual](../docs/performance.md) has 654 and 720 MiB against 650 after the fix, so **it does not show that MEM-9 is gone**. It was an expected failure again, until the second fix. |
+| CELL-16's test gave way to `FirstCellTest`. STORE-19's checks the message. `FullRestoreTest` has more cases. | Stricter. What was left of CELL-16 has since been [fixed](bugs/CELL-17.md). |
 
 More promises became weaker. A blocked following copy cannot be published even with
 `--discard-changes`, and a draft also ends at 32 MiB of waiting small writes. A deleted row's revision
@@ -457,7 +457,7 @@ is said to take memory for four days, not one. A restart of a majority needs abs
 pin can end with a restart of its copies. The README no longer says that no client sees data go
 backwards after a restore or an accepted loss, or that a whole replacement rolls through full nodes.
 
-Not yet checked by anybody else, of cells and checkpoints:
+Of cells and checkpoints, as their author saw them. These and all later changes were [read since](#the-last-changes-for-050).
 
 | change | why |
 | --- | --- |
@@ -466,11 +466,11 @@ Not yet checked by anybody else, of cells and checkpoints:
 | `BackupTest`'s restores beside a running cluster, or of a first cell, let the other clusters answer. | Silence now refuses them, which has cases of its own. Those take the place of the warning's test. |
 | `HistoryTest` and `SwitchesTest` no longer require the oldest automatic checkpoint to go. | They asserted [STORE-20](bugs/STORE-20.md), and now assert that it stays. |
 
-Not yet checked by anybody else: `UpTest`'s case without a store. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.
+`UpTest`'s case without a store changed too. A group that has restarted now waits for its store's mark, so the node was given nothing to load. The test takes away the collection's files and keeps its assertion, and a second case takes away the whole store and requires the coordinator's message.
 
 ### Writes that lie in a paused process, again
 
-`RecreatedCollectionTest` once waited three minutes for 43 refusals, and had 42. The guess was that a copy had been called off. But it had counted lines of `/proc/net/tcp`, and a table that grows while it is read lists its last sockets again: beside a loop that opened connections, all of 15 reads had repeats, 2,894 lines of 80,950. Sockets are now counted by their addresses. Nobody else has checked these changes.
+`RecreatedCollectionTest` once waited three minutes for 43 refusals, and had 42. The guess was that a copy had been called off. But it had counted lines of `/proc/net/tcp`, and a table that grows while it is read lists its last sockets again: beside a loop that opened connections, all of 15 reads had repeats, 2,894 lines of 80,950. Sockets are now counted by their addresses. These verdicts are the author's.
 
 | change | why | verdict |
 | --- | --- | --- |
@@ -483,11 +483,11 @@ Each class then passed 15 times at a load of over 100.
 
 `MisreadsTest` required that `--ignore revision` leave `_revision` in force in a file with no other such column. That is [refused now](bugs/CLI-25.md), so its file has both columns.
 
-With the fixes of ROW-29, ROW-30 and ROW-36, and not yet checked by anybody else. The model of every call sends deletes by filter to every draft again, and allows them a 409 only in one that may be blocked. It allows a blocked copy no hole, and its discarding publish no 409. `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed` asked for a 409 from that publish, and now asks for the exact rows and positions. The simulator's worker keeps a publish's objects as the real one does, so `SwitchesTest`'s slow jobs are slow only for what it has yet to fetch.
+With the fixes of ROW-29, ROW-30 and ROW-36, the model of every call sends deletes by filter to every draft again, and allows them a 409 only in one that may be blocked. It allows a blocked copy no hole, and its discarding publish no 409. `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed` asked for a 409 from that publish, and now asks for the exact rows and positions. The simulator's worker keeps a publish's objects as the real one does, so `SwitchesTest`'s slow jobs are slow only for what it has yet to fetch.
 
 ### Of memory
 
-Nobody else has checked these yet.
+These verdicts are the author's.
 
 | change | why |
 | --- | --- |
@@ -500,4 +500,37 @@ Nobody else has checked these yet.
 
 ### An old copy of a directory
 
-`OldCopyTest` now sends writes throughout each start of an old copy, and requires that none is acknowledged. Its expected failure became a passing case, and a narrower one took its place. Nobody else has checked that yet.
+`OldCopyTest` now sends writes throughout each start of an old copy, and requires that none is acknowledged. Its expected failure became a passing case, and a narrower one took its place.
+
+### The last changes for 0.5.0
+
+A model that wrote none of them read every change to an existing test, harness, guard, model or
+simulator from 8f19505e to aa13e52b, and the earlier ones to `UpTest`, `FullRestoreTest` and MEM-7's
+cases. Verdicts come from reading, and nothing was run. The first table lists what is **still looser**.
+
+| looser | what no longer fails | the smallest edit that restores it |
+| --- | --- | --- |
+| `FloodTest`'s pinned readers were deleted together with their `@KnownBug`. | An unanswered page on a full node beside a compaction. `QueryRouterTest` has only the number of cursors. | Bring the case back without the annotation. |
+| `FloodTest`'s large pages have two nodes, not one. That adds hedging, under the same limit. | One node that takes the whole flood by itself. | Run it with one node and with two. |
+| `PatchBeforeRebuildTest.itIsServed` lost its `@KnownBug` by getting another fixture. | The original, with an index of one byte, which still blocks. `UnbuiltPatchesTest` has only 0.4.0's patch. | Keep the original as an expected failure of MEM-16. |
+| `SwitchesTest`'s test of ROW-30 is the same, but only its first jobs are still slow. | A stream of patches beside a worker whose disk cannot keep the rows. [That publish still never ends](bugs/ROW-30.md). | Add a case whose worker keeps nothing, as an expected failure. |
+| `FrozenNodeTest` ignores what `awaitRelayedWrites` returns, and takes any refusal for age as proof. | A trial in which no copy was passed on, since writes that the frozen node had yet to read are refused too. Half of the hedged writes used to have to arrive. | Count a trial only if the paused process gained that many. |
+| Its twins are saved after the copies, so those are 20 epochs old at the waking, not about 15. | A hedged or forwarded retry whose stamp is made up to ten epochs too young. | Run `aRetryThatIsSentLongAfterItsTwinWasSaved` through `relayAndFreeze` too. |
+| `RecreatedCollectionTest` counts copies as soon as one has arrived. | A later copy that is still between two processes at the check. | Count until two reads agree, before the detour wakes. |
+| `OldCopyTest` starts the copy only once where a node is the only witness. | A second start, or wrong numbers after `accept-loss`, on a node's evidence. | End that case as the first two end, without their writes. |
+| The model allows a delete by filter a 409 in every draft that `mayBeStuck`. | That refusal in a draft that does not follow, and whose publish nobody has tried. | Allow it only if the draft follows, or a publish may have been tried. |
+| `FirstCellTest.assertNeverOpensAndRetires` reads the fence twice, and notes only the first. | A brief opening that the second read sees. | Read it once. |
+
+| as strict, or stricter | verdict |
+| --- | --- |
+| The tests of CELL-17, FIND-8, ROW-29, MEM-3, 4, 15 and 17 are no longer expected to fail. | Each keeps its workload and assertion, and MEM-17's must also settle. The simulator's writer and engine changed with the product, which has `RevisedDeletesTest` and `RewriteSizeTest`. |
+| Nor are those of CELL-8 and LOG-21. | Stricter: the restore must be refused in two ways, and no write may be acknowledged during a start. A narrower expected failure is left of each, as of MEM-4 and MEM-17. |
+| MEM-7's cases. | Stricter: the original 90 batches are kept, and may fail only in the last five. |
+| `UpTest` takes away one collection's files, and then the whole store. | As strict: the node's message is still required, and the coordinator's too. |
+| `FullRestoreTest`. | Stricter: no shape was dropped. It asks only that nothing is blocked, and not that the cluster settles. |
+| `GhostCellTest`, and the rest of `FirstCellTest` and `BackupTest`. | Stricter. Only its sleep can close the ghost's fence. |
+| `HistoryTest`, `SwitchesTest`'s checkpoints, `MisreadsTest` and `RebuildTest`'s blocked copy. | Each follows a changed rule, and is as exact. |
+| The model's following copies, and its deletes by filter in drafts that follow. | Stricter: no hole, and no 409 for a publish that discards. `History` takes from the catalog where a copy stopped following, so the model is the independent check. |
+| The simulator's first load, `CompactionTest`'s take-over, and chaos's loans and `left_behind`. | Stricter. The new fault draws no dice. |
+| `Backlog`'s count of sockets, and its trials. | As strict: a failed assertion is never tried again. |
+| `PassageTest`, `WriteAdmissionTest`, `CellHistoriesTest`, `OwnEngineTest`, `UpgradeTest` and the fixtures. | Added cases, and new signatures. No Spin model changed. |
