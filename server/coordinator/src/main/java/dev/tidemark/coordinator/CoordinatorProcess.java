@@ -80,6 +80,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Wire wire;
   private final Roster roster;
   private final MarkFile mark;
+  private final boolean restartedAlone;
   private final CompletableFuture<Witness> notes = new CompletableFuture<>();
   private final HealthReports health;
   private final ReplicatedLog log;
@@ -103,6 +104,12 @@ public final class CoordinatorProcess implements AutoCloseable {
         directory = parts.own(new DataDirectory(config.directory(), config.id(), ids));
         roster = new Roster(directory.roster(), config.id(), config.members());
         mark = new MarkFile(directory.mark(), replica::storeMark);
+        if (roster.isAlone() && roster.group() == Roster.NO_GROUP && !directory.tally().exists()) {
+          directory.tally().write(0);
+        }
+        // A copy from before the upgrade knows of no mark, though its store may have one by now.
+        restartedAlone =
+            roster.isAlone() && (mark.wasKnownAtStart() || !directory.tally().exists());
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
@@ -195,7 +202,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   private boolean hasRestartedAlone() {
-    return mark.wasKnownAtStart() && roster.isAlone();
+    return restartedAlone;
   }
 
   private boolean hasStore() {
@@ -237,7 +244,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   }
 
   /** The evidence may be gone by the next start, so the directory is marked. */
-  private void stopAsOld(String evidence) {
+  private synchronized void stopAsOld(String evidence) {
     try {
       fail(Opening.markOld(directory, evidence));
     } catch (IOException e) {

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * Finds that a lone coordinator has started on an older copy of its directory.
  *
  * <p>Such a copy is sound in itself. Its catalog would give out versions that the nodes hold with
- * other rows ({@code OldCopyTest}). But a node is told only what is saved, and is told nothing by
- * this process before its first report. So up to that report it must know of nothing later than the
- * catalog that this process began with.
+ * other rows ({@code OldCopyTest}). But a node is told nothing by this process before its first
+ * report. So up to that report it must know of nothing later than the catalog that this process
+ * began with, but for one next: that goes out beside its log entry, which a kill may lose. Each
+ * term leaves its number out ({@code OldDiskCheckTest}).
  */
 final class OldDiskCheck {
   private record Start(long term, long floor, Map<String, Long> versions) {}
@@ -54,7 +55,7 @@ final class OldDiskCheck {
                 .mapToLong(SliceId::viewVersion)
                 .max()
                 .orElse(0);
-        if (version > known) {
+        if (version > known + 1) {
           return Optional.of(
               "node %s holds version %d of %s, which it does not know"
                   .formatted(node, version, held.collection()));

@@ -101,7 +101,7 @@ public final class CellFence {
     if (retired && !(call instanceof Call.Cluster)) {
       return new TidemarkException(ErrorCode.UNAVAILABLE, RETIRED);
     }
-    if (isNeededToMend(Call.unguarded(call))) {
+    if (isNeededToMend(Call.unguarded(call)) && !eviction.withholds(Call.unguarded(call))) {
       return null;
     }
     Optional<String> storeless = eviction.obstacle();

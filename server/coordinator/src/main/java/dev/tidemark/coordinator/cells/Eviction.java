@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.cells;
 
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.group.Witness;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.ObjectStore;
@@ -45,7 +46,7 @@ public final class Eviction implements Witness {
    * Has yet to look.
    *
    * @param hasStore whether the cluster has marked one
-   * @param mustLookFirst whether this is a lone coordinator that has restarted with one
+   * @param mustLookFirst whether this is a lone coordinator that has restarted, and may have one
    */
   public Eviction(Witness store, BooleanSupplier hasStore, BooleanSupplier mustLookFirst) {
     this.store = store;
@@ -101,6 +102,17 @@ public final class Eviction implements Witness {
 
   boolean isHeld() {
     return !looked && mustLookFirst.getAsBoolean();
+  }
+
+  /**
+   * Whether the call's answer must wait for the first look, though mending needs it. An old copy
+   * would have a worker mark and stamp the store afresh, and so take it from the right directory
+   * ({@code LoneStartTest}).
+   */
+  boolean withholds(Call<?> call) {
+    return isHeld()
+        && (call instanceof Call.Restamp
+            || (call instanceof Call.WhichStore && !hasStore.getAsBoolean()));
   }
 
   /** Why the cluster's processes must stop serving, if they must. */

@@ -11,10 +11,15 @@ public record TallyFile(Path path) {
   /** One that is missing or damaged counts as 0, and so vouches for nothing. */
   public long read() throws IOException {
     try {
-      return Files.exists(path) ? Format.unpack(Files.readAllBytes(path), Long.class) : 0;
+      return exists() ? Format.unpack(Files.readAllBytes(path), Long.class) : 0;
     } catch (UncheckedIOException _) {
       return 0;
     }
+  }
+
+  /** An earlier release's directory has none until its store has been given a count. */
+  public boolean exists() {
+    return Files.exists(path);
   }
 
   public void write(long count) throws IOException {

@@ -1,0 +1,58 @@
+package dev.tidemark.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.core.catalog.Catalog;
+import dev.tidemark.core.catalog.CatalogRecord;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.core.protocol.Session;
+import dev.tidemark.core.protocol.SliceId;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.status.Memory;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class OldDiskCheckTest {
+  private final Catalog catalog = new Catalog();
+
+  OldDiskCheckTest() {
+    catalog.replay(
+        new CatalogRecord.Created(new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of())));
+  }
+
+  @Test
+  void aNextThatAKillKeptOutOfTheLogShowsNoLossHoweverOftenThatHappens() {
+    for (int kill = 0; kill < 3; kill++) {
+      assertThat(lossShownByANodeWith(logged() + 1)).isEmpty();
+      catalog.replay(new CatalogRecord.TermStarted());
+      catalog.replay(new CatalogRecord.VersionsSkipped());
+    }
+  }
+
+  @Test
+  void aLaterVersionDoes() {
+    assertThat(lossShownByANodeWith(logged() + 2)).get().asString().contains("node n1");
+  }
+
+  private long logged() {
+    return catalog.collection("shop").orElseThrow().counters().version();
+  }
+
+  private Optional<String> lossShownByANodeWith(long version) {
+    var check = new OldDiskCheck();
+    check.planning(catalog.image());
+    List<SliceId> ready = List.of(new SliceId(ShardSet.of(0), version));
+    var holding =
+        new ReplicaReport(
+            "shop", ready, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of(), null, List.of(),
+            List.of(), List.of());
+    return check.lossShownBy(
+        "n1",
+        new FromPeer.Report(
+            Session.NONE, 0, 0, Memory.NONE, List.of(holding), List.of(), 0, null, false, false));
+  }
+}
