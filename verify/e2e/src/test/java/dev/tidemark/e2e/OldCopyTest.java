@@ -35,12 +35,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A lone coordinator is started on a copy of its directory that lacks the last writes. */
 @Tag("slow")
+@EnabledOnOs(OS.LINUX)
 @Execution(ExecutionMode.CONCURRENT)
 class OldCopyTest {
   private final String address = "127.0.0.1:" + Ports.next(Set.of());
@@ -107,9 +110,8 @@ class OldCopyTest {
   void aRunningNodeStopsItThoughTheStoreShowsNothing() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();
 
-    Process coordinator = startCoordinator("copy");
-    Eventually.holds(() -> assertThat(coordinator.isAlive()).as("running").isFalse());
-    assertThat(dir.resolve("copy.log")).content().contains("it is an old copy, since node n1");
+    assertRefusesTwice(() -> {}, "it is an old copy, since node n1");
+    assertGoesOnOnceTheLossIsAccepted();
   }
 
   @Test
@@ -130,17 +132,28 @@ class OldCopyTest {
 
   private void assertRefusesUntilTheLossIsAccepted() throws IOException {
     var replies = new ArrayList<CompletableFuture<Integer>>();
+    assertRefusesTwice(
+        () -> {
+          replies.add(sendRowFour());
+          assertThat(replies).map(reply -> reply.getNow(0)).doesNotContain(200);
+        },
+        "it is an old copy");
+    assertGoesOnOnceTheLossIsAccepted();
+  }
+
+  private void assertRefusesTwice(Runnable meanwhile, String why) throws IOException {
     for (int start = 0; start < 2; start++) {
       Process coordinator = startCoordinator("copy");
       Eventually.holds(
           () -> {
-            replies.add(sendRowFour());
-            assertThat(replies).map(reply -> reply.getNow(0)).doesNotContain(200);
+            meanwhile.run();
             assertThat(coordinator.isAlive()).as("running").isFalse();
           });
-      assertThat(dir.resolve("copy.log")).content().contains("it is an old copy", "accept-loss");
+      assertThat(dir.resolve("copy.log")).content().contains(why, "accept-loss");
     }
+  }
 
+  private void assertGoesOnOnceTheLossIsAccepted() throws IOException {
     Files.createFile(dir.resolve("copy/accept-loss"));
     startCoordinator("copy");
     long change = write(4);
@@ -163,8 +176,23 @@ class OldCopyTest {
   private void copyWhileItRuns() {
     List<ProcessHandle> coordinator = List.of(running.get("coordinator").toHandle());
     LocalProcess.signal(coordinator, "STOP");
+    Eventually.holds(() -> assertThat(hasStopped(coordinator.getFirst())).as("stopped").isTrue());
     Trees.copy(dir.resolve("c1"), dir.resolve("copy"));
     LocalProcess.signal(coordinator, "CONT");
+  }
+
+  /** A thread that is renaming or syncing a file stops only once it has. */
+  private static boolean hasStopped(ProcessHandle process) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+      for (Path thread : threads.toList()) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException _) {
+      return false; // A thread has just ended.
+    }
   }
 
   private void writeThreeMore() {
