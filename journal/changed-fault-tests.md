@@ -479,7 +479,7 @@ Of cells and checkpoints, as their author saw them. These and all later changes 
 | `FrozenNodeTest` freezes the forwarding node too, and a freeze counts only if a hedged write and a forwarded one were refused for their age. | It could pass after its connections had been given up. | Stricter. |
 | Its twins are saved after the copies are sent, and a late retry that a slow machine sends too late must have expired. | With twins first, 2 of 15 runs at a load of 200 had a forwarded row back at revision 1, most likely for the reason [above](#a-retry-that-the-test-sent-too-late). | As strict: keys are still gone at the waking. |
 
-Each class then passed 15 times at a load of over 100.
+Each class then passed 15 times at a load of over 100. With the checks of a token's age and subject and of a hang-up taken out, both freezes failed, and so did the cases of a forwarded copy, a waiting proxy and commands. The two cases of abandoned attempts failed only once the node also no longer fenced at a hang-up. The cases of a paused worker and a late retry passed: a call-off and a receipt stop those copies first.
 
 `MisreadsTest` required that `--ignore revision` leave `_revision` in force in a file with no other such column. That is [refused now](bugs/CLI-25.md), so its file has both columns.
 

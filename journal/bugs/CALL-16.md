@@ -15,6 +15,6 @@
 
 A later write through another node can still overtake the fence, and a node that dies forgets it. So a caller that must be sure fences the key itself, as the manual says and our clients do.
 
-**Test.** `OwedFencesTest`.
+**Test.** `OwedFencesTest`. With a failed fence dropped as before, three of its four cases failed. It was not shown on processes.
 
 **Cost.** After an outage, a node refuses a collection's changes until it has sent that collection's fences, one at a time.

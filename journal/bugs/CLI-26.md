@@ -14,6 +14,6 @@
 | `19<sup>99</sup>` in XML was 1999. | The texts of formatting tags were joined. | It reads `19^99`, which is no number. |
 | `99¢` was 99. | `¢` passed for a currency. | After an amount it is none.
 
-**Test.** `MisreadsTest`: `whatWouldNotBeSavedAsItWasWrittenIsRefused`, `aJoinedFileWithTheSameHeaderGoesOn`, `aReplacementPatchesOnlyItsOwnRows` and `raisedDigitsInXmlJoinNoNumber`.
+**Test.** `MisreadsTest`: `whatWouldNotBeSavedAsItWasWrittenIsRefused`, `aJoinedFileWithTheSameHeaderGoesOn`, `aReplacementPatchesOnlyItsOwnRows` and `raisedDigitsInXmlJoinNoNumber`. Each failed without the fix.
 
 **Cost.** A column of nothing but cents is no longer read as numbers. A row that looks like a header needs `--format csv`.

@@ -14,6 +14,6 @@
 | A library for lossless JSON. | The client's first dependency, and a parser in JavaScript for every reply. |
 | The source text that a reviver is given. | Node.js 20 lacks it. |
 
-**Test.** "a whole number beyond 2^53 keeps its digits, both ways", and the test on a real cluster.
+**Test.** "a whole number beyond 2^53 keeps its digits, both ways", which failed with plain `JSON.parse`, and the test on a real cluster.
 
 **Cost.** The types of a filter's or facet's value, a statistic and a position now include `bigint`.

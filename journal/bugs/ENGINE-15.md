@@ -8,6 +8,6 @@
 
 **Fix.** Each replacement of a refused next is tried in a next of its own, and at most every other next is such a trial while seals wait (`Trials`). One that was refused alone gives way to another with its inputs.
 
-**Test.** `RefusedOpensTest`, with one, two and eight bad compactions.
+**Test.** `RefusedOpensTest`, with one, two and eight bad compactions. Without the fix the seal was not served beside two or eight.
 
 **Cost.** Beside a refused change, a seal can wait half a second for its trial.

@@ -8,6 +8,6 @@
 
 **Fix.** An open is suspected as a load is, and is known by the objects that no view has had. A crash in it counts as a refusal at once, so the planner [tries its changes apart](ENGINE-15.md). The tester's script then counted four ends.
 
-**Test.** `OwnEngineTest.aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs`, with the file that crashes an open.
+**Test.** `OwnEngineTest.aCompactionThatItRefusesGivesWayToAnotherOfTheSameInputs`, with the file that crashes an open. Without the fix it got "is being replaced" for all of 40 s.
 
 **Cost.** A virtual thread for each open. Opens wait while a suspect file has its turn.

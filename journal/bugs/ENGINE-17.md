@@ -8,6 +8,6 @@
 
 **Fix.** A suspect file also has no search, and no suspect merge, beside it.
 
-**Test.** `ProcessEngineTest`.
+**Test.** `ProcessEngineTest`. Without the fix the second load ended with "exited with status 5".
 
 **Cost.** After an end, that node's engine takes no search while a file that it was loading is tried again.

@@ -8,6 +8,6 @@
 
 **Fix.** A number that a double would change is kept as a decimal (`OpaqueReader`). Any other stays a double, so that a repeated create equals what 0.4.0 stored.
 
-**Test.** `OpaqueSettingsTest`.
+**Test.** `OpaqueSettingsTest`. Three of its five cases failed without the fix.
 
 **Cost.** Settings that 0.4.0 rounded stay so, and to repeat their create gets 409.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,7 +35,8 @@ final class CsvRows implements RowReader {
   private final Consumer<String> doubts;
   private final Header header;
   private final List<String> names;
-  private final String idName;
+  private final Set<String> anyCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final int idColumn;
   private final Records records;
 
   /** The id's column, or -1 if lines may be patches or deletes, which lack words too. */
@@ -53,7 +55,8 @@ final class CsvRows implements RowReader {
     this.doubts = doubts;
     this.header = readHeader(text, options);
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
-    this.idName = header.names().get(idAt(header.names(), options));
+    this.idColumn = idAt(header.names(), options);
+    anyCase.addAll(header.names());
     boolean edits =
         options.patch || names.contains(Columns.PATCH) || names.contains(Columns.DELETE);
     this.idAt = edits ? -1 : idAt(names, options);
@@ -113,31 +116,31 @@ final class CsvRows implements RowReader {
    * that differs would fill the wrong fields.
    */
   private boolean repeatsHeader(long line, List<String> cells) {
-    if (!any(cells, cell -> cell.equalsIgnoreCase(idName) || cell.startsWith(BYTE_ORDER_MARK))) {
-      return false;
-    }
-    List<String> keys = cells.stream().map(Columns::key).toList();
-    List<String> known = header.names().stream().map(Columns::key).toList();
-    var unmarked = new ArrayList<>(cells);
-    if (cells.getFirst().startsWith(BYTE_ORDER_MARK)) {
+    List<String> unmarked = cells;
+    boolean marked = cells.getFirst().startsWith(BYTE_ORDER_MARK);
+    if (marked) {
+      unmarked = new ArrayList<>(cells);
       unmarked.set(0, cells.getFirst().substring(1).replaceAll("^\"(.*)\"$", "$1"));
     }
     if (unmarked.equals(header.names())) {
       return true;
-    }
-    long shared =
-        keys.stream().filter(key -> !key.isEmpty()).distinct().filter(known::contains).count();
-    if (cells.getFirst().startsWith(BYTE_ORDER_MARK) || (shared > 1 && options.format == null)) {
+    } else if (marked || (options.format == null && looksLikeAHeader(cells))) {
       throw new ImportException(
           line,
           "this looks like the start of another file, whose columns are not those of line %d. Import each file by itself%s"
-              .formatted(
-                  header.line(),
-                  shared > 1 && unmarked.equals(cells)
-                      ? ", or pass --format csv if it is a row"
-                      : ""));
+              .formatted(header.line(), marked ? "" : ", or pass --format csv if it is a row"));
     }
     return false;
+  }
+
+  /** Its id is the id column's name, or most of its cells are the names of columns. */
+  private boolean looksLikeAHeader(List<String> cells) {
+    int named = 0;
+    for (String cell : cells) {
+      named += !cell.isEmpty() && anyCase.contains(cell) ? 1 : 0;
+    }
+    return (named > 1 && 2 * named > cells.size())
+        || (idColumn < cells.size() && cells.get(idColumn).equals(header.names().get(idColumn)));
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jsoup.Jsoup;
+import org.jsoup.nodes.Element;
 import org.jsoup.nodes.Entities;
 import org.jsoup.parser.Parser;
 
@@ -27,6 +28,13 @@ final class Markup {
 
   private static final Pattern SEMICOLON = Pattern.compile("(?:&(#?\\w{1,32}))?;");
 
+  /** Unicode keeps these two for a program's own use, so no text has them. */
+  private static final String RAISED = "\uFDD0";
+
+  private static final String LOWERED = "\uFDD1";
+  private static final Pattern AMID_DIGITS =
+      Pattern.compile("(?<=\\d)[" + RAISED + LOWERED + "]+(?=\\d)");
+
   private Markup() {}
 
   static boolean isFormatted(String text) {
@@ -46,7 +54,9 @@ final class Markup {
             : isFormatted(text) && (exported || BLOCK_FIRST.matcher(text).lookingAt());
     if (html) {
       // WooCommerce writes a line break as a backslash and an n.
-      return Jsoup.parseBodyFragment(text.replace("\\n", " ")).body().text();
+      Element body = Jsoup.parseBodyFragment(text.replace("\\n", " ")).body();
+      body.select("sup, sub").forEach(each -> each.prependText(startOf(each.normalName())));
+      return withDigitsApart(body.text());
     }
     String plain = page || exported ? withoutEntities(text) : text;
     // OpenCart escapes a whole description, tags and all.
@@ -61,6 +71,25 @@ final class Markup {
             .matcher(text)
             .replaceAll(
                 one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
+  }
+
+  /** What stands for the start of an element, until {@link #withDigitsApart}. */
+  static String startOf(String element) {
+    return element.equalsIgnoreCase("sup")
+        ? RAISED
+        : element.equalsIgnoreCase("sub") ? LOWERED : "";
+  }
+
+  /** Raised or lowered digits join no number: a price with raised cents is not 1999. */
+  static String withDigitsApart(String text) {
+    if (!text.contains(RAISED) && !text.contains(LOWERED)) {
+      return text;
+    }
+    return AMID_DIGITS
+        .matcher(text)
+        .replaceAll(start -> start.group().startsWith(RAISED) ? "^" : "_")
+        .replace(RAISED, "")
+        .replace(LOWERED, "");
   }
 
   static boolean isFormatting(String element) {

@@ -205,7 +205,8 @@ final class XmlRows implements RowReader {
         String inner = read(columnBelow(column, in.getName(), whole), whole, depth + 1, values);
         onlyMarkup &= Markup.isFormatting(name);
         if (!column.isEmpty()) {
-          all.append(amid(all, name, inner));
+          boolean apart = name.equals("br") || Tag.valueOf(name).isBlock();
+          all.append(apart ? " " + inner + " " : Markup.startOf(name) + inner);
         }
       } else if (event == CHARACTERS || event == CDATA) {
         own.append(in.getText());
@@ -216,26 +217,11 @@ final class XmlRows implements RowReader {
       if (onlyMarkup) {
         values.subList(firstInner, values.size()).clear();
       }
-      String text = (onlyMarkup ? all : own).toString().strip();
+      String text = Markup.withDigitsApart((onlyMarkup ? all : own).toString()).strip();
       values.add(
           column.isEmpty() ? new Value("text", "text", text) : new Value(column, written, text));
     }
     return all.toString();
-  }
-
-  /** The text of an element that follows {@code before}. Raised digits join no number. */
-  private static String amid(CharSequence before, String element, String text) {
-    if (element.equals("br") || Tag.valueOf(element).isBlock()) {
-      return " " + text + " ";
-    }
-    boolean joinsDigits =
-        !before.isEmpty()
-            && !text.isEmpty()
-            && Character.isDigit(before.charAt(before.length() - 1))
-            && Character.isDigit(text.charAt(0));
-    return joinsDigits && element.matches("(?i)su[bp]")
-        ? (element.equalsIgnoreCase("sup") ? "^" : "_") + text
-        : text;
   }
 
   private static ImportException bad(XMLStreamException e) {

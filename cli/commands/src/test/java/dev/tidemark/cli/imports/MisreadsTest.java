@@ -338,11 +338,24 @@ class MisreadsTest extends FilesTest {
     assertThatThrownBy(() -> readInto(doubles("price"), file)).hasMessageContaining("19^99");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,description\na,%s\n",
+        "<r><item><id>a</id><description>%s</description></item></r>",
+        "<r><item><id>a</id><description><![CDATA[%s]]></description></item></r>"
+      })
+  void norDoTheyInText(String file) throws IOException {
+    String text = "10<b><sup>3</sup></b> m<sup>2</sup> 1<sup>st</sup> 101<sub>2</sub>";
+    assertThat(read(file.formatted(text))).singleElement().asString().contains("10^3 m2 1st 101_2");
+  }
+
   @Test
   void aJoinedFileWithTheSameHeaderGoesOn() throws IOException {
     assertThat(read("\uFEFFid,t\na,x\n\uFEFFid,t\nb,y\n")).hasSize(2);
     assertThat(read("id,t\na,x\n\uFEFF\"id\",\"t\"\nb,y\n")).hasSize(2);
-    assertThat(read("id,t\nid,x\nb,id\n")).hasSize(2);
+    assertThat(read("id,t\nID,x\nb,id\n")).hasSize(2);
+    assertThat(read("id,t\nid,x\n", "--format=CSV")).hasSize(1);
   }
 
   @Test
@@ -393,6 +406,8 @@ class MisreadsTest extends FilesTest {
         "id,price~b,1.50~c,2~a,99¢~                       | 99¢",
         "id,brand,maker~a,Elm,Acme~id,maker,brand~b,X,Y~  | another file",
         "id,brand,maker~a,Elm,Acme~ID,Brand,colour~b,X,Y~ | another file",
+        "id,title,brand~a,Oak,Elm~sku,brand,title~b,X,Y~  | another file",
+        "id,title,brand~a,Oak,Elm~id,maker,name~b,X,Y~    | another file",
         "sku,t,country~A1,Oak,US~A2,Elm,ID~A3,Ash,DE~     | If the header is line 3",
         "{'products':[{'id':1,'n':1},[{'id':2,'n':2}]]}   | expected a JSON object",
         "{'products':['1',{'id':2,'n':2}]}                | expected a JSON object"
