@@ -8,6 +8,6 @@
 
 **Fix.** They always send it. Only a node can tell that a cursor is pinned, and it then ignores `min_version`, as does its copy of a last page.
 
-**Test.** `test_a_cursor_that_may_not_be_pinned_carries_the_version` in Python. The other two clients' tests of a pinned read had asserted that the version is left out, and now that it is sent. With the version left out of a later page again, Python's test sent `[9, 2]` for `[9, 9]`, and TypeScript's failed too. Java's was not tried so.
+**Test.** `test_a_cursor_that_may_not_be_pinned_carries_the_version` in Python. The other two clients' tests of a pinned read had asserted that the version is left out, and now that it is sent. With the version left out of a later page again, Python's test sent `[9, 2]` for `[9, 9]`, and the other two failed too.
 
 **Cost.** None.
