@@ -17,4 +17,4 @@ A later write through another node can still overtake the fence, and a node that
 
 **Test.** `OwedFencesTest`. With a failed fence dropped as before, three of its four cases failed. It was not shown on processes.
 
-**Cost.** After an outage, a node refuses a collection's changes until it has sent that collection's fences, one at a time.
+**Cost.** After an outage, a node refuses a collection's changes until it has sent that collection's fences, one at a time. One that is owed to a cell that has been forgotten is tried until the node stops.
