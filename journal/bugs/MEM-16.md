@@ -16,4 +16,4 @@
 
 Rows that still waited behind next did not count ten times either. The second case of the first test shows that.
 
-**Still open.** A patch that outgrows its estimate needs room for all its rows beside the old ones, and holds up its collection's later writes. 0.4.0 weighed patches [too lightly](ROW-11.md), and an index can grow more than tenfold. `UnbuiltPatchesTest.itIsServedWithoutMoreRoom` is expected to fail. Storing the rows a segment at a time would show a part of a batch. The version before the patch needs all the old rows, and the one with it all the new, so both are resident unless the collection goes unserved in between. It is `blocked` with the bytes that it lacks, and shards move for it.
+**Still open.** A patch that outgrows its estimate needs room for all its rows beside the old ones, and holds up its collection's later writes. 0.4.0 weighed patches [too lightly](ROW-11.md), and an index can grow more than tenfold. `UnbuiltPatchesTest.itIsServedWithoutMoreRoom` and `PatchBeforeRebuildTest.itIsServed` are expected to fail. Storing the rows a segment at a time would show a part of a batch. The version before the patch needs all the old rows, and the one with it all the new, so both are resident unless the collection goes unserved in between. It is `blocked` with the bytes that it lacks, and shards move for it.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ReplicaReport;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
@@ -88,6 +89,16 @@ class PatchBeforeRebuildTest {
   }
 
   /** Nothing foretells that an index of one byte will take megabytes. */
+  @Test
+  @KnownBug(id = "MEM-16", fails = "a saved patch.*MEMORY")
+  void itIsServed() {
+    savePatch(1);
+    analyze(LARGE);
+
+    assertThat(rig.status("shop").blocked()).as("a saved patch").isNull();
+    assertThat(rig.state("shop").waiting()).isEmpty();
+  }
+
   @Test
   void itIsServedOnceTheAnalyzerIsSetBack() {
     savePatch(1);
