@@ -92,7 +92,10 @@ final class ChangeVerifier {
           line.edit().condition().forEach(filter -> filter.check(spec));
         }
       }
-      if (lines.isEmpty()) {
+      if (row.mark().kind() == RowMark.Kind.REWRITTEN) {
+        lines.add(Row.deleteOf(row.idText()));
+        lines.add(lineOf(row));
+      } else if (lines.isEmpty()) {
         var edit = new Edit(false, List.of(), Math.max(0, row.mark().revision()), List.of());
         lines.add(lineOf(row).with(edit));
       }

@@ -64,7 +64,7 @@ final class LastRevision {
           case REVISED -> undated(write.revision());
           case SETTLED -> exists ? undated(write.revision()) : write;
           case EXPIRED, INHERITED -> write;
-          case STEPS -> throw new IllegalArgumentException("steps are several writes");
+          case STEPS, REWRITTEN -> throw new IllegalArgumentException("that is several writes");
         };
   }
 

@@ -27,7 +27,7 @@ record RowCounts(ShardSet shards, int rows, int deletes, int edits) {
 
   static boolean onlyDeletes(SealedRow row) {
     return switch (row.mark().kind()) {
-      case PLAIN, REVISED -> true;
+      case PLAIN, REVISED, REWRITTEN -> true;
       case SETTLED, EXPIRED, INHERITED -> row.mark().revision() == Edit.NO_REVISION;
       case STEPS -> Step.unpack(row.steps(), row.seal()).stream().allMatch(Step::deletes);
     };

@@ -13,6 +13,8 @@ import java.util.List;
 public record RowMark(Kind kind, long revision, long epoch) {
   public static final RowMark PLAIN = new RowMark(Kind.PLAIN, Edit.NO_REVISION, 0);
 
+  static final RowMark REWRITTEN = new RowMark(Kind.REWRITTEN, Edit.NO_REVISION, 0);
+
   /** Objects store their {@link #code}s, so new kinds go at the end. */
   public enum Kind {
     /** A row or delete that replaces the earlier row, and leaves its revision as it is. */
@@ -32,7 +34,9 @@ public record RowMark(Kind kind, long revision, long epoch) {
     /** A settled delete whose revision has had its day. A plain write still inherits that. */
     EXPIRED,
     /** A settled row or delete that has inherited a revision, which counts through its epoch. */
-    INHERITED;
+    INHERITED,
+    /** A plain delete and then this plain row. See {@link BuildRules#keepsDeletes}. */
+    REWRITTEN;
 
     private static final List<Kind> ALL = List.of(values());
 
@@ -59,8 +63,8 @@ public record RowMark(Kind kind, long revision, long epoch) {
     return isSettled() && revision != Edit.NO_REVISION;
   }
 
-  /** Whether its outcome depends on earlier rows. */
+  /** Whether its outcome depends on earlier rows, here or in a draft. */
   public boolean isEdit() {
-    return kind == Kind.REVISED || kind == Kind.STEPS;
+    return kind == Kind.REVISED || kind == Kind.STEPS || kind == Kind.REWRITTEN;
   }
 }

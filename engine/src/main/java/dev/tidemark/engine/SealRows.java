@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the lines of a batch into the rows of a seal, which has one for each id. */
@@ -101,16 +100,20 @@ final class SealRows {
 
   private static SealedRow join(List<Line> lines, BuildRules rules) {
     Line last = lines.getLast();
-    List<Line> kept = lines;
     if (lines.stream().allMatch(line -> line.row.edit().isNone())) {
-      Optional<Line> delete = lines.stream().filter(line -> line.row.delete()).findAny();
-      if (!rules.keepsDeletes() || last.row.delete() || delete.isEmpty()) {
-        return sealed(last, null, rules);
-      }
-      kept = List.of(delete.get(), last);
+      SealedRow row = sealed(last, null, rules);
+      // As steps, it would need room as a patch does, and a draft would get its writer refused.
+      boolean rewritten =
+          rules.keepsDeletes()
+              && !last.row.delete()
+              && lines.stream().anyMatch(line -> line.row.delete());
+      return rewritten
+          ? new SealedRow(
+              row.shard(), row.id(), row.seal(), row.fields(), RowMark.REWRITTEN, row.steps())
+          : row;
     }
     List<Step> steps =
-        kept.stream()
+        lines.stream()
             .map(line -> new Step(SealedRow.UNNUMBERED, sealed(line, null, rules).mark(), line.row))
             .toList();
     return Step.pack(last.shard, last.id, steps);

@@ -39,7 +39,8 @@ public record SealedRow(
 
   /** Whether 0.4.0 would take it for something else. */
   public boolean isNewInFormat5() {
-    return mark.isExpiring()
+    return mark.kind() == RowMark.Kind.REWRITTEN
+        || mark.isExpiring()
         || (steps.length > 0
             && Step.unpack(steps, seal).stream()
                 .anyMatch(

@@ -1,6 +1,8 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Row;
 import dev.tidemark.engine.IdWalk.Entry;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -48,11 +50,22 @@ record Write(long seal, RowMark mark, @Nullable Entry stored, @Nullable Step ste
       }
     }
     for (Head head; (head = heads.poll()) != null; ) {
-      action.accept(head.write);
+      head.write.giveTo(action);
       if (head.rest.hasNext()) {
         heads.add(Head.of(head.place, head.rest));
       }
     }
+  }
+
+  private void giveTo(Consumer<Write> action) {
+    if (stored == null || mark.kind() != RowMark.Kind.REWRITTEN) {
+      action.accept(this);
+      return;
+    }
+    String id = new String(stored.rows().table().id(stored.row()), StandardCharsets.UTF_8);
+    action.accept(
+        new Write(seal, RowMark.PLAIN, null, new Step(seal, RowMark.PLAIN, Row.deleteOf(id))));
+    action.accept(new Write(seal, RowMark.PLAIN, stored, null));
   }
 
   /** In order, from the last settled one on. */

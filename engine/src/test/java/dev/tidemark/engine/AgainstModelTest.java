@@ -46,7 +46,9 @@ class AgainstModelTest {
     batchRows = seed % 3 == 0 && spec.shards() < 70 ? 600 : 30;
     edits = seed % 7 >= 4 && Engine.configured().takesEdits();
     samples = new Samples(random, spec, edits ? batchRows : 3 * batchRows);
-    var rules = new BuildRules(spec, 0, seed % 5 == 0 ? 110_000 : 1 << 20, 120_000);
+    var rules =
+        new BuildRules(spec, 0, seed % 5 == 0 ? 110_000 : 1 << 20, 120_000)
+            .keepingDeletes(seed % 2 == 1);
     try (var opened = new Shelf(Engine.configured(), rules, folder)) {
       shelf = opened;
       Slice whole = null;
