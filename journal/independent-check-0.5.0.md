@@ -80,7 +80,8 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 | Graph answers differ between kinds of CPU. | Fixed: FIND-7 |
 | ROW-3's fix may change, at the upgrade, an uncompacted stale write that 0.4.0 wrongly served. | True by reading, and left so. The row goes back to what the manual promised, and nothing in the data says which release judged a write. The changelog says to compact first. |
 | An `_if` on a field that a following copy dropped gets the publish a 409. | Not reproduced since ROW-1's fix. The model of every call now drops such fields, and allows no 409 for it. |
-| A publish beside patches may never fit its 10 s. | Fixed: ROW-30 |
+| A publish beside patches may never fit its 10 s. | Fixed, but for a worker with a small disk: ROW-30 |
+| The older differential check had one mismatch, at seed 534. | Not reproduced, in one run of that seed for 12 s with drafts favoured and one without: 183 answers, none wrong. The first run's options and log were not found. |
 | A pipeline supersedes a lost compaction and reuses one of its files, while the cleanup is late. | Not possible. Each file has a receipt for longer than it may be submitted, so that change gets 409 and discards nothing: `HistoryTest.aReplacementCannotReuseAFileOfTheLostChange`. |
 | A forgotten draft's trail, and some tombstones, are never dropped. | True by reading, and left so. A trail is what lets its draft be published, and stops growing once it cannot be. A deleted row's revision goes only after later writes with revisions, and is charged to its node until then. |
 | The mutant that never tells jobs of edits survives. | Fixed: `DraftJobsTest.jobsAreToldThatThereAreEdits` |
@@ -102,7 +103,7 @@ No tester has seen the fixes for these finds, nor those of status, the clients, 
 These came up in the checks, and have not been tried:
 
 - A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
-- One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment, and the older differential check had one mismatch, at seed 534. Both were put down to their models, and neither was traced.
+- One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment. That was put down to its model, and was not traced.
 
 ## What 0.4.0 left stuck
 

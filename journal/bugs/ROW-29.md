@@ -15,7 +15,7 @@
 | Stop following as soon as a job fails for good. | Not built. Searches of the draft would fall behind in silence, and a lost file can be put back. |
 | **Mark the seals, and take them back for a publish that discards.** | Chosen. |
 
-A seal that 0.4.0 followed has no mark, and nothing says what the positions were before it. If such a seal blocks a copy, its publish still gets 409 and says to make it again.
+A seal that 0.4.0 followed has no mark, and nothing says what the positions were before it. If such a seal blocks a copy, its publish still gets 409: that is [ROW-37](ROW-37.md).
 
 **Tests.** `RebuildTest.itLeavesThoseOfAFollowingCopyWithinReach` was expected to fail, with "cannot be carried over", and passes. `aCopyThatHasGivenUpWritesIsPublishedOnlyByDiscarding` goes on after a refusal. `UnfollowTest` has the catalog's part. `aLineThatDoesNotFitLeavesTheDraftsOwnWritesWithinReach` has the draft that does not follow: without the fix its delete got "not in service yet". The model of every call no longer allows a discarding publish a 409 for this, nor a hole.
 

@@ -15,7 +15,7 @@
 | Read only the ids' own bytes from the store. | An object has one checksum, so they could not be checked. |
 | **Keep the rows on one worker's disk during a publish.** | Chosen. An object goes 30 s after the last job that named it. Those that no running job names give way once they would take more of the disk than is free. |
 
-**Tests.** `SwitchesTest.itIsPublishedIfTheirJobTakesLongerThanWritersMayWait` was expected to fail, and passes. For that the simulator's worker had to keep objects too, so `JobTest.theNextJobOfAPublishDoesNotFetchTheCollectionsRowsAgain` shows that the real one does, and `KeptInputsTest` when it lets them go. `theJobsOfAPublishGoToTheWorkerThatHasItsRows` has eight workers.
+**Tests.** `SwitchesTest.itIsPublishedIfTheirJobTakesLongerThanWritersMayWait` was expected to fail, and passes. For that the simulator's worker had to keep objects too, so `JobTest.theNextJobOfAPublishDoesNotFetchTheCollectionsRowsAgain` shows that the real one does (it fails with that taken out), and `KeptInputsTest` when it lets them go. `theJobsOfAPublishGoToTheWorkerThatHasItsRows` has eight workers.
 
 On real processes, two workers read the store at 0.2 MB/s, and 10,000 rows of 300 bytes got five patches a second. 0.4.0 still answered 503 after 123 s. This code published in 17 s, with every patch kept, and the slowest write took 0.6 s. Each is one run.
 

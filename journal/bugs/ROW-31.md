@@ -8,6 +8,6 @@
 
 **Fix.** That fix was undone. [The second](ROW-29.md) keeps with each followed seal the positions before it, and goes back to them.
 
-**Test.** `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed`.
+**Tests.** `UnfollowTest.itHasThePositionsOfItsRows`, and `RebuildTest.aBlockedCopyIsNotPublishedWithAHoleInItsFeed` on real processes. With the positions not taken back, the first found `feed=3, mine=7, new=1` where it expects `feed=1, mine=7`.
 
 **Cost.** See ROW-29.

@@ -7,3 +7,5 @@
 **Cause.** Runs of writes are converted side by side, also behind one that has failed for good, and a run fails as a whole. That fix emptied only the runs that were not converted.
 
 **Fix.** That fix was undone. [The second](ROW-29.md) takes back every followed seal from the failed one on, converted or not.
+
+**Test.** `UnfollowTest.aPublishThatDiscardsHasNoWriteFromThatOneOnButTheCopysOwn`. With only the seals that are not converted taken back, it found a third segment, of the writes after the bad one.

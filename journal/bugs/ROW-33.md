@@ -6,10 +6,10 @@
 
 **Cause.** Of an id's plain lines, a seal keeps only the last. So the trail never had the delete, which is what takes a revision along to the draft.
 
-**Fix.** While a draft's trail may have revisions, the build rules say `keeps_deletes`, and a seal keeps the delete beside the last line. A worker's rules may be older than the draft. So it says when it has dropped such a delete, and the catalog then has it build again.
+**Fix.** While a draft's trail may have revisions, the build rules say `keeps_deletes`, and a seal marks the row as `REWRITTEN`, which stands for the delete and then the row. A worker's rules may be older than the draft. So it says when it has dropped such a delete, and the catalog then has it build again.
 
-Keeping every such delete would have been simpler. But those rows are built by nodes as patched rows are, and collections without drafts or revisions would have paid for it.
+The first fix kept both lines as steps, which caused [ROW-38](ROW-38.md). Marking every such row would have been simpler, but collections without drafts or revisions would then have edits to settle.
 
-**Test.** `RebuildTest.aRowThatOneBatchDeletesAndWritesAgainKeepsItsRevision`.
+**Tests.** `RewrittenRowsTest.itTakesItsRevisionToTheDraft`, which without the fix found the row of revision 5. `RebuildTest.aRowThatOneBatchDeletesAndWritesAgainKeepsItsRevision` has a worker with old rules.
 
-**Cost.** Beside such a draft, those rows need room as patches do until they are compacted. A worker builds the first such write twice. A pipeline builds its own seals, so one that keeps rules from before the draft began drops the delete as before: the cluster never sees its lines.
+**Cost.** A worker builds the first such write twice. A pipeline builds its own seals, so one that keeps rules from before the draft began drops the delete as before: the cluster never sees its lines.

@@ -8,6 +8,6 @@
 
 **Fix.** A row is weighed with its own part of each index. For a text index the engine works that out from the postings: each costs its width, and a share of its term's entry. Patched rows are built in parts, each with its own terms, so a term is shared only among as many rows as one part would have. Any other index is spread over the rows that have a value for its field.
 
-**Test.** `RowSizesTest`, where the listed rows must be just the wordy ones, at within a fifth of what they take when built alone.
+**Test.** `RowSizesTest`, where the listed rows must be just the wordy ones, at within a fifth of what they take when built alone. Without the fix it listed 0 of the 50.
 
 **Cost.** One more pass over each text index that is built, which was not timed. A batch of patches needs more room where rows are uneven in this way.

@@ -7,10 +7,17 @@ import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Transfer;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.FromPeer;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.ToPeer;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.BuildRules;
+import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
+import dev.tidemark.model.Piece;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -110,6 +117,35 @@ class OlderDraftsTest {
     assertThat(jobs(rig)).containsExactly(Transfer.Kind.COPY);
     assertThat(rig.state(DRAFT).spec().hasLayoutOf(spec(DRAFT, 2, FieldType.KEYWORD))).isTrue();
     assertThat(rig.state(DRAFT).draft().isAsNew(rig.state("shop"))).isTrue();
+  }
+
+  @Test
+  @KnownBug(id = "ROW-37", fails = "make the draft again")
+  void aBlockedOneIsPublishedByDiscarding() {
+    old.log(new CatalogRecord.Drafted(spec(DRAFT, 1, FieldType.LONG), true, true));
+    old.save("shop", 0);
+    old.log(new CatalogRecord.Followed(DRAFT, Map.of("feed", 2L), false));
+    old.save(DRAFT, 0);
+    Rig rig = old.upgrade();
+    var worker = new FakeWorker(rig);
+    worker.work(1_000, Job.Convert.class);
+    for (ToPeer.Work work : worker.running) {
+      if (work.job() instanceof Job.Convert job && job.whole()) {
+        var copied = new Change.Fold(job.inputs().stream().map(Piece::id).toList(), List.of());
+        rig.call(rig.submit(DRAFT, copied));
+      } else if (work.job() instanceof Job.Convert) {
+        rig.planner.receive("w", new FromPeer.JobEnded(work.term(), work.id(), "no", null, true));
+      }
+    }
+
+    var publish = new Call.Publish("shop", DRAFT, null, 0.0, true, true);
+    var refusals = new ArrayList<String>();
+    rig.offer(
+        new Call.Guarded<>(publish, "key", rig.log.token()),
+        _ -> {},
+        why -> refusals.add(why.getMessage()));
+    rig.pass(3_000);
+    assertThat(refusals).isEmpty();
   }
 
   @ParameterizedTest
