@@ -8,6 +8,6 @@
 
 **Fix.** A patch no longer copies and prints its row ([ROW-5](ROW-5.md)), and each build of patched rows waits if garbage has piled up ([MEM-9](MEM-9.md)). On a quiet machine 0.4.0 passed the limit in three runs of three, and this code in none: see [the figures](../../docs/performance.md#what-the-fixes-of-050-cost). The first change does most of it. With it alone, one run on a fairly quiet machine took 463 MiB.
 
-**Test.** `HeapLimitsTest.aFeedOfPatchesKeepsANodeWithinItsAllowance` bounds the resident memory. It has not been run on 0.4.0, so only the feed above is known to show the bug.
+**Test.** `HeapLimitsTest.aFeedOfPatchesKeepsANodeWithinItsAllowance` bounds the resident memory. **It does not show the bug:** on 0.4.0, which has neither change, it passed its one run, on a busy machine. Only the feed above is known to show it, and that took a quiet machine.
 
 **Cost.** None was measured.

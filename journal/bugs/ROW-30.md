@@ -1,6 +1,6 @@
 # ROW-30: beside a stream of patches, a large draft was never published
 
-**Found by** the model that listed the known bugs of 0.4.0, as a lead.
+**Open** for a worker whose disk cannot keep the rows, and otherwise fixed. **Found by** the model that listed the known bugs of 0.4.0, as a lead.
 
 **How it showed.** The collection got patches all the time, and a job that works out what they did took over 10 s. The publish got 503 for as long as the stream lasted. Nothing was lost.
 
@@ -19,4 +19,6 @@
 
 On real processes, two workers read the store at 0.2 MB/s, and 10,000 rows of 300 bytes got five patches a second. 0.4.0 still answered 503 after 123 s. This code published in 17 s, with every patch kept, and the slowest write took 0.6 s. Each is one run.
 
-**Cost.** During a publish, one worker's disk may hold all the collection's rows. A worker whose disk is too small for that is as slow as before.
+**Cost.** During a publish, one worker's disk may hold all the collection's rows.
+
+**What is left.** A worker that cannot keep the rows, with as much again free, is as slow as before. `SwitchesTest.itIsPublishedIfTheWorkerCannotKeepTheRows` is expected to fail. The cure is to keep a shard's rows on each of several workers, or to have nodes report what they ignored. Neither was built.

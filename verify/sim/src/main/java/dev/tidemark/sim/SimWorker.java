@@ -38,6 +38,9 @@ final class SimWorker extends Peer {
   /** What a job for patches takes to fetch all the collection's rows. */
   long contextMs;
 
+  /** Whether it has no room to keep those rows between jobs. */
+  boolean diskIsSmall;
+
   /** If positive, it cannot reach the store: it beats as usual, and fails each job after this. */
   long storeTimeoutMs;
 
@@ -138,7 +141,7 @@ final class SimWorker extends Peer {
 
   /** What is left of {@link #contextMs} for a job, given what earlier ones have fetched. */
   private long readingMs(Job.Convert job, List<Piece> context) {
-    if (!job.keeps()) {
+    if (!job.keeps() || diskIsSmall) {
       return contextMs;
     }
     kept.values().removeIf(each -> each.untilMs < nowMs());

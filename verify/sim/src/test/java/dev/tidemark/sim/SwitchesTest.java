@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.core.catalog.Trail;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.DraftLayout;
@@ -100,6 +101,13 @@ class SwitchesTest {
 
   @Test
   void itIsPublishedIfTheirJobTakesLongerThanWritersMayWait() {
+    assertThat(publishesBesidePatches(12_000)).as("the publishes in five minutes").isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(id = "ROW-30", fails = "the publishes in five minutes")
+  void itIsPublishedIfTheWorkerCannotKeepTheRows() {
+    sim.workers.getFirst().diskIsSmall = true;
     assertThat(publishesBesidePatches(12_000)).as("the publishes in five minutes").isEqualTo(1);
   }
 
