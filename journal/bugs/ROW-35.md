@@ -10,6 +10,6 @@
 
 Having the publish wait for the write was rejected: nothing says how long a write takes to build, or that it will come back.
 
-**Test.** `SwitchesTest.aPublishThatRedefinesADraftIsNotUndoneByEachTryOfAWrite`.
+**Test.** `SwitchesTest.aPublishThatRedefinesADraftIsNotUndoneByEachTryOfAWrite`, which fails without the fix.
 
 **Cost.** Such a write may now find that its draft has been published.
