@@ -39,7 +39,31 @@ Earlier fixes had caused CALL-14, CLIENT-13, CLIENT-15 and CELL-14.
 | the store, cells and engines | STORE-18 | CELL-16, STORE-19, ENGINE-13, ENGINE-14 | Four scenarios, once each. The log's fixes were only read. |
 | calls, drafts, memory and searches | ROW-31, ROW-32 | MEM-17 | 1,900 writes under faults, 684 drafts against a model, and about 1,850 queries across layouts |
 
-No tester has seen the fixes for these finds, nor those of status, the clients, the importer, LOG-21 to 23, MEM-6 to 8, MEM-15 and MEM-16.
+## Of `8f19505e`, with those fixes too
+
+| part | finds | what held |
+| --- | --- | --- |
+| recorded histories under faults | MEM-18, MEM-19, ROW-33, ROW-34 | 17,359 writes and 42,008 answers. About 340 publishes against a model. |
+| clients and connectors | ENGINE-15 to 17, CLI-25, CLI-26 | 11,316 calls by the clients of both releases, and 9,915 answers of an own engine under 37 faults |
+| the operator's tools | CELL-18, CELL-19, and STORE-24 as a lead | About 5,300 operations across upgrades, backups and restores of one and two cells |
+
+Most of those histories were of a drill on 24 nodes in three zones, which were 86% to 97% full. No promise broke. Other work overloaded the machine, so the times are loose, and eleven nodes were restarted without `safe_to_stop`.
+
+| fault | every copy was back, after the healing |
+| --- | --- |
+| the leader was killed | 24 s |
+| four nodes were killed together, for 38 s | 21 s |
+| a zone was cut off for 40 s | 4 s |
+| all 30 processes were restarted in turn | 54 s |
+
+## Of the fixes for those finds and the last leads
+
+| fixes | finds that a fix had caused | finds that a fix had missed | what held |
+| --- | --- | --- | --- |
+| cells, checkpoints and the log | CELL-20, STORE-26, and LOG-29 by an earlier fix | LOG-28 | An upgrade of three cells, restores of the first, and `--force` twice |
+| drafts, memory and calls | ROW-38 | CLI-27 | Over 165 publishes against a model under kills, and deletes from nodes that were 97% full |
+
+No tester has seen the fixes for these six finds. These fixes were only read, or not reached: hedged searches, own engines, TypeScript's long numbers, scores of format 2, packing at a restore, moves for a publish, attendance, warnings of workers and marks, and followers' recovery from a fence.
 
 ## Leads
 
@@ -104,6 +128,9 @@ These came up in the checks, and have not been tried:
 
 - A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
 - One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment. That was put down to its model, and was not traced.
+- A mistyped `--join` to a trial copy may close the live first cell for good. Each trial restore may add to live cells' lists of replaced clusters, for ever.
+- `OwedFences` holds calls back only after a fence has failed, and not while it is under way. `KeptInputs` has no bound on its mappings.
+- A fenced or evicted coordinator may still report ready. Java's `as` may cut 12.5 to an `int`.
 
 ## What 0.4.0 left stuck
 
