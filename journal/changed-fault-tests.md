@@ -510,8 +510,8 @@ cases. Verdicts come from reading, and nothing was run. The first table lists wh
 
 | looser | what no longer fails | the smallest edit that restores it |
 | --- | --- | --- |
-| `FloodTest`'s pinned readers were deleted together with their `@KnownBug`. | An unanswered page on a full node beside a compaction. `QueryRouterTest` has only the number of cursors. | Bring the case back without the annotation. |
-| `FloodTest`'s large pages have two nodes, not one. That adds hedging, under the same limit. | One node that takes the whole flood by itself. | Run it with one node and with two. |
+| `FloodTest`'s pinned readers were deleted together with their `@KnownBug`. | An unanswered page on a full node beside a compaction. `QueryRouterTest` has only the number of cursors. | **Restored** without the annotation. |
+| `FloodTest`'s large pages have two nodes, not one. That adds hedging, under the same limit. | One node that takes the whole flood by itself. | **Restored:** it runs with one node and with two. |
 | `PatchBeforeRebuildTest.itIsServed` lost its `@KnownBug` by getting another fixture. | The original, with an index of one byte, which still blocks. `UnbuiltPatchesTest` has only 0.4.0's patch. | **Restored:** the original is an expected failure of MEM-16 again. |
 | `SwitchesTest`'s test of ROW-30 is the same, but only its first jobs are still slow. | A stream of patches beside a worker whose disk cannot keep the rows. [That publish still never ends](bugs/ROW-30.md). | Add a case whose worker keeps nothing, as an expected failure. **Done.** |
 | `FrozenNodeTest` ignores what `awaitRelayedWrites` returns, and takes any refusal for age as proof. | A trial in which no copy was passed on, since writes that the frozen node had yet to read are refused too. Half of the hedged writes used to have to arrive. | Count a trial only if the paused process gained that many. |

@@ -11,7 +11,7 @@
 
 **Fix.** What costs something is the version that cursors read, with its leases. Those keep the bound of 2,048, and cursors get 16,384.
 
-**Tests.** `QueryRouterTest.aMinuteOfAbandonedCursorsKeepsNoReaderOut` got `overloaded`. `FloodTest`'s expected failure had 300 readers, never failed, and is gone.
+**Tests.** `QueryRouterTest.aMinuteOfAbandonedCursorsKeepsNoReaderOut` got `overloaded`. `FloodTest`'s expected failure had 300 readers and never failed. It is now an ordinary test.
 
 **Not shown.** The drill was not run again at its own size on a quiet machine, so how many of the 5,965 had each cause is not known.
 

@@ -23,7 +23,7 @@ On a busy machine the peak fell from 687 to 470 and 550, and the bug was taken f
 
 **Wrong guesses.** That searches which had timed out kept their parts: they drop them. That a page's rows were small objects which passed for live in the old generation. The second stood in this file unchecked, and one heap dump would have refuted it.
 
-**Tests.** `RaceTest.anAttemptThatHangsDoesNotKeepTheWinnersAnswer` found the answer still on the heap without the fix. `GarbageTest` covers the first rule. `FloodTest` bounds a real node's memory. It had one node, which never hedges, and now has two. Without the fix it is a race: it passed its one run, at 580 MiB on a busy machine.
+**Tests.** `RaceTest.anAttemptThatHangsDoesNotKeepTheWinnersAnswer` found the answer still on the heap without the fix. `GarbageTest` covers the first rule. `FloodTest` bounds a real node's memory. It had only one node, which never hedges, and now runs with two as well. Without the fix it is a race: it passed its one run, at 580 MiB on a busy machine.
 
 **Cost.** None that shows. The commits before and after the second fix took turns on a quiet virtual machine of 32 cores:
 

@@ -24,19 +24,22 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many readers at once, each within the limits. */
 @Tag("slow")
 class FloodTest {
   private static final String SEARCH = "/v1/collections/shop/search";
 
-  /** With two copies, so that slow asks are hedged and the losers wait on. */
-  @Test
+  /** One node takes the whole flood. With two, slow asks are hedged and the losers wait on. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
   @EnabledOnOs(OS.LINUX)
-  void largePagesAndFacetsKeepANodeWithinItsAllowance() throws Exception {
-    try (LocalCluster cluster = Clusters.named("flood").nodes(2).memory(2L << 30).start();
+  void largePagesAndFacetsKeepANodeWithinItsAllowance(int nodes) throws Exception {
+    try (LocalCluster cluster = Clusters.named("flood").nodes(nodes).memory(2L << 30).start();
         TidemarkClient client = Clusters.client(cluster)) {
-      fill(client, 2, 240_000, id -> id < 2_000 ? "oak ".repeat(2_000) : "x");
+      fill(client, nodes, 240_000, id -> id < 2_000 ? "oak ".repeat(2_000) : "x");
       var http = new Http(cluster.url());
       long most = 0;
       for (String search :
@@ -52,6 +55,34 @@ class FloodTest {
       }
       assertThat(most).as("MiB beside its data").isLessThanOrEqualTo(650);
     }
+  }
+
+  @Test
+  void pinnedReadersOfAFullNodeGetEveryPageBesideACompaction() throws Exception {
+    try (LocalCluster cluster = Clusters.named("pinned-flood").nodes(1).memory(32 << 20).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      fill(client, 1, 25_000, id -> (id + " ").repeat(1_000 / (id + " ").length()));
+      var http = new Http(cluster.url());
+      client.admin().compact("shop");
+
+      assertThat(atOnce(300, () -> firstRefusalOfPages(http)))
+          .as("unanswered pages")
+          .containsOnly("");
+    }
+  }
+
+  private static String firstRefusalOfPages(Http http) throws InterruptedException {
+    String cursor = "";
+    for (int page = 0; page < 5; page++) {
+      Http.Reply reply =
+          http.post(SEARCH, "{\"pin\": true, \"sort\": [{\"field\": \"tag\"}]" + cursor + "}");
+      if (reply.status() != 200) {
+        return reply.body();
+      }
+      cursor = ", \"cursor\": " + reply.json().path("cursor");
+      Thread.sleep(2_000);
+    }
+    return "";
   }
 
   private static void fill(TidemarkClient client, int copies, int rows, IntFunction<String> body) {
