@@ -18,7 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MappingIterator;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * Gives a second attempt to deletes with revisions that a full node has refused. Such a delete
@@ -30,7 +36,23 @@ record RevisedDeletes(HttpService service) {
       @Nullable String id,
       @JsonProperty("_delete") @Nullable Boolean delete,
       @JsonProperty("_revision") @Nullable Long revision,
-      @JsonProperty("_if") @Nullable Object condition) {}
+      @JsonProperty("_if") @JsonDeserialize(using = Present.class) @Nullable Boolean condition) {}
+
+  /** Builds nothing of a value, since no worker may have checked its size yet. */
+  static final class Present extends ValueDeserializer<Boolean> {
+    @Override
+    public Boolean deserialize(JsonParser parser, DeserializationContext context) {
+      parser.skipChildren();
+      return true;
+    }
+  }
+
+  private static final ObjectReader LINES =
+      Json.MAPPER
+          .readerFor(Line.class)
+          .without(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   /** Any other write is passed on once. */
   CompletableFuture<Long> write(String collection, Lines lines, Arrival arrival) {
@@ -60,7 +82,7 @@ record RevisedDeletes(HttpService service) {
   private boolean findsRows(String collection, byte[] body) {
     var ids = new HashSet<String>();
     boolean edits = false;
-    try (MappingIterator<Line> lines = Json.REPLIES.readerFor(Line.class).readValues(body)) {
+    try (MappingIterator<Line> lines = LINES.readValues(body)) {
       while (lines.hasNextValue()) {
         Line line = lines.nextValue();
         if (line == null || line.id() == null || !Boolean.TRUE.equals(line.delete())) {

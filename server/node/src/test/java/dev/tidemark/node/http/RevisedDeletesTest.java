@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,6 +34,16 @@ class RevisedDeletesTest {
       long total = ids.stream().filter(id -> id.startsWith("p")).count();
       return CompletableFuture.completedFuture(
           Json.write(Map.of("version", 1, "through", 1, "total", total, "hits", List.of())));
+    }
+  }
+
+  /** A key that was refused is refused again before any worker has read its body. */
+  @Test
+  void aBodyIsReadWithinTheLimitsOfARequest() {
+    String deep = "[".repeat(10_000) + "]".repeat(10_000);
+    try (var server = new TestServer(new FullNode())) {
+      String body = "{\"id\":\"p\",\"_delete\":true,\"_if\":" + deep + "}";
+      assertThat(server.send("POST /v1/collections/shop/rows", body).status()).isEqualTo(503);
     }
   }
 
