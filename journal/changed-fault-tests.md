@@ -519,7 +519,7 @@ cases. Verdicts come from reading, and nothing was run. The first table lists wh
 | `RecreatedCollectionTest` counts copies as soon as one has arrived. | A later copy that is still between two processes at the check. | Count until two reads agree, before the detour wakes. |
 | `OldCopyTest` starts the copy only once where a node is the only witness. | A second start, or wrong numbers after `accept-loss`, on a node's evidence. | End that case as the first two end, without their writes. **Restored** since. |
 | The model allows a delete by filter a 409 in every draft that `mayBeStuck`. | That refusal in a draft that does not follow, and whose publish nobody has tried. | Allow it only if the draft follows, or a publish may have been tried. |
-| `FirstCellTest.assertNeverOpensAndRetires` reads the fence twice, and notes only the first. | A brief opening that the second read sees. | Read it once. |
+| `FirstCellTest.assertNeverOpensAndRetires` reads the fence twice, and notes only the first. | A brief opening that the second read sees. | Done: it is read once. |
 
 | as strict, or stricter | verdict |
 | --- | --- |

@@ -8,6 +8,6 @@
 
 **Fix.** A group counts as stopped only if it is so at every address that is known for it.
 
-**Test.** `BackupTest.aTrialCopyTellsNobodyOfALiveFirstCellThatHasMovedSinceTheBackup`.
+**Test.** `BackupTest.aTrialCopyTellsNobodyOfALiveFirstCellThatHasMovedSinceTheBackup`, which without the fix finds the cell told.
 
 **Cost.** None.

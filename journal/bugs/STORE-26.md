@@ -8,6 +8,6 @@
 
 **Fix.** The target does not count. So it is never named, and a rollback to the only automatic checkpoint passes, as a collection's first publish does.
 
-**Test.** `HistoryTest.theCureForARefusedRollbackSparesItsTargetAndEndsInTheRollback`.
+**Test.** `HistoryTest.theCureForARefusedRollbackSparesItsTargetAndEndsInTheRollback`, which without the fix is told to delete its target.
 
 **Cost.** A collection may have two automatic checkpoints past its share.

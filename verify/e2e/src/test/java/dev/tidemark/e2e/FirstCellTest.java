@@ -201,9 +201,10 @@ class FirstCellTest {
     long group = operate("old", RemoteCatalog::coordinators).group();
     Eventually.holds(
         () -> {
-          seen.add(fence("old"));
+          String fence = fence("old");
+          seen.add(fence);
           if (!seen.contains(OPEN)) {
-            assertThat(fence("old")).contains(RETIRED);
+            assertThat(fence).contains(RETIRED);
             assertThat(new Catalog(operate("old", RemoteCatalog::image)).directory().cells())
                 .hasValueSatisfying(cells -> assertThat(cells.hasReplaced(group)).isTrue());
           }
