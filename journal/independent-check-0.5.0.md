@@ -122,12 +122,12 @@ No tester has seen the fixes for these six finds. These fixes were only read, or
 | Chaos excuses objects that are lent to pins for any length of time. | Fixed: a loan must end within a minute of the last page of an older version. `JudgeTest` |
 | A full backup volume may fail `restore` after the old cluster has been evicted. | Fixed: STORE-22 |
 | Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence. | Fixed: STORE-23 |
+| One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment. | The checker's fault, by its log and its source, and not run again. It forgot a draft whose publish had been refused, as that collection's had, and a moment without a draft could not match a collection that had one. `UpgradeTest.soItIsFromAnS3Server` now checks a backup of 0.3.0 there. |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
 
 - A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
-- One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment. That was put down to its model, and was not traced.
 - A mistyped `--join` to a trial copy may close the live first cell for good. Each trial restore may add to live cells' lists of replaced clusters, for ever.
 - `OwedFences` holds calls back only after a fence has failed, and not while it is under way. `KeptInputs` has no bound on its mappings.
 - A fenced or evicted coordinator may still report ready. Java's `as` may cut 12.5 to an `int`.
