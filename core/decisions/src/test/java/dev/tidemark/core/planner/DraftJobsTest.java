@@ -64,8 +64,23 @@ class DraftJobsTest {
         worker.running.stream().filter(it -> it.job().equals(job)).findAny().orElseThrow();
     rig.planner.receive("w", new FromPeer.JobEnded(work.term(), work.id(), "gone", missed.rows()));
     rig.settle();
-    assertThat(rig.status("shop/new").waits().toString().contains(Wait.UNCONVERTED))
+    assertThat(rig.status("shop/new").waits().toString().contains("cannot be converted"))
         .isEqualTo(needed);
+  }
+
+  @Test
+  void statusMarksAJobsWordsWhereverItRepeatsThem() {
+    start(1, MB, true);
+    rig.call(new Call.CompactAll("shop"));
+    var shown = new StringBuilder();
+    for (int second = 0; second < 15; second++) {
+      worker.work(1_000, Job.class);
+      List.copyOf(worker.running).forEach(work -> worker.end(work, "row ann"));
+      shown.append(rig.status("shop")).append(rig.status("shop/new"));
+      shown.append(rig.call(new Call.Cluster()));
+    }
+    assertThat(shown).contains("cannot be converted", "the last job failed", "a job has failed");
+    assertThat(shown.toString().replace(Wait.REPORTED + "row ann", "")).doesNotContain("row ann");
   }
 
   @Test

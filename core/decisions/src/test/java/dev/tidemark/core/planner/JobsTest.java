@@ -12,6 +12,7 @@ import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.status.Problem;
+import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,7 +77,7 @@ class JobsTest {
     assertThat(problems())
         .singleElement()
         .matches(it -> it.kind() == Problem.Kind.JOBS_FAILING && it.subject().equals("shop"))
-        .matches(it -> it.message().endsWith("on worker w: No space left on device"));
+        .matches(it -> it.message().endsWith("on worker w: it reports: No space left on device"));
     assertThat(rig.status("shop").waits().toString()).doesNotContain("more workers");
 
     worker.compactions(120_000);
@@ -131,7 +132,7 @@ class JobsTest {
     assertThat(problems())
         .singleElement()
         .matches(it -> it.kind() == Problem.Kind.WARNING && it.subject().equals("w"))
-        .matches(it -> it.message().endsWith("No space left on device"));
+        .matches(it -> it.message().endsWith(Wait.REPORTED + "No space left on device"));
 
     compactBeside(other, "mended", 50 * MB, Long.MAX_VALUE);
     assertThat(problems()).isEmpty();

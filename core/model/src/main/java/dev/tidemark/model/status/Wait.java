@@ -24,8 +24,11 @@ public record Wait(
     long bytes,
     long waitingMs,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean permanent) {
-  /** In a message, comes before words that may quote a row. */
-  public static final String UNCONVERTED = "rows cannot be converted for the draft: ";
+  /**
+   * In any message of status, comes before the words of a job or an own engine, which may quote a
+   * row. They run to the end of the message.
+   */
+  public static final String REPORTED = "it reports: ";
 
   public Wait(
       Cause cause,

@@ -21,9 +21,9 @@ import java.util.regex.Pattern;
 /** A whole response. */
 @SuppressWarnings("ArrayRecordComponent")
 record Reply(int status, String contentType, byte[] body, Map<String, String> headers) {
-  /** From {@link Wait#UNCONVERTED} to the end of its JSON string. */
+  /** From {@link Wait#REPORTED} to the end of its JSON string. */
   private static final Pattern QUOTED_ROW =
-      Pattern.compile(Pattern.quote(Wait.UNCONVERTED) + "(?:[^\"\\\\]++|\\\\.)*+");
+      Pattern.compile(Pattern.quote(Wait.REPORTED) + "(?:[^\"\\\\]++|\\\\.)*+");
 
   static Reply json(Object value) {
     return json(200, value);
@@ -72,7 +72,7 @@ record Reply(int status, String contentType, byte[] body, Map<String, String> he
     String text =
         QUOTED_ROW
             .matcher(new String(body, StandardCharsets.UTF_8))
-            .replaceAll(Wait.UNCONVERTED + "a token that may search is told why");
+            .replaceAll("a token that may search is told why");
     return new Reply(status, contentType, text.getBytes(StandardCharsets.UTF_8), headers);
   }
 

@@ -186,7 +186,8 @@ class SecurityTest {
   void aMonitorTokenReadsNoRowInWhyADraftIsBlocked() throws IOException {
     String monitor = issue("a", Role.MONITOR, "*", 0);
     String search = issue("b", Role.SEARCH, "*", 0);
-    String why = Wait.UNCONVERTED + "row \"ann\" has \"+44 20\\\" 7946\"";
+    String why =
+        "rows cannot be converted: " + Wait.REPORTED + "row \"ann\" has \"+44 20\\\" 7946\"";
     var wait = new Wait(Wait.Cause.BUILDING, why, "mend it", null, null, null, 0, 0);
     var blocked =
         new SampleService() {

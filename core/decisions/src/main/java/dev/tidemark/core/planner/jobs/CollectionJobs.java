@@ -12,6 +12,7 @@ import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.status.Wait;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -116,7 +117,7 @@ public final class CollectionJobs {
   @SuppressWarnings("ReferenceEquality") // Comparing two jobs would read all their pieces.
   void ended(Job job, String worker, FromPeer.@Nullable JobEnded told) {
     FromPeer.JobEnded news = told == null || wasOvertaken(told) ? null : told;
-    String why = told == null ? "the worker stopped, or never got it" : told.failure();
+    String why = told == null ? "the worker stopped, or never got it" : reportOf(told);
     if (why == null) {
       workers.finished(worker, job, setbacks.succeeded(job));
     } else if (told == null || news != null) {
@@ -125,12 +126,16 @@ public final class CollectionJobs {
     running.removeIf(each -> each == job);
     conversions.ended(job, news);
     compaction.jobEnded();
-    failure = news == null ? null : news.failure();
+    failure = news == null ? null : why;
     retryAt = failure == null ? retryAt : collection.now() + RETRY_MS;
     if (news != null && news.lost() != null) {
       losses.missed(news.lost());
     }
     collection.wake();
+  }
+
+  private static @Nullable String reportOf(FromPeer.JobEnded news) {
+    return news.failure() == null ? null : Wait.REPORTED + news.failure();
   }
 
   /**

@@ -24,7 +24,7 @@ record PassedOn(Setbacks.Setback failures, long smallestBytes) {
         new Problem(
             Problem.Kind.WARNING,
             failures.worker(),
-            "worker %s has failed %d jobs that other workers then finished, last with: %s"
+            "worker %s has failed %d jobs that other workers then finished, the last time: %s"
                 .formatted(failures.worker(), failures.tries(), failures.why()),
             "check its disk, heap and log, and that it can reach the store"));
   }

@@ -55,10 +55,11 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
     String why = conversions.failure().orElse(null);
     String remedy =
         "make the draft again, and if a row does not fit, first mend it in the collection";
+    String message = "rows cannot be converted for the draft: a job failed: " + Wait.REPORTED + why;
     if (conversions.isStuck()) {
-      findings.addPermanent(Cause.BUILDING, Wait.UNCONVERTED + why, remedy);
+      findings.addPermanent(Cause.BUILDING, message, remedy);
     } else if (why != null) {
-      findings.add(Weight.BLOCKING, Cause.BUILDING, Wait.UNCONVERTED + why, remedy);
+      findings.add(Weight.BLOCKING, Cause.BUILDING, message, remedy);
     }
   }
 
@@ -101,6 +102,8 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
         .ifPresent(
             trouble -> {
               StoredObject object = trouble.object();
+              String detail =
+                  (runtime.state().spec().opaque() ? Wait.REPORTED : "") + trouble.detail();
               boolean needed =
                   replica
                       .activeShards()
@@ -111,7 +114,7 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
                   Weight.blockingIf(needed),
                   Cause.LOAD_STALLED,
                   "node %s cannot load object %s: %s"
-                      .formatted(replica.node().id(), object.id(), trouble.detail()),
+                      .formatted(replica.node().id(), object.id(), detail),
                   "check the store, and the node's link and disk; the load is being retried",
                   new Place(shardOf(object), replica.node().id(), object.id()),
                   object.length(),
