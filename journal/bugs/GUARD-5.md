@@ -6,7 +6,7 @@
 
 **Cause.** A discard did not look at the draft's layout. Status is the same for every role, and quotes the row that does not fit.
 
-**Fix.** The catalog refuses the discard of a draft whose layout is not the one that it was given by its collection. Replies to a token that may not search have the quotation cut out, in one place for all calls. Other messages in status were not audited for rows.
+**Fix.** The catalog refuses the discard of a draft whose layout is not the one that it was given by its collection. Replies to a token that may not search have the quotation cut out, in one place for all calls. Other messages still quoted rows: [GUARD-12](GUARD-12.md).
 
 **Test.** `SecureClusterTest.aWriteTokenDiscardsOnlyDraftsThatItCouldHaveMade` saw no refusal without the fix, and `SecurityTest.aMonitorTokenReadsNoRowInWhyADraftIsBlocked` found the id and the value.
 
