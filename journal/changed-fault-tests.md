@@ -534,3 +534,21 @@ cases. Verdicts come from reading, and nothing was run. The first table lists wh
 | The simulator's first load, `CompactionTest`'s take-over, and chaos's loans and `left_behind`. | Stricter. The new fault draws no dice. |
 | `Backlog`'s count of sockets, and its trials. | As strict: a failed assertion is never tried again. |
 | `PassageTest`, `WriteAdmissionTest`, `CellHistoriesTest`, `OwnEngineTest`, `UpgradeTest` and the fixtures. | Added cases, and new signatures. No Spin model changed. |
+
+### Two scripts that hang every node's store
+
+`lost_behind_slow_load.py` and `lost_seal_slow.py` hang the store on every query node, and then send
+large writes, so that files can be lost before any is loaded. Since [STORE-15](bugs/STORE-15.md) such
+a write is refused: no node can show that the worker's store is the cluster's. Taking it on the
+worker's word would bring that loss back, so the rule stays, and the scripts failed in their set-up.
+
+Their replacements add one drained node whose store works. It holds no copy and gets no request.
+Nothing else differs.
+
+| | 0.3.0, which has the bugs | now |
+| --- | --- | --- |
+| the lost file is reported, within 30 s | 61 s | under 1 s |
+| the later write is served, within 8 s of its usual time | 30.1 s against 8.0 | 1.8 s against 2.2 |
+
+A first replacement cut every read short in place of hanging it. That is another fault, and the lost
+file was then reported after 35 s, in one run. Why was not traced.

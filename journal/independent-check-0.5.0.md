@@ -123,6 +123,7 @@ No tester has seen the fixes for these six finds. These fixes were only read, or
 | A full backup volume may fail `restore` after the old cluster has been evicted. | Fixed: STORE-22 |
 | Deleting a gone cluster's claim leaves its mark, which limits the sweep in silence. | Fixed: STORE-23 |
 | One collection of a 0.3.0 cluster that was restored on S3 matched no recorded moment. | The checker's fault, by its log and its source, and not run again. It forgot a draft whose publish had been refused, as that collection's had, and a moment without a draft could not match a collection that had one. `UpgradeTest.soItIsFromAnS3Server` now checks a backup of 0.3.0 there. |
+| The model's seed 327, without `OPAQUE`, is undecided after five minutes. | Right when read by hand, up to the read at which the checker gives up: a fenced publish had no effect, and every read's rows follow from that. The checker was still trying orders in which it had one. |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
