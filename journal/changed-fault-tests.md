@@ -551,4 +551,4 @@ Nothing else differs.
 | the later write is served, within 8 s of its usual time | 30.1 s against 8.0 | 1.8 s against 2.2 |
 
 A first replacement cut every read short in place of hanging it. That is another fault, and the lost
-file was then reported after 35 s, in one run. Why was not traced.
+file was then reported after 35 s, which was a bug: [MEM-22](bugs/MEM-22.md).

@@ -202,12 +202,13 @@ final class ResidentLedger {
   void probed(StoredObject object, boolean missing) {
     probes.ended();
     Resident resident = residents.get(object);
-    if (resident != null && resident.state == State.QUEUED && resident.failures == 0) {
-      setTrouble(
-          resident,
-          missing ? new ReplicaReport.Trouble(object, true, "is not in the store") : null);
+    if (resident != null && resident.state == State.QUEUED) {
+      var absence = new ReplicaReport.Trouble(object, true, "is not in the store");
       if (missing) {
+        setTrouble(resident, absence);
         probes.queued(resident, nowMs);
+      } else if (absence.equals(resident.trouble)) {
+        setTrouble(resident, null); // What a load has found stands.
       }
     }
   }

@@ -27,6 +27,21 @@ class ProbesTest {
   }
 
   @Test
+  void aLostFileIsReportedAlsoIfItsLoadHasFailedBefore() {
+    String[] files = IntStream.range(0, 200).mapToObj(n -> "F" + n).toArray(String[]::new);
+    node.assign(Script.version(1), null, Script.staged(2, files));
+    while (!node.loads.isEmpty()) {
+      node.loadFailed(node.loads.keySet().iterator().next(), false);
+    }
+    crawl(2 * Timing.STALL_MS);
+
+    String file = node.probes.element().file();
+    answer(file, true);
+    assertThat(node.holding().troubles())
+        .contains(new ReplicaReport.Trouble(object(file), true, "is not in the store"));
+  }
+
+  @Test
   void aFileThatIsLostBehindSlowLoadsIsReportedAndSoIsItsReturn() {
     String[] files = IntStream.range(0, 200).mapToObj(n -> "F" + n).toArray(String[]::new);
     node.assign(Script.version(1), null, Script.staged(2, files));
