@@ -58,6 +58,11 @@ final class Surveyor {
   /** The limit on segments when that was. It is not known of an earlier leader's jobs. */
   private final Map<Long, Long> plannedFor = new HashMap<>();
 
+  /**
+   * The segments with edits that it was planned beside. Until they settle, it writes their rows.
+   */
+  private final Map<Long, List<Long>> besideEdits = new HashMap<>();
+
   /** The index settings for which rewrites were found to lack room. */
   private Map<String, IndexSettings> indexes = Map.of();
 
@@ -103,8 +108,9 @@ final class Surveyor {
       if (mustWait(segments, run, outstanding, jobs)) {
         more = true;
       } else {
-        jobs.add(job(segments, run, policy.debt() >= Compaction.FAR_BEHIND));
-        noteRewritten(segments, run);
+        Job.Compact job = job(segments, run, policy.debt() >= Compaction.FAR_BEHIND);
+        jobs.add(job);
+        noteRewritten(segments, run, job);
         freedBytes += run.freedBytes();
       }
     }
@@ -143,22 +149,23 @@ final class Surveyor {
   }
 
   /**
-   * Our own compactions whose outputs have rows that were deleted since, or that were planned for a
-   * larger budget. Each kept its inputs from being freed while it waited for the room that they
-   * took ({@code GrowingRewriteTest}).
+   * Our own compactions whose outputs have rows that were deleted or stored elsewhere since, or
+   * that were planned for a larger budget. Each kept its inputs from being freed while it waited
+   * for the room that they took ({@code GrowingRewriteTest}).
    */
   private Set<Long> outdated(Situation now, List<Waiting> stuck) {
     return stuck.stream()
         .filter(now.state()::isOwn)
-        .filter(
-            change ->
-                Footprint.inputs(change)
-                    .anyMatch(
-                        id ->
-                            hiddenRows(id) > dropped.getOrDefault(id, 0)
-                                || plannedFor.getOrDefault(id, Long.MAX_VALUE) > maxSegmentBytes))
+        .filter(change -> Footprint.inputs(change).anyMatch(id -> isOvertaken(now, id)))
         .map(Waiting::number)
         .collect(Collectors.toSet());
+  }
+
+  private boolean isOvertaken(Situation now, long input) {
+    return hiddenRows(input) > dropped.getOrDefault(input, 0)
+        || plannedFor.getOrDefault(input, Long.MAX_VALUE) > maxSegmentBytes
+        || besideEdits.getOrDefault(input, List.of()).stream()
+            .anyMatch(id -> now.state().current().piece(id).isEmpty());
   }
 
   private int hiddenRows(long segment) {
@@ -205,8 +212,15 @@ final class Surveyor {
     return more;
   }
 
-  private void noteRewritten(Segments segments, Run run) {
+  private void noteRewritten(Segments segments, Run run, Job.Compact job) {
+    List<Long> edits =
+        Stream.ofNullable(job.context())
+            .flatMap(List::stream)
+            .filter(piece -> piece.content().editCount() > 0)
+            .map(Piece::id)
+            .toList();
     for (Piece input : run.inputs()) {
+      besideEdits.put(input.id(), edits);
       dropped.put(input.id(), run.cleans() ? hiddenRows(input.id()) : 0);
       plannedFor.put(input.id(), maxSegmentBytes);
       if (segments.isOversize(input) || (run.cleans() && run.inputs().size() == 1)) {
@@ -253,6 +267,7 @@ final class Surveyor {
     waste.keySet().removeIf(isGone);
     dropped.keySet().removeIf(isGone);
     plannedFor.keySet().removeIf(isGone);
+    besideEdits.keySet().removeIf(isGone);
     lackedRoom.removeIf(isGone);
     discarded.removeIf(index -> isGone.test(index.segment()));
     if (!rewritten.isEmpty()) {
@@ -292,7 +307,7 @@ final class Surveyor {
   }
 
   /** A collection that is {@code behind} keeps the quick lane for its minor compactions. */
-  private static Job job(Segments segments, Run run, boolean behind) {
+  private static Job.Compact job(Segments segments, Run run, boolean behind) {
     Situation now = segments.situation;
     List<Piece> context = null;
     if (run.cleans()) {

@@ -14,6 +14,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,9 @@ final class Unloaded {
 
   private final Map<CollectionRuntime, Unseen> drafts = new LinkedHashMap<>();
 
+  /** The most edits that each draft has had since no compaction of it was last under way. */
+  private final Map<CollectionRuntime, Long> mostEdits = new HashMap<>();
+
   /** A new planner does not know what a draft has taken in, and counts all of it. */
   void watch(CollectionRuntime draft) {
     drafts.put(draft, sizeOf(draft.state()));
@@ -67,11 +71,30 @@ final class Unloaded {
   /** To be called once a tick. */
   void tick() {
     drafts.keySet().removeIf(draft -> draft.replicas().isDropped());
+    mostEdits.keySet().retainAll(drafts.keySet());
+    drafts.replaceAll((draft, unseen) -> unseen.plus(settled(draft)));
     drafts.replaceAll(
         (draft, unseen) ->
             lackOf(draft) != null
                 ? rewriteIfDue(draft, unseen.plus(skipLoading(draft)))
                 : draft.replicas().isCoveredBy(draft.replicas().inSync()) ? Unseen.NONE : unseen);
+  }
+
+  /**
+   * An edit is small, and the row that a compaction stores for it hides another. Every compaction
+   * that ran beside it may have stored that row, so it counts once they have all ended ({@code
+   * PatchedCopyTest}).
+   */
+  private Unseen settled(CollectionRuntime draft) {
+    CollectionState state = draft.state();
+    long edits = state.current().pieces().stream().mapToLong(it -> it.content().editCount()).sum();
+    long most = mostEdits.merge(draft, edits, Math::max);
+    if (!draft.jobs().running().isEmpty()
+        || !state.waiting().stream().allMatch(Waiting.Seal.class::isInstance)) {
+      return Unseen.NONE;
+    }
+    mostEdits.put(draft, edits);
+    return new Unseen(most - edits, 0);
   }
 
   /** Makes current all that could be loaded, and returns the seals among that. */
