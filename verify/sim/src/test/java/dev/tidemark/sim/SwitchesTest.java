@@ -411,6 +411,40 @@ class SwitchesTest {
   }
 
   @Test
+  void aRollbackNeedsRoomForTheOldAndNewRows() {
+    assertThat(rollbacksToRowsThatWereWrittenTwice(true)).isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(id = "MEM-23", fails = "the rollbacks in two minutes")
+  void itNeedsNoneForRowsThatItsCheckpointHadReplaced() {
+    assertThat(rollbacksToRowsThatWereWrittenTwice(false))
+        .as("the rollbacks in two minutes")
+        .isEqualTo(1);
+  }
+
+  /** The rows take two fifths of a node. */
+  private long rollbacksToRowsThatWereWrittenTwice(boolean compacted) {
+    Runnable writeAll = () -> IntStream.range(0, 8).forEach(n -> put(SHOP, 50 * n, 50 * n + 50));
+    writeAll.run();
+    sim.convergence.require();
+    sim.client.write(SHOP, sim.client.rows(IntStream.range(0, 400), MB, false));
+    sim.await(30_000, () -> sim.state(SHOP).waiting().isEmpty() ? "the write" : null);
+    if (compacted) {
+      sim.convergence.require();
+    }
+    sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
+    sim.convergence.require();
+    writeAll.run();
+    sim.convergence.require();
+    for (int second = 0; second < 120 && sim.tally.rollbacks == 0; second += 10) {
+      sim.client.call(steering.guarded(new Call.Rollback(SHOP, "good")), _ -> {}, _ -> {});
+      sim.clock.run(10_000);
+    }
+    return sim.tally.rollbacks;
+  }
+
+  @Test
   void noWriteIsSavedBehindASwitchThatBlocks() {
     sim.call(steering.guarded(new Call.SetCheckpoint(SHOP, "good", true)));
     sim.nodes.forEach(SimNode::pause);
