@@ -355,7 +355,7 @@ final class Columns {
     return best.contains(column);
   }
 
-  private static String composed(String name) {
+  static String composed(String name) {
     return Normalizer.normalize(name, Normalizer.Form.NFC);
   }
 }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,8 +34,7 @@ final class CsvRows implements RowReader {
   private final Consumer<String> doubts;
   private final Header header;
   private final List<String> names;
-  private final Set<String> anyCase = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-  private final int idColumn;
+  private final HeaderNames headerNames;
   private final Records records;
 
   /** The id's column, or -1 if lines may be patches or deletes, which lack words too. */
@@ -55,8 +53,7 @@ final class CsvRows implements RowReader {
     this.doubts = doubts;
     this.header = readHeader(text, options);
     this.names = distinct(header.names(), idAt(header.names(), options), doubts);
-    this.idColumn = idAt(header.names(), options);
-    anyCase.addAll(header.names());
+    this.headerNames = new HeaderNames(header.names(), idAt(header.names(), options));
     boolean edits =
         options.patch || names.contains(Columns.PATCH) || names.contains(Columns.DELETE);
     this.idAt = edits ? -1 : idAt(names, options);
@@ -124,23 +121,13 @@ final class CsvRows implements RowReader {
     }
     if (unmarked.equals(header.names())) {
       return true;
-    } else if (marked || (options.format == null && looksLikeAHeader(cells))) {
+    } else if (marked || (options.format == null && headerNames.areRepeatedIn(cells))) {
       throw new ImportException(
           line,
           "this looks like the start of another file, whose columns are not those of line %d. Import each file by itself%s"
               .formatted(header.line(), marked ? "" : ", or pass --format csv if it is a row"));
     }
     return false;
-  }
-
-  /** Its id is the id column's name, or most of its cells are the names of columns. */
-  private boolean looksLikeAHeader(List<String> cells) {
-    int named = 0;
-    for (String cell : cells) {
-      named += !cell.isEmpty() && anyCase.contains(cell) ? 1 : 0;
-    }
-    return (named > 1 && 2 * named > cells.size())
-        || (idColumn < cells.size() && cells.get(idColumn).equals(header.names().get(idColumn)));
   }
 
   /**

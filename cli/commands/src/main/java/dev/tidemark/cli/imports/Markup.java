@@ -2,6 +2,8 @@ package dev.tidemark.cli.imports;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jsoup.Jsoup;
@@ -28,12 +30,29 @@ final class Markup {
 
   private static final Pattern SEMICOLON = Pattern.compile("(?:&(#?\\w{1,32}))?;");
 
-  /** Unicode keeps these two for a program's own use, so no text has them. */
+  /** Unicode keeps these three for a program's own use, so no text has them. */
   private static final String RAISED = "\uFDD0";
 
   private static final String LOWERED = "\uFDD1";
-  private static final Pattern AMID_DIGITS =
-      Pattern.compile("(?<=\\d)[" + RAISED + LOWERED + "]+(?=\\d)");
+  private static final String EDGE = "\uFDD2";
+  private static final String MARK = "[" + RAISED + LOWERED + EDGE + "]";
+
+  /** The elements that a page sets apart from their neighbours, and the mark of their start. */
+  private static final Map<String, String> SET_APART =
+      Map.of(
+          "sup", RAISED, "sub", LOWERED, "small", EDGE, "del", EDGE, "ins", EDGE, "s", EDGE,
+          "strike", EDGE);
+
+  /** The start of a raised or lowered number that has a digit just before or after it. */
+  private static final Pattern BESIDE_A_NUMBER =
+      Pattern.compile(
+          "(?<=\\d)%1$s*[%2$s](?=%3$s*[\\p{Pd}−+]?\\d)|[%2$s](?=\\d+%1$s+\\d)"
+              .formatted(EDGE, RAISED + LOWERED, MARK));
+
+  private static final Pattern AMID_DIGITS = Pattern.compile("(?<=\\d)" + MARK + "+(?=\\d)");
+
+  /** Marks that stand between two spaces take one of those along. */
+  private static final Pattern MARKS = Pattern.compile("(?<= )" + MARK + "+ |" + MARK + "+");
 
   private Markup() {}
 
@@ -55,7 +74,11 @@ final class Markup {
     if (html) {
       // WooCommerce writes a line break as a backslash and an n.
       Element body = Jsoup.parseBodyFragment(text.replace("\\n", " ")).body();
-      body.select("sup, sub").forEach(each -> each.prependText(startOf(each.normalName())));
+      for (Element each : body.getAllElements()) {
+        if (SET_APART.get(each.normalName()) instanceof String start) {
+          each.prependText(start).appendText(EDGE);
+        }
+      }
       return withDigitsApart(body.text());
     }
     String plain = page || exported ? withoutEntities(text) : text;
@@ -73,23 +96,20 @@ final class Markup {
                 one -> Matcher.quoteReplacement(Parser.unescapeEntities(one.group(), true)));
   }
 
-  /** What stands for the start of an element, until {@link #withDigitsApart}. */
-  static String startOf(String element) {
-    return element.equalsIgnoreCase("sup")
-        ? RAISED
-        : element.equalsIgnoreCase("sub") ? LOWERED : "";
+  /** An element's text, with marks at its edges for {@link #withDigitsApart}. */
+  static String marked(String element, String text) {
+    String start = SET_APART.get(element.toLowerCase(Locale.ROOT));
+    return start == null ? text : start + text + EDGE;
   }
 
-  /** Raised or lowered digits join no number: a price with raised cents is not 1999. */
+  /** Digits that a page sets apart join no number: a price with raised cents is not 1999. */
   static String withDigitsApart(String text) {
-    if (!text.contains(RAISED) && !text.contains(LOWERED)) {
+    if (!text.contains(EDGE)) {
       return text;
     }
-    return AMID_DIGITS
-        .matcher(text)
-        .replaceAll(start -> start.group().startsWith(RAISED) ? "^" : "_")
-        .replace(RAISED, "")
-        .replace(LOWERED, "");
+    String signed =
+        BESIDE_A_NUMBER.matcher(text).replaceAll(at -> at.group().endsWith(RAISED) ? "^" : "_");
+    return MARKS.matcher(AMID_DIGITS.matcher(signed).replaceAll(" ")).replaceAll("").strip();
   }
 
   static boolean isFormatting(String element) {

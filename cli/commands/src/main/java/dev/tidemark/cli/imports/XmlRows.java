@@ -206,7 +206,7 @@ final class XmlRows implements RowReader {
         onlyMarkup &= Markup.isFormatting(name);
         if (!column.isEmpty()) {
           boolean apart = name.equals("br") || Tag.valueOf(name).isBlock();
-          all.append(apart ? " " + inner + " " : Markup.startOf(name) + inner);
+          all.append(apart ? " " + inner + " " : Markup.marked(name, inner));
         }
       } else if (event == CHARACTERS || event == CDATA) {
         own.append(in.getText());

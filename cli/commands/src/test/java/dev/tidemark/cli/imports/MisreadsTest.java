@@ -350,6 +350,64 @@ class MisreadsTest extends FilesTest {
     assertThat(read(file.formatted(text))).singleElement().asString().contains("10^3 m2 1st 101_2");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "<sup>1</sup>250 kg                      | ^1 250 kg",
+        "2<sup>3</sup>4                          | 2^3 4",
+        "10<sup>-3</sup> 10<sup>−3</sup>         | 10^-3 10^−3",
+        "10<small><sup>3</sup></small>           | 10^3",
+        "x<sub>1</sub><sup>2</sup>               | x1^2",
+        "<del>25</del><ins>19</ins>              | 25 19",
+        "<s>25</s>19<small>99</small>            | 25 19 99",
+        "19<sup>.99</sup> <i>20</i><i>24</i>     | 19.99 2024",
+        "H<sub>2</sub>O <ins></ins> <s>ice </s>  | H2O ice"
+      })
+  void neitherEdgeOfTextThatIsSetApartJoinsNumbers(String html, String shown) throws IOException {
+    for (String file :
+        List.of(
+            "id,description\na,Is <b>%s</b>\n",
+            "<r><item><id>a</id><description>Is <b>%s</b></description></item></r>")) {
+      assertThat(lines(file.formatted(html)))
+          .singleElement()
+          .asString()
+          .contains("\"Is " + shown + "\"");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,product_name,brand_name | ID,Brand Name,Product Name",
+        "id,product_name,brand_name | sku,BrandName,productName",
+        "id,title,brand,colour      | brand,id,material,finish",
+        "id,title,brand,colour      | Brand, ID ,2024,2025",
+        "id,title,brand,colour      | ,id,title,finish",
+        "id,café,thé                | sku,the\u0301,cafe\u0301",
+        "id,title,2024              | 2025,id,title",
+        "id,$,%                     | sku,%,$"
+      })
+  void aJoinedHeaderIsKnownHoweverItIsSpelled(String first, String second) {
+    String row = first.replaceAll("[^,]+", "x");
+    assertThatThrownBy(() -> read(String.join("\n", first, row, second, row)))
+        .hasMessageContaining("another file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,country,language\njakarta,ID,id\n",
+        "id,name,state,county,type\n16001,Ada,ID,Ada,County\n",
+        "id,en,de,from,to\nhello,Hello,Hallo,en,de\n",
+        "id,title,type,option1,option2\noak,Oak,Table,Title,Type\n",
+        "id,#,%\na,-,-\n"
+      })
+  void aRowMayHaveColumnsNamesAsValues(String file) throws IOException {
+    assertThat(read(file)).hasSize(1);
+  }
+
   @Test
   void aJoinedFileWithTheSameHeaderGoesOn() throws IOException {
     assertThat(read("\uFEFFid,t\na,x\n\uFEFFid,t\nb,y\n")).hasSize(2);
