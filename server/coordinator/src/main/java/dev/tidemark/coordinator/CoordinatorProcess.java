@@ -140,7 +140,7 @@ public final class CoordinatorProcess implements AutoCloseable {
             parts.own(
                 new CellHeartbeat(
                     config.joining(), fence, eviction, wire, roster, peers, inbox::call));
-        wire.health().warn(heartbeat::warning).warn(eviction::obstacle);
+        wire.health().require(fence::whyObsolete).warn(heartbeat::warning).warn(eviction::obstacle);
         listen(config, heartbeat);
       } catch (IOException | RuntimeException e) {
         close();

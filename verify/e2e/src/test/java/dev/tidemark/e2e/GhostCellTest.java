@@ -59,6 +59,11 @@ class GhostCellTest {
 
       first.forEach(LocalProcess::resume);
       Eventually.holds(() -> assertThat(ghost.get("/readyz").body()).contains("was forgotten"));
+      Eventually.holds(
+          () ->
+              assertThat(cluster.processes(SECOND, Role.COORDINATOR))
+                  .map(member -> new Http(member.url()).get("/readyz").body())
+                  .anyMatch(body -> body.contains("was forgotten")));
       assertThat(ghost.post(SHOP + "/search", "{\"min_version\": 1}").status()).isEqualTo(503);
       assertThat(write.join().status()).isEqualTo(503);
       Eventually.holds(() -> assertThat(service.get(SHOP).status()).isEqualTo(404));

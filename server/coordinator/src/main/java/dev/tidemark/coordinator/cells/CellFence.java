@@ -253,4 +253,15 @@ public final class CellFence {
         ? refusal.getMessage()
         : null;
   }
+
+  /**
+   * Why this member is not ready, if it knows that it is to be stopped. A cell that only waits, to
+   * be recognised or for the restore that it was started for, must be ready: whoever starts its
+   * workers, or the cell that it waits for, may be waiting for that ({@code CellFenceTest}).
+   */
+  public Optional<String> whyObsolete() {
+    return Optional.ofNullable(eviction.whyEvicted())
+        .or(this::whyRetired)
+        .or(() -> Optional.ofNullable(cells().all().isEmpty() ? null : whyReplaced()));
+  }
 }

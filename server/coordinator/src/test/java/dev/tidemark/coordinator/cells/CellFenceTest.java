@@ -99,6 +99,36 @@ class CellFenceTest {
   }
 
   @Test
+  void aCellIsObsoleteOnceItIsReplacedButNotWhileItWaitsForAWordOrARestore() {
+    var east = new CellId("east", 7, 0);
+    var joined = new Cells(east, 1, List.of(new Cells.Member(east, List.of(), false)));
+    fence.learn(joined);
+    fence.dismiss();
+    assertThat(fence.whyObsolete()).as("fenced").isEmpty();
+
+    fence.refused(new TidemarkException(ErrorCode.FORBIDDEN, "replaced"));
+    assertThat(fence.whyObsolete()).contains("replaced");
+
+    fence.learn(new Cells(east, 0, List.of()));
+    assertThat(fence.whyObsolete()).as("new, under a name that is taken").isEmpty();
+  }
+
+  @Test
+  void soIsARetiredFirstCellAndAnEvictedClusterButNotOneThatHasYetToLook() {
+    fence.learn(new Cells(CellId.FIRST, 0, List.of()));
+    fence.retire();
+    assertThat(fence.whyObsolete()).get().asString().contains("in this first cell's place");
+
+    var notes = new CompletableFuture<List<String>>();
+    var eviction = new Eviction((_, _) -> notes, () -> true, () -> true);
+    var lone = new CellFence(() -> term, List.of(), eviction);
+    eviction.tick(7, List.of(), 0);
+    assertThat(lone.whyObsolete()).isEmpty();
+    notes.complete(List.of(Tenancy.MARKED, Tenancy.EVICTED));
+    assertThat(lone.whyObsolete()).get().asString().contains("store to another cluster");
+  }
+
+  @Test
   void aFirstCellIsFencedOnlyWhileItHasOthers() {
     var self = new Cells.Member(CellId.FIRST, List.of(), false);
     var east = new Cells.Member(new CellId("east", 7, 0), List.of(), false);

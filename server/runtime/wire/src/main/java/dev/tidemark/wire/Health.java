@@ -57,7 +57,7 @@ public final class Health {
 
   /** Asks every source, and logs what is new. One thread calls it, about once a second. */
   void review() {
-    List<String> now = reasons(warnings).toList();
+    List<String> now = reasons(warnings).distinct().toList();
     if (now.size() > report.warnings().size()) {
       now.forEach(warning -> LOG.warn("{}", warning));
     }
