@@ -76,17 +76,27 @@ final class Backlog {
     Eventually.holds(() -> assertThat(clientsWritesIn(paused)).isGreaterThanOrEqualTo(count));
   }
 
-  /** How many lie in the paused process once any does, or 0 if they have gone around it. */
-  static long awaitRelayedWrites(LocalProcess paused) {
+  /** Says whether so many came to lie in the paused process, and did not go around it. */
+  static boolean awaitRelayedWrites(LocalProcess paused, long count) {
     try {
-      return await()
+      await()
           .pollDelay(Duration.ZERO)
           .pollInterval(Duration.ofMillis(20))
           .atMost(RELAY_LIMIT)
-          .until(() -> relayedWritesIn(paused), writes -> writes > 0);
+          .until(() -> relayedWritesIn(paused) >= count);
+      return true;
     } catch (ConditionTimeoutException _) {
-      return 0;
+      return false;
     }
+  }
+
+  /** How many lie there once two counts agree. */
+  static long allRelayedWritesIn(LocalProcess paused) {
+    long last = -1;
+    for (long now; (now = relayedWritesIn(paused)) != last; ) {
+      last = now;
+    }
+    return last;
   }
 
   /** The sum of a metric over some processes. */

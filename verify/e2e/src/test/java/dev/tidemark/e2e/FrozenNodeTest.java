@@ -96,20 +96,20 @@ class FrozenNodeTest {
     var piped = new Revised(COLLECTIONS.getFirst(), "pipelined" + suffix);
     List<Revised> all = concat(hedged, unread, forwarded, List.of(slow, slower, piped));
 
-    var hedgedReplies = relayAndFreeze(hedged, "n2", "w1", "w2");
-    var forwardedReplies = relayAndFreeze(forwarded, "cell2-n1", "n2", "n1");
+    Relayed toWorker = relayAndFreeze(hedged, "n2", "w1", hedged.size() / 2, "w2");
+    Relayed toNode = relayAndFreeze(forwarded, "cell2-n1", "n2", 1, "n1");
     var unreadReplies = send(unread, "n2");
     try (Unfinished inBody = begin(0, slow, "n2", 1);
         Unfinished inHeaders = begin(0, slower, "n2", slower.body(1).length() + 4);
         Unfinished behind = begin(1, piped, "n2", piped.body(1).length() + 4)) {
-      outlive(all, "n2", concat(hedgedReplies, unreadReplies));
+      outlive(all, "n2", concat(toWorker.replies(), unreadReplies));
       assertThat(List.of(inBody.finish(), inHeaders.finish(), behind.finish()))
           .allMatch(line -> line.matches("HTTP/1.1 (200|503) .*"));
     }
-    wake("cell2-n1", forwardedReplies);
+    wake("cell2-n1", toNode.replies());
     assertAllAt(2, all, healthy);
     assertRefused(unreadReplies);
-    return metTheGuard(hedgedReplies) && metTheGuard(forwardedReplies);
+    return toWorker.metTheGuard() && toNode.metTheGuard();
   }
 
   private boolean freezeANodeOfAnotherCell(String suffix) {
@@ -117,17 +117,20 @@ class FrozenNodeTest {
     List<Revised> unread = rows("far-in-socket" + suffix, http("cell2-n1"));
     List<Revised> all = concat(hedged, unread);
 
-    var hedgedReplies = relayAndFreeze(hedged, "cell2-n1", "n2", "n1");
+    Relayed toNode = relayAndFreeze(hedged, "cell2-n1", "n2", 1, "n1");
     var unreadReplies = send(unread, "cell2-n1");
-    outlive(all, "cell2-n1", concat(hedgedReplies, unreadReplies));
+    outlive(all, "cell2-n1", concat(toNode.replies(), unreadReplies));
     assertAllAt(2, all, healthy);
     assertRefused(unreadReplies);
-    return metTheGuard(hedgedReplies);
+    return toNode.metTheGuard();
   }
 
-  /** Whether a write that its node had passed on before the freeze was refused for its age. */
-  private static boolean metTheGuard(List<CompletableFuture<Http.Reply>> replies) {
-    return replies.stream().anyMatch(reply -> reply.join().body().contains("waited too long"));
+  /** Writes that a node was sent before its freeze, and whether it had passed enough of them on. */
+  private record Relayed(List<CompletableFuture<Http.Reply>> replies, boolean arrived) {
+    boolean metTheGuard() {
+      return arrived
+          && replies.stream().anyMatch(it -> it.join().body().contains("waited too long"));
+    }
   }
 
   /** A client's own connection outlasts any freeze, so these have reached the guard. */
@@ -183,15 +186,16 @@ class FrozenNodeTest {
    * nor give their connection up, however long the freeze lasts. A node that has noticed the pause
    * takes the {@code detour}, so that is paused until then.
    */
-  private static List<CompletableFuture<Http.Reply>> relayAndFreeze(
-      List<Revised> rows, String node, String paused, String detour) {
+  private static Relayed relayAndFreeze(
+      List<Revised> rows, String node, String paused, int count, String detour) {
+    long wanted = Backlog.relayedWritesIn(cluster.process(paused)) + count;
     cluster.process(paused).pause();
     cluster.process(detour).pause();
     var replies = Revised.startEach(rows, row -> row.write(http(node), 1));
-    Backlog.awaitRelayedWrites(cluster.process(paused));
+    boolean arrived = Backlog.awaitRelayedWrites(cluster.process(paused), wanted);
     cluster.process(node).pause();
     cluster.process(detour).resume();
-    return replies;
+    return new Relayed(replies, arrived);
   }
 
   /** Sends a request but for its last bytes, pipelined behind some {@code probes}. */

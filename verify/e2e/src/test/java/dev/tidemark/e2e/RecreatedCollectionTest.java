@@ -195,7 +195,8 @@ class RecreatedCollectionTest {
     cluster.process(paused).pause();
     cluster.process(detour).pause();
     var replies = Revised.startEach(rows, row -> read(() -> row.write(through, 1)));
-    long copies = Backlog.awaitRelayedWrites(cluster.process(paused));
+    LocalProcess holder = cluster.process(paused);
+    long copies = Backlog.awaitRelayedWrites(holder, 1) ? Backlog.allRelayedWritesIn(holder) : 0;
     cluster.process(detour).resume();
     replies.forEach(CompletableFuture::join);
     if (copies > 0) {
