@@ -518,7 +518,7 @@ cases. Verdicts come from reading, and nothing was run. The first table lists wh
 | Its twins are saved after the copies, so those are 20 epochs old at the waking, not about 15. | A hedged or forwarded retry whose stamp is made up to ten epochs too young. | Run `aRetryThatIsSentLongAfterItsTwinWasSaved` through `relayAndFreeze` too. Not done. |
 | `RecreatedCollectionTest` counts copies as soon as one has arrived. | A later copy that is still between two processes at the check. | **Restored:** it counts until two reads agree, before the detour wakes. It passed six runs in a row. |
 | `OldCopyTest` starts the copy only once where a node is the only witness. | A second start, or wrong numbers after `accept-loss`, on a node's evidence. | End that case as the first two end, without their writes. **Restored** since. |
-| The model allows a delete by filter a 409 in every draft that `mayBeStuck`. | That refusal in a draft that does not follow, and whose publish nobody has tried. | Allow it only if the draft follows, or a publish may have been tried. |
+| The model allows a delete by filter a 409 in every draft that `mayBeStuck`. | That refusal in a draft that does not follow, and whose publish nobody has tried. | **Restored:** only if the draft follows, or a publish may have been tried. `ModelOnProcessesTest` passed six runs in a row. |
 | `FirstCellTest.assertNeverOpensAndRetires` reads the fence twice, and notes only the first. | A brief opening that the second read sees. | Done: it is read once. |
 
 | as strict, or stricter | verdict |

@@ -50,16 +50,19 @@ final class Answers {
     return List.of(answer.through(), answer.rows(), Objects.toString(answer.matches(), ""));
   }
 
+  /** Whether a publish of a call's draft may have been tried before the call ended. */
+  boolean mayFollowAPublish(Event call) {
+    return history.stream()
+        .anyMatch(
+            other ->
+                other.action() instanceof Action.Publish
+                    && other.request().draft().equals(call.request().draft())
+                    && other.sent() < call.ended());
+  }
+
   /** How an answer differs from the closest of the tables that it may show. */
   List<String> differences(Event read, Answer answer, Saved saved) {
-    boolean tried =
-        history.stream()
-            .anyMatch(
-                other ->
-                    other.action() instanceof Action.Publish
-                        && other.request().draft().equals(read.request().draft())
-                        && other.sent() < read.ended());
-    return saved.views(read.request(), tried).stream()
+    return saved.views(read.request(), mayFollowAPublish(read)).stream()
         .map(table -> differences(read, answer, saved, table))
         .reduce((a, b) -> a.size() <= b.size() ? a : b)
         .orElseThrow();

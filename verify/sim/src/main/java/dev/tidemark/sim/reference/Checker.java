@@ -288,9 +288,12 @@ final class Checker {
     return states;
   }
 
-  private static List<Outcome> outcomes(Event event, State state) {
+  private List<Outcome> outcomes(Event event, State state) {
     return Reference.outcomes(
-        state.saved, event, state.selected.getOrDefault(event.request().number(), List.of()));
+        state.saved,
+        event,
+        state.selected.getOrDefault(event.request().number(), List.of()),
+        () -> answers.mayFollowAPublish(event));
   }
 
   private List<String> differences(Event event, State state) {

@@ -11,6 +11,7 @@ import dev.tidemark.sim.reference.Reply.Code;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reference model: every way in which one call may end, if it is alone and takes no time. */
@@ -30,23 +31,27 @@ final class Reference {
   private final Event event;
   private final Request request;
   private final List<Line> selected;
+  private final BooleanSupplier tried;
 
-  private Reference(Saved saved, Event event, List<Line> selected) {
+  private Reference(Saved saved, Event event, List<Line> selected, BooleanSupplier tried) {
     this.saved = saved;
     this.live = saved.table();
     this.event = event;
     this.request = event.request();
     this.selected = selected;
+    this.tried = tried;
   }
 
   /**
    * The outcomes that the docs allow.
    *
    * @param selected for a delete by filter, the lines that its search came to
+   * @param tried whether a publish of its draft may have been tried
    */
-  static List<Outcome> outcomes(@Nullable Saved saved, Event event, List<Line> selected) {
+  static List<Outcome> outcomes(
+      @Nullable Saved saved, Event event, List<Line> selected, BooleanSupplier tried) {
     if (saved != null) {
-      return new Reference(saved, event, selected).keyed();
+      return new Reference(saved, event, selected, tried).keyed();
     }
     var outcomes = new ArrayList<Outcome>();
     outcomes.add(
@@ -120,7 +125,10 @@ final class Reference {
 
   private boolean mayMeetBlockedDraft() {
     Draft draft = saved.drafts().get(request.draft());
-    return request.action() instanceof Action.DeleteWhere && draft != null && draft.mayBeStuck();
+    return request.action() instanceof Action.DeleteWhere
+        && draft != null
+        && draft.mayBeStuck()
+        && (draft.made().follow() || tried.getAsBoolean());
   }
 
   private List<Outcome> fresh() {
