@@ -299,23 +299,23 @@ A model that wrote none of them read these. Verdicts come from reading.
 
 A model that wrote none of them read every changed or removed line of a test, model or checker from
 b90dd04b to bacee3e6. Verdicts come from reading, and no earlier form was rerun.
-The changes that the next paragraphs call unchecked [have since been read](#the-later-changes).
+The next paragraphs are their authors' notes on changes that [have since been read](#the-later-changes).
 
-Later changes, which nobody else has checked: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. `JobTest`'s shared store waits for the worker's mark. Their assertions are the same.
+Later changes: `CoordinatorTlsTest` makes its store's directory, which `backup` no longer does, and `LargeCatalogTest` says which backup its catalog is from. `JobTest`'s shared store waits for the worker's mark. Their assertions are the same.
 
-Nobody else has checked these either. `LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409. `RecreatedCollectionTest` and `FrozenNodeTest` no longer try their set-up 20 times: the other worker or node is paused until the writes have arrived, so they cannot go round. A copy between two processes may still be called off before it meets the guard, so each class now also requires the refusal of copies that lie in a client's connection, which nothing calls off. With the checks of a token's subject and age taken out, a case of each class failed. `ClusterNameTest` and the clients' tests of a pinned read asserted what [CLIENT-20](bugs/CLIENT-20.md) and [CLIENT-17](bugs/CLIENT-17.md) have changed.
+`LateWritesTest`'s lost reply is now that of the Java client, behind a proxy. Its own loop took a fresh token from any refusal, against step 3 of the manual, and so sent just what a caller sends that fills the new collection. `HttpServerTest` expects both of the keys that a caller's fence now names. `StoredFormatsTest` compares format 1's catalog with today's but for the revisions, which must be absent, since only today's drops leave a note there. The model now requires 409 for a used key with another body, of a rollback and of synonyms too, and its driver no longer repeats a rollback that gets that 409. `RecreatedCollectionTest` and `FrozenNodeTest` no longer try their set-up 20 times: the other worker or node is paused until the writes have arrived, so they cannot go round. A copy between two processes may still be called off before it meets the guard, so each class now also requires the refusal of copies that lie in a client's connection, which nothing calls off. With the checks of a token's subject and age taken out, a case of each class failed. `ClusterNameTest` and the clients' tests of a pinned read asserted what [CLIENT-20](bugs/CLIENT-20.md) and [CLIENT-17](bugs/CLIENT-17.md) have changed.
 
-Of drafts, also unchecked: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
+Of drafts: the test of [ROW-24](bugs/ROW-24.md) asked for the row, and its successor asks for a refusal. `LeftBy030Test` asked the catalog alone, and gave way to `StrandedWritesTest` and a case of `ExternalChangeTest` ([STORE-10](bugs/STORE-10.md)). `TrailEditTest`'s two cases of 0.4.0's drafts moved to `OlderDraftsTest`, where a draft that can be carried again is no longer refused. The model of every call draws other calls for each seed, since it has [more kinds](a-model-of-every-call.md#fields-and-nights). It now allows either reply to a repeated draft after a call that wrote nothing, as the manual does, and only 409 after a publish or rollback.
 
-Also unchecked, with the undoing of half of [ROW-29](bugs/ROW-29.md)'s fix: `RebuildTest`'s case of a blocked following copy is now expected to fail, and also checks the feed's position. The model of every call allows a 409 for such a copy's discarding publish. `MemoryTest.fillToTheBrim` can give its rows a revision.
+With the undoing of half of [ROW-29](bugs/ROW-29.md)'s fix: `RebuildTest`'s case of a blocked following copy is now expected to fail, and also checks the feed's position. The model of every call allows a 409 for such a copy's discarding publish. `MemoryTest.fillToTheBrim` can give its rows a revision.
 
-With the fixes of memory, and not yet checked by anybody else:
+With the fixes of memory:
 
 - `MemoryTest.manyShardsOnSmallBudgetsCanFillThem` was an expected failure with 90 batches. The model engine cuts a large seal by shard, which made each batch seven times its rows, and the built-in engine halves it. As it stood, the test got to its 88th batch, which needed 7% of nodes that were 88% full. It was then given 90 batches of halved seals, and only 85 of the old kind, which hid that failure. The original 90 are back as `evenWithSealsThatAreCutByShard`, a slow test that is [expected to fail](bugs/MEM-7.md), and only in its last five batches.
 - The planner's `Rig` and the simulator's `SimEngine` now give their segments row sizes, as the built-in engine does. Without them a segment counts as one of 0.4.0, at its worst. `WriteAdmissionTest` has a case of those. `FullRestoreTest` asserts the same as before, and now prints what is blocked.
 - The keeper's `BarrierTest` expects one more report of waste, for a segment's first hidden row. `LedgerTest` lists the two new lines.
 
-Also unchecked, for CELL-8, STORE-6 and STORE-7:
+For CELL-8, STORE-6 and STORE-7:
 
 - `GhostCellTest` first requires that a paused cell is not forgotten, and then forgets it with `--assume-stopped`. Its other assertions are the same.
 - `RegistrarTest`'s helpers confirm that the old cell is stopped, as a leader does. Its test of CELL-8 now requires the refusal of both commands.
@@ -323,7 +323,7 @@ Also unchecked, for CELL-8, STORE-6 and STORE-7:
 - `RegistrarTest`'s test of CELL-9 lets the cell report before the next name is asked for, and also checks the versions of a name that moves.
 - `NodeProcessTest` expects two files for small objects, where it expected none.
 
-Three scripts of earlier rounds replace a cell whose processes are all paused, which is now refused. Nobody else has checked this either:
+Three scripts of earlier rounds replace a cell whose processes are all paused, which is now refused.
 
 | script | needs `--assume-stopped` on |
 | --- | --- |
@@ -335,7 +335,7 @@ That is as strict. The faults, waits and checks stay, and the option only lets t
 
 For CELL-16, `RegistrarTest`'s expected failure could not see a fence, and gave way to `FirstCellTest`, which runs coordinators. The test of STORE-19 now also checks the message, and that the right store is then taken.
 
-For FIND-2 and 5, not yet checked by anyone else: `QueryModel` counts live rows as the engine now does, and `QueryAgainstModelTest` holds the engine to it under a summary too. That test and `PartsTest` run all of a query's rounds. The compaction test moved to `SameRowsSameMatchesTest` and names its total, and `KnownMissesTest` became `PlainMissesTest`. `FrozenAnalyzersTest` knows `english` by its new class, with the same fingerprints.
+For FIND-2 and 5: `QueryModel` counts live rows as the engine now does, and `QueryAgainstModelTest` holds the engine to it under a summary too. That test and `PartsTest` run all of a query's rounds. The compaction test moved to `SameRowsSameMatchesTest` and names its total, and `KnownMissesTest` became `PlainMissesTest`. `FrozenAnalyzersTest` knows `english` by its new class, with the same fingerprints.
 
 ### Looser than needed
 
@@ -552,3 +552,26 @@ Nothing else differs.
 
 A first replacement cut every read short in place of hanging it. That is another fault, and the lost
 file was then reported after 35 s, which was a bug: [MEM-22](bugs/MEM-22.md).
+
+### The changes after aa13e52b
+
+A model that wrote none of them read every change to an existing test, harness, guard, model or
+simulator from aa13e52b to e782fc28, and four replacements of scripts. Verdicts come from reading
+unless a run is named.
+
+| looser | what no longer fails | since then |
+| --- | --- | --- |
+| `AgainstModelTest`'s odd seeds keep deletes, as a collection with a draft does. Those are all the seeds with 3 or 70 shards. | A mistake of a collection without drafts that needs those shards. | **Restored** by the reviewer: odd seeds run both ways, and pass. |
+| `OldCopyTest` runs only on Linux, since it reads `/proc` to see its coordinator stop. | Any of its cases on another system. | Nothing is lost in CI. |
+| The two scripts above have a node whose store works. | A large write that is refused while no node reaches the store, which is by design. That node's link is also not slowed. | It does not help them pass. With its store hung, or slowed like the others, once the writes were saved, one run of each took under 1 s, and 1.0 s against 1.2. |
+
+| as strict, or stricter | verdict |
+| --- | --- |
+| `OldCopyTest` waits for the stop before it copies, and starts the copy twice on a node's word. | Stricter. Each start has a new log, so the second must give the reason too. |
+| `FloodTest`, `FirstCellTest` and `PatchBeforeRebuildTest.itIsServed`. | Restored as the last review asked. The pinned readers are the original, and must now pass. |
+| `JobsTest`, `DraftJobsTest` and `SecurityTest` follow the mark before a job's words. | As strict, and `JobsTest` now requires the mark. |
+| `SimWorker` can have a small disk. | The same: only a new expected failure sets it. |
+| `MisreadsTest` takes a row whose id is `id` only with `--format csv`. | It follows [CLI-27](bugs/CLI-27.md), and still takes `ID`. |
+| LOG-1's script with default settings lets the emptied member catch up, if the cut before its election left it behind. | As strict. The two stale members stay cut off, and the limits and checks are the same. On the old code its author's run found 2 of 22 rows, without needing the new step. |
+| LOG-4's script kills its member after three kills that missed their moment. | As strict: the original then started a second process on the same directory. **Such a run passes without the fault**, which only its list of files shows. The case with a damaged byte is unchanged. |
+| `ProbesTest`, `OlderDraftsTest`, `RevisedDeletesTest`, `SwitchesTest` and `check-release`. | Added cases. No Spin model changed. |

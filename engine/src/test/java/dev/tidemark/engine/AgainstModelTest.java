@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever changes a collection has been through, every search gives the model's answer. */
@@ -34,13 +35,17 @@ class AgainstModelTest {
   private int batchRows;
   private boolean edits;
 
-  static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 28));
+  static Stream<Arguments> seeds() {
+    int seeds = Integer.getInteger("seeds", 28);
+    return Stream.concat(
+        IntStream.range(0, seeds).mapToObj(seed -> Arguments.of(seed, false)),
+        IntStream.range(0, seeds / 2).mapToObj(half -> Arguments.of(2 * half + 1, true)));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void throughSealsCompactionsFoldsAndSwaps(int seed, @TempDir Path folder) throws IOException {
+  void throughSealsCompactionsFoldsAndSwaps(int seed, boolean keepsDeletes, @TempDir Path folder)
+      throws IOException {
     random = new SplittableRandom(seed);
     CollectionSpec spec = Samples.spec(List.of(1, 3, 8, 70).get(seed % 4));
     batchRows = seed % 3 == 0 && spec.shards() < 70 ? 600 : 30;
@@ -48,7 +53,7 @@ class AgainstModelTest {
     samples = new Samples(random, spec, edits ? batchRows : 3 * batchRows);
     var rules =
         new BuildRules(spec, 0, seed % 5 == 0 ? 110_000 : 1 << 20, 120_000)
-            .keepingDeletes(seed % 2 == 1);
+            .keepingDeletes(keepsDeletes);
     try (var opened = new Shelf(Engine.configured(), rules, folder)) {
       shelf = opened;
       Slice whole = null;
