@@ -575,3 +575,32 @@ unless a run is named.
 | LOG-1's script with default settings lets the emptied member catch up, if the cut before its election left it behind. | As strict. The two stale members stay cut off, and the limits and checks are the same. On the old code its author's run found 2 of 22 rows, without needing the new step. |
 | LOG-4's script kills its member after three kills that missed their moment. | As strict: the original then started a second process on the same directory. **Such a run passes without the fault**, which only its list of files shows. The case with a damaged byte is unchanged. |
 | `ProbesTest`, `OlderDraftsTest`, `RevisedDeletesTest`, `SwitchesTest` and `check-release`. | Added cases. No Spin model changed. |
+
+### A script that elects an emptied member
+
+One of [LOG-1](bugs/LOG-1.md)'s scripts, `stale_entries_by_default.py`, failed in its set-up three
+times in a row on a busy machine, and then passed unchanged. It is a race in the script.
+
+With two of five members cut off, it empties a third, and cuts every link as soon as that one is
+ready. It then lets the other two reach only that member, until it leads. But its return is also what
+gives the group a majority again, so just then a new leader logs its first batch. In the run that we
+traced, entry 20,058 reached one follower and not the emptied member, whose links were cut 40 ms
+earlier. It needed both others' votes, and nobody may vote for a shorter log. The script never let a
+leader send that entry. No meaning of *ready* can cover an entry that is written afterwards.
+
+We repeated the set-up alone 14 times. The member won in all 13 in which its log was as long as any.
+In the other it was one entry short and lost, and it won once the three had been joined again. So a
+member that has caught up can lead.
+
+The replacement joins those three again if the cut left the member behind. The deposed leader stays
+cut off, and no check or limit differs. It finds 2 of 22 rows on 0.4.0, and all 22 now. In neither
+run did the cut leave the member behind.
+
+### A script that lost track of a process
+
+`log_ends_below_snapshot.py` tries three times to kill a follower while its log ends below a new
+snapshot. After three misses it left that member running, and started a second on the same directory.
+The second exits, and the first was never sent a signal. It also answered the last check, which is why
+the member was "ready after 0.0 s". The replacement kills it first, so that check is of a real start:
+4.8 s. That run missed three times too, so it is the script's `damage` case and `OpeningTest` that show
+[LOG-4](bugs/LOG-4.md) to be fixed.

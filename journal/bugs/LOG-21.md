@@ -17,12 +17,39 @@ The first fix had only the nodes. We had reasoned that a small write leaves no t
 | --- | --- |
 | Note the catalog's term and position. | An old copy that is started a few times with no node raises its own term, and so passes the note. A count that rises only after the comparison does not. |
 | Refuse to start until the note is written. | With a full store nobody could then drop a collection to make room. The coordinator waits for one try, and then goes on trying. |
-| Acknowledge no change before its note is in the store. | Exact, but every commit would wait for the store, and an outage of the store would stop small writes, promotion and drops. Not built. |
-| Jump at every start. | It would hide the loss that it is there for. Each jump also ends the sweep of all older files, so a cluster that restarts would never free what it had abandoned. Not built. |
+| Acknowledge no change before its note is in the store. | Exact, but every commit would wait for the store, and an outage of the store would stop small writes, promotion and drops. [Built, and left out](#the-last-second). |
+| Jump at every start. | It would hide the loss that it is there for. Each jump also ends the sweep of all older files, so a cluster that restarts would never free what it had abandoned. [Built, and left out](#the-last-second). |
 | Tell a copy by its files' inodes. | A machine or volume that is rolled back keeps them. Not built. |
 
-**Still open.** A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. To the coordinator, such a copy is the disk that a power cut at that moment would have left. Only the third or fourth option can tell them apart or make it not matter. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
+**Still open.** A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
 
 **Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore` is the remainder, and is expected to fail. `TallyTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
 
 **Cost.** While its catalog changes, a lone coordinator syncs one small file a second, and a node or worker puts, deletes and lists in the store for it. No change waits for that. Nodes load nothing from a restarted one until the store can be read, as with a group that has restarted. A copy that lacks nothing is refused too if the coordinator has run since.
+
+## The last second
+
+Take two runs that are the same up to a copy of the directory. In one the power fails just then. In the other the coordinator acknowledges a write, leaves no trace of it in the store, and dies, and the copy is put back. With no node that knows more, the next start reads the same bytes in both, and so must do the same in both. It cannot stop, or no lone coordinator would survive a power cut. That leaves two kinds of fix, and we built one of each.
+
+**Leave a trace before each acknowledgement.** The reply to a write waited for a note that began after its commit, and writes shared notes. This is the only kind that can keep the write from being lost. One client sent 400 writes of one row, one at a time, and the last 200 were timed. Each figure is from one run, on a busy machine, so the first row is within its noise.
+
+| store | today, p50 and p99 | with the wait |
+| --- | --- | --- |
+| a directory | 17 and 43 ms | 23 and 46 ms |
+| `slow`, as a cloud store | 10 and 20 ms | 156 and 413 ms |
+| down | 3 of 3 saved | 3 of 3 got 503 |
+
+It ends the promise that small writes go on while the store is down, for every lone coordinator.
+
+**Skip numbers after every crash.** A ceiling in the store is of this kind: it says how far to skip, but not whether anything was lost, so each start after a crash must skip to it. The write stays lost, but a search for its number is refused. We tried it with the break that a torn log already gets, and killed the coordinator four times on its right directory.
+
+| | today | with a break at each start |
+| --- | --- | --- |
+| a write with a token from before the kill | 200 | 412 |
+| files once the only collection is dropped | none after 2 s | 49 after 90 s, which the sweep must now spare |
+| an old copy, beside a node that knows more | stops | goes on without three acknowledged writes |
+| a search for a lost change there | | 409 |
+
+The third row could be mended by comparing before the break. The second could not, since a break means that lost changes may have named any older file. A break also forgets [the store's stamp](STORE-15.md), and adds to every collection's list of lost numbers.
+
+A lighter skip, of changes and versions alone and with the sweep left on, is not ruled out. It would be a second kind of break, which collection ids, drafts, the floor and the nodes' definitions would each have to be checked against, and it would run after every crash. We judged that a greater risk than the bug, and did not build it.
