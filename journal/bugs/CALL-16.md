@@ -6,7 +6,7 @@
 
 **Cause.** Nobody awaited the fence.
 
-**Fix.** A node owes the fence until it arrives (`OwedFences`), and meanwhile passes on no call of that collection.
+**Fix.** A node owes the fence until it arrives (`OwedFences`), and meanwhile passes on no call of that collection. That first held only once the fence had failed: see [CALL-19](CALL-19.md).
 
 | also weighed | why not |
 | --- | --- |
@@ -17,4 +17,4 @@ A later write through another node can still overtake the fence, and a node that
 
 **Test.** `OwedFencesTest`. With a failed fence dropped as before, three of its four cases failed. It was not shown on processes.
 
-**Cost.** After an outage, a node refuses a collection's changes until it has sent that collection's fences, one at a time. One that is owed to a cell that has been forgotten is tried until the node stops.
+**Cost.** After an outage, a node refuses a collection's changes until it has sent that collection's fences, one at a time. One that is owed to a cell that has been forgotten is tried until the node stops, and by the code holds no call back: a node keeps its debts by the cell's id, and a cell that takes over the name has another.

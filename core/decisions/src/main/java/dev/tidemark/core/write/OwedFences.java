@@ -4,9 +4,13 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Sends a node's own fences to one cell until they arrive. Any thread may use it.
  *
  * <p>A fence that was lost with the coordinators left its request in a slow worker, to be saved
- * over a later write. So it is repeated, and meanwhile the node passes on no call of that
- * collection. That also keeps an outage from piling fences up. See {@code OwedFencesTest}.
+ * over a later write. So it is repeated, and no later call of that collection overtakes it: a call
+ * waits for a fence's first attempt, and is refused once that has failed. That also keeps an outage
+ * from piling fences up. See {@code OwedFencesTest}.
  */
 public final class OwedFences {
   static final long PAUSE_MS = 200;
@@ -25,7 +30,16 @@ public final class OwedFences {
 
   private record Owed(String collection, Consumer<Outcome<Call.Fenced>> send) {}
 
+  /** A fence's first attempt, with the calls that came between it and the next fence. */
+  private static final class Sent {
+    final List<Runnable> behind = new ArrayList<>();
+    boolean ended;
+  }
+
   private final Hindsight.Clock clock;
+
+  /** By collection, oldest first. A call waits for no fence that came after it, so none starves. */
+  private final Map<String, Deque<Sent>> underWay = new HashMap<>();
 
   /** Only the first is under way, so that a new leader is not met with them all. */
   private final Deque<Owed> failed = new ArrayDeque<>();
@@ -37,20 +51,56 @@ public final class OwedFences {
     this.clock = clock;
   }
 
+  /** Runs {@code call} once the collection's fences so far have arrived, or refuses it. */
+  public void admit(String collection, Runnable call, Consumer<TidemarkException> refused) {
+    Runnable decide =
+        () -> Optional.ofNullable(obstacleTo(collection)).ifPresentOrElse(refused, call);
+    if (!queues(collection, decide)) {
+      decide.run();
+    }
+  }
+
+  private synchronized boolean queues(String collection, Runnable call) {
+    Deque<Sent> line = underWay.get(collection);
+    return line != null && obstacleTo(collection) == null && line.getLast().behind.add(call);
+  }
+
   /** Why a call of this collection may not be passed on now, if it may not. */
-  public synchronized @Nullable TidemarkException obstacleTo(String collection) {
+  synchronized @Nullable TidemarkException obstacleTo(String collection) {
     return counts.containsKey(collection) || failed.size() >= MAX_OWED ? lastFailure : null;
   }
 
   public void fence(String collection, Consumer<Outcome<Call.Fenced>> send) {
+    Sent sent = begin(collection);
     send.accept(
         new Outcome<>(
-            _ -> {},
+            _ -> end(collection, sent).forEach(Runnable::run),
             why -> {
               if (mayPass(why) && owe(new Owed(collection, send), why)) {
                 clock.after(PAUSE_MS, this::repeatFirst);
               }
+              end(collection, sent).forEach(Runnable::run);
             }));
+  }
+
+  private synchronized Sent begin(String collection) {
+    var sent = new Sent();
+    underWay.computeIfAbsent(collection, _ -> new ArrayDeque<>()).add(sent);
+    return sent;
+  }
+
+  /** Gives the calls that have nothing left to wait for. */
+  private synchronized List<Runnable> end(String collection, Sent sent) {
+    sent.ended = true;
+    Deque<Sent> line = Objects.requireNonNull(underWay.get(collection));
+    var released = new ArrayList<Runnable>();
+    while (!line.isEmpty() && line.getFirst().ended) {
+      released.addAll(line.remove().behind);
+    }
+    if (line.isEmpty()) {
+      underWay.remove(collection);
+    }
+    return released;
   }
 
   /** A fence holds whether or not its collection is found. */

@@ -18,6 +18,7 @@ class OwedFencesTest implements Hindsight.Clock {
   private final Deque<Runnable> timers = new ArrayDeque<>();
   private final Map<String, ErrorCode> refusals = new HashMap<>();
   private final List<String> fenced = new ArrayList<>();
+  private final List<String> calls = new ArrayList<>();
 
   @Test
   void aFenceOutlastsAnOutageAndNoLaterCallOvertakesIt() {
@@ -35,6 +36,37 @@ class OwedFencesTest implements Hindsight.Clock {
     assertThat(fenced).containsExactly("shop", "shop");
     assertThat(owed.obstacleTo("shop")).isNull();
     assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void aCallWaitsForTheFencesThatAreUnderWayButNotForLaterOnes() {
+    var sent = new ArrayList<Outcome<Call.Fenced>>();
+    owed.fence("shop", sent::add);
+    owed.fence("shop", sent::add);
+    call("shop", "first");
+    owed.fence("shop", sent::add);
+    call("shop", "second");
+    call("other", "elsewhere");
+    sent.get(1).done().accept(new Call.Fenced());
+    assertThat(calls).containsExactly("elsewhere");
+
+    sent.get(0).done().accept(new Call.Fenced());
+    assertThat(calls).containsExactly("elsewhere", "first");
+    sent.get(2).refused().accept(new TidemarkException(ErrorCode.NOT_FOUND, "no"));
+    call("shop", "third");
+    assertThat(calls).containsExactly("elsewhere", "first", "second", "third");
+  }
+
+  @Test
+  void aCallThatWaitedForAFenceThatFailsIsRefusedAndTheNextAtOnce() {
+    var sent = new ArrayList<Outcome<Call.Fenced>>();
+    owed.fence("shop", sent::add);
+    call("shop", "first");
+    owed.fence("shop", sent::add);
+    sent.getFirst().refused().accept(new TidemarkException(ErrorCode.TIMEOUT, "no"));
+    call("shop", "second");
+
+    assertThat(calls).containsExactly("first: timeout", "second: timeout");
   }
 
   @Test
@@ -66,6 +98,11 @@ class OwedFencesTest implements Hindsight.Clock {
     }
 
     assertThat(name).isEqualTo(OwedFences.MAX_OWED);
+  }
+
+  private void call(String collection, String name) {
+    owed.admit(
+        collection, () -> calls.add(name), why -> calls.add(name + ": " + why.code().code()));
   }
 
   private void fence(String collection) {

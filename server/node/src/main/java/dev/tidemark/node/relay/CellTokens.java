@@ -4,6 +4,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Hindsight;
+import dev.tidemark.core.write.Outcome;
 import dev.tidemark.core.write.OwedFences;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -12,6 +13,8 @@ import dev.tidemark.wire.Outcomes;
 import dev.tidemark.wire.Wire;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -58,20 +61,19 @@ public final class CellTokens {
       Arrival arrival,
       Function<WriteToken, CompletableFuture<R>> attempt,
       Function<String, CompletableFuture<Call.Fenced>> fence) {
-    TidemarkException obstacle = owed.obstacleTo(collection);
-    if (obstacle != null) {
-      return CompletableFuture.failedFuture(obstacle);
-    }
-    return Outcomes.future(
+    BiConsumer<String, Outcome<Call.Fenced>> sendFence =
+        (key, fenced) -> Outcomes.report(() -> fence.apply(key), fenced);
+    Consumer<Outcome<R>> pass =
         outcome ->
             arrival.send(
                 known,
                 (token, ended) ->
                     Outcomes.report(() -> whileAwaited(arrival, attempt.apply(token)), ended),
-                (key, fenced) -> Outcomes.report(() -> fence.apply(key), fenced),
-                key ->
-                    owed.fence(collection, sent -> Outcomes.report(() -> fence.apply(key), sent)),
-                outcome));
+                sendFence,
+                key -> owed.fence(collection, sent -> sendFence.accept(key, sent)),
+                outcome);
+    return Outcomes.future(
+        outcome -> owed.admit(collection, () -> pass.accept(outcome), outcome.refused()));
   }
 
   private static <R> CompletableFuture<R> whileAwaited(
