@@ -3,22 +3,19 @@ package dev.tidemark.api;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamWriteCapability;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.annotation.JsonSerialize;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A JSON value kept as its UTF-8 bytes, which nobody may change. A row travels this way from its
@@ -44,20 +41,21 @@ public final class RawJson {
     return Json.REPLIES.readTree(bytes);
   }
 
-  /** The value as one's own record or class, whose camelCase names also match snake_case fields. */
+  /**
+   * The value as one's own record or class, whose camelCase names also match snake_case fields.
+   *
+   * @throws JacksonException if it does not fit, as 12.5 does not fit an {@code int}
+   */
   public <T> T as(Class<T> type) {
-    boolean keepsNames =
-        type == Object.class
-            || Map.class.isAssignableFrom(type)
-            || JsonNode.class.isAssignableFrom(type);
-    if (keepsNames || !(tree() instanceof ObjectNode fields)) {
-      return Json.REPLIES.readValue(bytes, type);
-    }
-    for (String name : List.copyOf(fields.propertyNames())) {
-      String sought = PropertyNamingStrategies.SNAKE_CASE.nameForField(null, null, name);
-      fields.putIfAbsent(sought, fields.get(name));
-    }
-    return Json.REPLIES.treeToValue(fields, type);
+    return OwnTypes.read(bytes, type);
+  }
+
+  /** The value at which a parser of {@code source} stands, which it leaves at that value's end. */
+  static RawJson cutOut(byte[] source, JsonParser in) {
+    int from = (int) in.currentTokenLocation().getByteOffset();
+    in.skipChildren().finishToken();
+    return new RawJson(
+        Arrays.copyOfRange(source, from, (int) in.currentLocation().getByteOffset()));
   }
 
   @Override
@@ -94,9 +92,7 @@ public final class RawJson {
       }
       if (context.getAttribute(SOURCE) instanceof byte[] source
           && in.currentToken().isStructStart()) {
-        int from = (int) in.currentTokenLocation().getByteOffset();
-        int to = (int) in.skipChildren().currentLocation().getByteOffset();
-        return new RawJson(Arrays.copyOfRange(source, from, to));
+        return cutOut(source, in);
       }
       var bytes = new ByteArrayOutputStream(256);
       try (JsonGenerator out = Json.REPLIES.createGenerator(bytes)) {
