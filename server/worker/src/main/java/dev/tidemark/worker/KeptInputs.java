@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * take more of the disk than is left free.
  */
 final class KeptInputs {
+  /** Each takes a mapping, of which Linux gives a process 65,530, and the JVM ends without one. */
+  static final int MAX_IDLE = 16_384;
+
   /** Fetches an object, checks it and maps it. */
   interface Loader {
     ByteBuffer load(StoredObject object, Arena mappings) throws IOException;
@@ -56,8 +61,10 @@ final class KeptInputs {
   private final Executor later;
   private final LongSupplier freeBytes;
 
-  /** The one that was released longest ago comes first. */
-  private final SequencedMap<StoredObject, Entry> entries = new LinkedHashMap<>();
+  private final Map<StoredObject, Entry> entries = new HashMap<>();
+
+  /** Those that no running job names. The one that was released longest ago comes first. */
+  private final SequencedSet<StoredObject> idle = new LinkedHashSet<>();
 
   private long idleBytes;
 
@@ -106,8 +113,8 @@ final class KeptInputs {
   synchronized Lease lease(Collection<StoredObject> objects) {
     var lease = new Lease(new HashSet<>(objects));
     for (StoredObject object : lease.objects) {
-      Entry entry = entries.computeIfAbsent(object, _ -> new Entry());
-      idleBytes -= entry.users++ == 0 && entry.arena != null ? object.length() : 0;
+      entries.computeIfAbsent(object, _ -> new Entry()).users++;
+      idleBytes -= idle.remove(object) ? object.length() : 0;
     }
     return lease;
   }
@@ -122,7 +129,7 @@ final class KeptInputs {
       entry.lastLease = lease;
       if (--entry.users > 0 || entry.arena != null) {
         entries.put(object, entry);
-        idleBytes += entry.users == 0 ? object.length() : 0;
+        idleBytes += entry.users == 0 && idle.add(object) ? object.length() : 0;
       }
     }
     makeRoom(0);
@@ -139,22 +146,20 @@ final class KeptInputs {
 
   /** To be called before any job writes so many bytes to the scratch disk. */
   synchronized void makeRoom(long bytes) {
-    if (idleBytes == 0) {
+    if (idle.isEmpty()) {
       return;
     }
     long free = freeBytes.getAsLong() - bytes;
-    for (StoredObject object : List.copyOf(entries.keySet())) {
-      if (idleBytes <= free) {
-        return;
-      } else if (Objects.requireNonNull(entries.get(object)).users == 0) {
-        drop(object);
-        free += object.length();
-      }
+    while (!idle.isEmpty() && (idleBytes > free || idle.size() > MAX_IDLE)) {
+      StoredObject oldest = idle.getFirst();
+      drop(oldest);
+      free += oldest.length();
     }
   }
 
   private void drop(StoredObject object) {
     Objects.requireNonNull(Objects.requireNonNull(entries.remove(object)).arena).close();
+    idle.remove(object);
     idleBytes -= object.length();
   }
 }

@@ -70,6 +70,20 @@ class KeptInputsTest {
   }
 
   @Test
+  void manySmallOnesDoNotUseUpTheMappings() throws IOException {
+    var roomy = new KeptInputs(timers::add, () -> 1L << 40);
+    for (int each = 0; each < KeptInputs.MAX_IDLE + 3; each++) {
+      var object = new StoredObject("o" + each, 0, 100, 0);
+      try (KeptInputs.Lease lease = roomy.lease(List.of(object))) {
+        lease.read(object, this::load);
+      }
+    }
+
+    assertThat(mapped()).isEqualTo(KeptInputs.MAX_IDLE);
+    assertThat(loads.getFirst().scope().isAlive()).isFalse();
+  }
+
+  @Test
   void aFailedFetchLeavesNothingAndIsTriedAgain() throws IOException {
     KeptInputs.Loader failing =
         (object, arena) -> {
