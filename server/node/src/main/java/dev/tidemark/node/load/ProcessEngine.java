@@ -20,6 +20,7 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import dev.tidemark.node.load.ObjectMemory.Home;
+import dev.tidemark.node.load.Suspects.Beside;
 import dev.tidemark.store.Checksums;
 import dev.tidemark.wire.Failures;
 import java.io.IOException;
@@ -36,9 +37,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -57,16 +55,10 @@ public final class ProcessEngine implements ServingEngine {
    */
   private static final int MAX_SEARCHES = 256;
 
-  /** Half of this is ample for the searches in hand to be answered, or their engine replaced. */
-  private static final long SUSPECT_FILE_MS = 120_000;
-
   private final String name;
   private final SupervisedEngine engine;
-  private final SearchWindow window;
+  private final EngineTurns turns;
   private final Suspects suspects;
-
-  /** A load or open that is suspect has it to itself. */
-  private final ReadWriteLock loading = new ReentrantReadWriteLock(true);
 
   private final Map<String, StoredObject> given = new ConcurrentHashMap<>();
 
@@ -80,8 +72,8 @@ public final class ProcessEngine implements ServingEngine {
 
   ProcessEngine(SupervisedEngine.Settings settings) throws IOException {
     this.name = settings.name();
-    this.window =
-        new SearchWindow(name, Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
+    this.turns =
+        new EngineTurns(name, Math.max(16, 2 * Runtime.getRuntime().availableProcessors()));
     this.suspects = new Suspects(name, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     this.engine =
         new SupervisedEngine(settings, line -> LOG.info("Engine {}: {}", settings.name(), line));
@@ -110,31 +102,25 @@ public final class ProcessEngine implements ServingEngine {
           }
         };
     var load = new EngineCall.Load(nameOf(object), path, object.charge(), settingsOf(spec));
-    giveNewFiles(spec, load.object(), () -> engine.load(load, mender));
+    var named = new RawJson(Json.write(List.of(load.object())));
+    giveNewFiles(
+        spec, new Suspects.Query(spec.id(), List.of(), named), () -> engine.load(load, mender));
     given.put(nameOf(object), object);
     return new Held(() -> release(object), Home.ENGINE, null, null);
   }
 
   /**
    * Waits for a load or an open. A file may end the engine in either, just as a query may, and is
-   * then taken for refused. A suspect runs with no search beside it, or it would be refused for the
-   * crash of a query ({@code ProcessEngineTest}).
-   *
-   * @param files names the call, so that its repeats are known
+   * then taken for refused.
    */
-  private void giveNewFiles(CollectionSpec spec, Object files, Supplier<CompletableFuture<?>> call)
+  private void giveNewFiles(
+      CollectionSpec spec, Suspects.Query files, Supplier<CompletableFuture<?>> call)
       throws IOException {
-    var query = new Suspects.Query(spec.id(), List.of(), new RawJson(Json.write(List.of(files))));
-    boolean alone = areSuspect(query);
-    Lock turn = alone ? loading.writeLock() : loading.readLock();
-    turn.lock();
-    try {
-      LongFunction<CompletableFuture<Object>> run =
-          _ -> refusable(noted(spec, query, alone, call.get())).thenApply(_ -> files);
-      await(alone ? window.runAlone(SUSPECT_FILE_MS, run) : run.apply(0));
-    } finally {
-      turn.unlock();
-    }
+    boolean alone = areSuspect(files);
+    Beside beside = alone ? Beside.NOTHING : Beside.ANYTHING;
+    await(
+        turns.file(
+            alone, () -> refusable(noted(spec, files, beside, call.get())).thenApply(_ -> files)));
   }
 
   private boolean areSuspect(Suspects.Query files) throws RefusedObjectException {
@@ -212,7 +198,7 @@ public final class ProcessEngine implements ServingEngine {
     try {
       giveNewFiles(
           spec,
-          fresh,
+          Suspects.Query.toOpen(spec.id(), Set.copyOf(fresh)),
           () ->
               call.get()
                   .whenComplete(
@@ -236,8 +222,9 @@ public final class ProcessEngine implements ServingEngine {
         () ->
             suspects.isSuspect(query)
                 ? alone(spec, query, search.timeoutMs(), call)
-                : window.run(
-                    search.timeoutMs(), left -> judged(spec, query, false, call.apply(left))));
+                : turns.search(
+                    search.timeoutMs(),
+                    left -> judged(spec, query, Beside.ANYTHING, call.apply(left))));
   }
 
   public CompletableFuture<RawJson> merge(
@@ -249,7 +236,8 @@ public final class ProcessEngine implements ServingEngine {
         () ->
             suspects.isSuspect(query)
                 ? alone(spec, query, timeoutMs, _ -> engine.merge(merge))
-                : judged(spec, query, false, engine.merge(merge)));
+                : turns.merge(
+                    timeoutMs, _ -> judged(spec, query, Beside.ANYTHING, engine.merge(merge))));
   }
 
   /** It is asked for again at its turn, as another of its callers may have ended the engine. */
@@ -258,23 +246,30 @@ public final class ProcessEngine implements ServingEngine {
       Suspects.Query query,
       long timeoutMs,
       LongFunction<CompletableFuture<RawJson>> call) {
-    return window.runAlone(
-        timeoutMs, leftMs -> judged(spec, query, suspects.isSuspect(query), call.apply(leftMs)));
+    boolean waits = !turns.hasFiles() || suspects.waitsForFiles(query);
+    LongFunction<CompletableFuture<RawJson>> run =
+        leftMs -> {
+          if (!suspects.isSuspect(query)) {
+            return judged(spec, query, Beside.ANYTHING, call.apply(leftMs));
+          }
+          return judged(spec, query, waits ? Beside.NOTHING : Beside.FILES, call.apply(leftMs));
+        };
+    return waits ? turns.alone(timeoutMs, run) : turns.besideFiles(timeoutMs, run);
   }
 
   private CompletableFuture<RawJson> judged(
-      CollectionSpec spec, Suspects.Query query, boolean alone, CompletableFuture<RawJson> call) {
-    return named(noted(spec, query, alone, call), ErrorCode.BAD_REQUEST);
+      CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<RawJson> call) {
+    return named(noted(spec, query, beside, call), ErrorCode.BAD_REQUEST);
   }
 
   private <T> CompletableFuture<T> noted(
-      CollectionSpec spec, Suspects.Query query, boolean alone, CompletableFuture<T> call) {
+      CollectionSpec spec, Suspects.Query query, Beside beside, CompletableFuture<T> call) {
     return call.whenComplete(
         (_, failure) -> {
           if (failure == null || EngineException.kindOf(failure) != EngineException.Kind.ENDED) {
             suspects.answered(query);
           } else if (EngineException.wasOpenAtTheEnd(failure)) {
-            long banMs = suspects.wasOpenAtTheEnd(query, alone);
+            long banMs = suspects.wasOpenAtTheEnd(query, beside);
             if (EngineException.wasOpenAtACrash(failure)) {
               crashed.accept(spec, new CrashNews.Crash(name, query, banMs));
             }
@@ -309,7 +304,7 @@ public final class ProcessEngine implements ServingEngine {
       CollectionSpec spec, Supplier<CompletableFuture<RawJson>> call) {
     CompletableFuture<RawJson> reply =
         searches.merge(spec.id(), 1, Integer::sum) > MAX_SEARCHES
-            ? CompletableFuture.failedFuture(window.overloaded())
+            ? CompletableFuture.failedFuture(turns.overloaded())
             : CompletableFuture.completedFuture(call).thenCompose(Supplier::get);
     return reply.whenComplete(
         (_, _) ->

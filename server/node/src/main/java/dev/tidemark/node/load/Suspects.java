@@ -3,9 +3,13 @@ package dev.tidemark.node.load;
 import dev.tidemark.api.RawJson;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one query from ending an engine again and again, as its callers retry it.
@@ -22,16 +26,39 @@ final class Suspects {
   private static final int MAX_KNOWN = 4_096;
 
   /**
-   * Names a call by what it asks, whatever the version. A merge has no shards, and a load or open
-   * asks for its new objects.
+   * Names a call by what it asks, whatever the version. A merge has no shards, and a load asks for
+   * its object.
+   *
+   * @param opened the objects of an open that no view has had
    */
-  record Query(long collection, List<Integer> shards, int length, int hash) {
+  record Query(long collection, List<Integer> shards, int length, int hash, Set<String> opened) {
     Query(long collection, List<Integer> shards, RawJson query) {
-      this(collection, shards, query.bytes().length, query.hashCode());
+      this(collection, shards, query.bytes().length, query.hashCode(), Set.of());
+    }
+
+    static Query toOpen(long collection, Set<String> fresh) {
+      return new Query(collection, List.of(), 0, 0, fresh);
+    }
+
+    private boolean opensAllOf(Query other) {
+      return collection == other.collection
+          && !other.opened.isEmpty()
+          && opened.containsAll(other.opened);
     }
   }
 
-  private record Verdict(long banMs, long sinceMs, boolean elsewhere) {}
+  /** What else the engine may have had beside a call. */
+  enum Beside {
+    ANYTHING,
+    /** New files, for which a suspect query does not wait at first, since a load may be long. */
+    FILES,
+    NOTHING
+  }
+
+  /**
+   * @param waitsForFiles whether it has been at an end as a suspect
+   */
+  private record Verdict(long banMs, long sinceMs, boolean elsewhere, boolean waitsForFiles) {}
 
   private final String engine;
   private final LongSupplier clockMs;
@@ -48,7 +75,7 @@ final class Suspects {
    * @throws TidemarkException if it may not run at all
    */
   synchronized boolean isSuspect(Query query) {
-    Verdict verdict = known.get(query);
+    Verdict verdict = verdictOn(query);
     if (verdict != null && clockMs.getAsLong() - verdict.sinceMs() < verdict.banMs()) {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE,
@@ -58,22 +85,48 @@ final class Suspects {
     return verdict != null;
   }
 
+  /** Whether a suspect must not run until the engine has no new file in hand. */
+  synchronized boolean waitsForFiles(Query query) {
+    Verdict verdict = verdictOn(query);
+    return verdict != null && verdict.waitsForFiles();
+  }
+
   synchronized void answered(Query query) {
-    known.remove(query);
+    repeatedBy(query).forEach(known::remove);
+  }
+
+  private @Nullable Verdict verdictOn(Query query) {
+    return repeatedBy(query).stream()
+        .map(known::get)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(Verdict::banMs).thenComparingLong(Verdict::sinceMs))
+        .orElse(null);
+  }
+
+  /**
+   * Later seals join the open of one that crashes the engine. Each such open was taken for a new
+   * call, and ended it again.
+   */
+  private List<Query> repeatedBy(Query query) {
+    return query.opened().isEmpty()
+        ? List.of(query)
+        : known.keySet().stream().filter(query::opensAllOf).toList();
   }
 
   /**
    * The engine ended while it had the query. Gives the ban that other copies should hear of, which
    * is 0 unless the query has crashed another's engine before.
    */
-  synchronized long wasOpenAtTheEnd(Query query, boolean alone) {
-    Verdict before = known.get(query);
+  synchronized long wasOpenAtTheEnd(Query query, Beside beside) {
+    Verdict before = verdictOn(query);
     if (before == null) {
       note(query, 0, false);
-    } else if (alone) {
+    } else if (beside == Beside.NOTHING) {
       long banMs = Math.clamp(2 * before.banMs(), FIRST_BAN_MS, LONGEST_BAN_MS);
       note(query, banMs, before.elsewhere());
       return before.elsewhere() ? banMs : 0;
+    } else if (beside == Beside.FILES) {
+      known.put(query, new Verdict(before.banMs(), before.sinceMs(), before.elsewhere(), true));
     }
     return 0;
   }
@@ -84,12 +137,12 @@ final class Suspects {
     if (before == null || banMs > 0) {
       note(query, banMs, true);
     } else {
-      known.put(query, new Verdict(before.banMs(), before.sinceMs(), true));
+      known.put(query, new Verdict(before.banMs(), before.sinceMs(), true, before.waitsForFiles()));
     }
   }
 
   private void note(Query query, long banMs, boolean elsewhere) {
-    known.put(query, new Verdict(banMs, clockMs.getAsLong(), elsewhere));
+    known.put(query, new Verdict(banMs, clockMs.getAsLong(), elsewhere, banMs > 0));
     if (known.size() > MAX_KNOWN) {
       known.pollFirstEntry();
     }

@@ -25,7 +25,10 @@ class ProcessEngineTest {
   private static final CollectionSpec SPEC =
       new CollectionSpec("shop", 1, 1, 1, List.of(), Map.of()).withEngine("e").withSettings(1);
 
-  /** The query "boom" ends it, and a load lasts until the file "go" exists. */
+  /**
+   * The query "boom" ends it. A load, and the query "slow", last until the file "go" exists, and
+   * end it if "crash" does.
+   */
   private static final String ENGINE =
       """
       cd "$0"
@@ -34,8 +37,9 @@ class ProcessEngineTest {
         id=${line#*'"id":'}; id=${id%%,*}
         case $line in
           *'"boom"'*) exit 5 ;;
-          *'"load"'*) touch loading
-            (while kill -0 $$ && ! [ -e go ]; do sleep 0.05; done; kill -0 $$ && reply $id) & ;;
+          *'"load"'* | *'"slow"'*) touch loading
+            (while kill -0 $$ && ! [ -e go ]; do [ -e crash ] && kill -USR1 $$; sleep 0.05; done
+              kill -0 $$ && reply $id) & ;;
           *) reply $id ;;
         esac
       done
@@ -45,34 +49,116 @@ class ProcessEngineTest {
 
   @Test
   void aSoundFileIsNotRefusedForTheCrashesOfAQuery() throws Exception {
-    List<String> command = List.of("/bin/sh", "-c", ENGINE, dir.toString());
-    try (var engine =
-        new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE))) {
-      FutureTask<?> first = load(engine);
+    try (ProcessEngine engine = start()) {
+      FutureTask<?> first = load(engine, "f");
       assertThat(ask(engine, "boom")).failsWithin(PATIENCE);
       assertThat(first).failsWithin(PATIENCE);
-      await().atMost(PATIENCE).ignoreExceptions().until(() -> ask(engine, "sum").get() != null);
+      awaitRestart(engine);
 
-      FutureTask<?> second = load(engine);
+      FutureTask<?> second = load(engine, "f");
       assertThat(ask(engine, "boom")).failsWithin(PATIENCE);
       Files.createFile(dir.resolve("go"));
       assertThat(second).succeedsWithin(PATIENCE);
     }
   }
 
+  @Test
+  void aSoundQueryIsNotRefusedForTheCrashOfAFile() throws Exception {
+    try (ProcessEngine engine = start()) {
+      suspect(engine, "slow");
+      FutureTask<?> bad = load(engine, "f");
+      CompletableFuture<RawJson> sound = askSlowly(engine);
+      Files.createFile(dir.resolve("crash"));
+      assertThat(bad).failsWithin(PATIENCE);
+      assertThat(sound).failsWithin(PATIENCE);
+      Files.createFile(dir.resolve("go"));
+      awaitRestart(engine);
+
+      assertThat(ask(engine, "slow", PATIENCE.toMillis())).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
+  void norForThatOfAMerge() throws Exception {
+    try (ProcessEngine engine = start()) {
+      suspect(engine, "slow");
+      CompletableFuture<RawJson> sound = askSlowly(engine);
+      assertThat(ask(engine, "boom")).failsWithin(PATIENCE);
+      Files.createFile(dir.resolve("go"));
+
+      assertThat(sound).succeedsWithin(PATIENCE);
+    }
+  }
+
+  @Test
+  void steadyLoadsDoNotLetAQueryGoOnCrashingIt() throws Exception {
+    try (ProcessEngine engine = start()) {
+      suspect(engine, "boom");
+      FutureTask<?> first = load(engine, "f");
+      assertFails(ask(engine, "boom"), "exited with status 5");
+      assertThat(first).failsWithin(PATIENCE);
+      awaitRestart(engine);
+
+      FutureTask<?> second = load(engine, "g");
+      assertFails(ask(engine, "boom"), "too many searches wait");
+      Files.createFile(dir.resolve("go"));
+      assertThat(second).succeedsWithin(PATIENCE);
+      assertFails(ask(engine, "boom", PATIENCE.toMillis()), "exited with status 5");
+      assertFails(ask(engine, "boom"), "has ended the engine");
+    }
+  }
+
+  private ProcessEngine start() throws IOException {
+    List<String> command = List.of("/bin/sh", "-c", ENGINE, dir.toString());
+    return new ProcessEngine(new SupervisedEngine.Settings("e", command, 1L << 30, PATIENCE));
+  }
+
+  private static void awaitRestart(ProcessEngine engine) {
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> ask(engine, "sum").get() != null);
+  }
+
+  private static void assertFails(CompletableFuture<?> reply, String why) {
+    assertThat(reply).failsWithin(PATIENCE).withThrowableThat().withMessageContaining(why);
+  }
+
+  /** As when another node's engine has crashed with it. */
+  private static void suspect(ProcessEngine engine, String query) {
+    engine.heard(
+        new CrashNews.Crash("e", new Suspects.Query(SPEC.id(), List.of(), json(query)), 0));
+  }
+
+  private CompletableFuture<RawJson> askSlowly(ProcessEngine engine) {
+    CompletableFuture<RawJson> reply = ask(engine, "slow");
+    awaitCall();
+    return reply;
+  }
+
+  private void awaitCall() {
+    await().atMost(PATIENCE).until(() -> Files.deleteIfExists(dir.resolve("loading")));
+  }
+
   /** Returns once the engine has the call. */
-  private FutureTask<?> load(ProcessEngine engine) throws IOException {
+  private FutureTask<?> load(ProcessEngine engine, String name) throws IOException {
     byte[] bytes = {1};
     Path file = Files.write(dir.resolve("rows"), bytes);
     int crc = StoredObject.checksum(ByteBuffer.wrap(bytes));
-    var object = new StoredObject("1/0-f", 0, 1, crc, null, 1);
+    var object = new StoredObject("1/0-" + name, 0, 1, crc, null, 1);
     var task = new FutureTask<>(() -> engine.load(SPEC, object, file, () -> {}));
     Thread.startVirtualThread(task);
-    await().atMost(PATIENCE).until(() -> Files.deleteIfExists(dir.resolve("loading")));
+    awaitCall();
     return task;
   }
 
   private static CompletableFuture<RawJson> ask(ProcessEngine engine, String query) {
-    return engine.merge(SPEC, new RawJson(('"' + query + '"').getBytes(UTF_8)), List.of(), 200);
+    return ask(engine, query, 200);
+  }
+
+  private static CompletableFuture<RawJson> ask(
+      ProcessEngine engine, String query, long timeoutMs) {
+    return engine.merge(SPEC, json(query), List.of(), timeoutMs);
+  }
+
+  private static RawJson json(String query) {
+    return new RawJson(('"' + query + '"').getBytes(UTF_8));
   }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.RawJson;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.node.load.Suspects.Beside;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SuspectsTest {
@@ -18,8 +20,8 @@ class SuspectsTest {
 
   @Test
   void aQueryThatWasOpenAtAnEndRunsAloneUntilItIsAnswered() {
-    suspects.wasOpenAtTheEnd(QUERY, false);
-    suspects.wasOpenAtTheEnd(QUERY, false);
+    suspects.wasOpenAtTheEnd(QUERY, Beside.ANYTHING);
+    suspects.wasOpenAtTheEnd(QUERY, Beside.ANYTHING);
     assertThat(suspects.isSuspect(QUERY)).as("two callers of it, and one end").isTrue();
 
     suspects.answered(QUERY);
@@ -28,23 +30,25 @@ class SuspectsTest {
 
   @Test
   void onlyOneThatHasCrashedTwoNodesEnginesIsRefusedByAThird() {
-    suspects.wasOpenAtTheEnd(QUERY, false);
-    assertThat(suspects.wasOpenAtTheEnd(QUERY, true)).as("this node may be at fault").isZero();
+    suspects.wasOpenAtTheEnd(QUERY, Beside.ANYTHING);
+    assertThat(suspects.wasOpenAtTheEnd(QUERY, Beside.NOTHING))
+        .as("this node may be at fault")
+        .isZero();
 
     var second = new Suspects("sales", () -> nowMs);
     second.heard(QUERY, 0);
     assertThat(second.isSuspect(QUERY)).isTrue();
     var third = new Suspects("sales", () -> nowMs);
-    third.heard(QUERY, second.wasOpenAtTheEnd(QUERY, true));
+    third.heard(QUERY, second.wasOpenAtTheEnd(QUERY, Beside.NOTHING));
     third.heard(QUERY, 0);
     assertThatThrownBy(() -> third.isSuspect(QUERY)).hasMessageContaining("has ended the engine");
   }
 
   @Test
   void oneThatEndsTheEngineAloneIsRefusedForATimeThatDoubles() {
-    suspects.wasOpenAtTheEnd(QUERY, false);
+    suspects.wasOpenAtTheEnd(QUERY, Beside.ANYTHING);
     for (long banMs : List.of(Suspects.FIRST_BAN_MS, 2 * Suspects.FIRST_BAN_MS)) {
-      suspects.wasOpenAtTheEnd(QUERY, true);
+      suspects.wasOpenAtTheEnd(QUERY, Beside.NOTHING);
       nowMs += banMs - 1;
       assertThatThrownBy(() -> suspects.isSuspect(QUERY))
           .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
@@ -52,5 +56,28 @@ class SuspectsTest {
       nowMs++;
       assertThat(suspects.isSuspect(QUERY)).isTrue();
     }
+  }
+
+  @Test
+  void anOpenThatLaterSealsHaveJoinedIsTheSameCall() {
+    suspects.wasOpenAtTheEnd(toOpen("bad"), Beside.ANYTHING);
+    assertThat(suspects.isSuspect(toOpen("bad", "second"))).isTrue();
+    suspects.wasOpenAtTheEnd(toOpen("bad", "second"), Beside.NOTHING);
+
+    nowMs += Suspects.FIRST_BAN_MS - 1;
+    assertThatThrownBy(() -> suspects.isSuspect(toOpen("bad", "second", "third")))
+        .hasMessageContaining("60 s");
+    assertThat(suspects.isSuspect(toOpen("second", "third"))).isFalse();
+    nowMs++;
+    suspects.wasOpenAtTheEnd(toOpen("bad", "second", "third"), Beside.NOTHING);
+    assertThatThrownBy(() -> suspects.isSuspect(toOpen("bad", "second", "third", "fourth")))
+        .hasMessageContaining("120 s");
+
+    suspects.answered(toOpen("bad", "second", "third", "fourth"));
+    assertThat(suspects.isSuspect(toOpen("bad"))).isFalse();
+  }
+
+  private static Suspects.Query toOpen(String... objects) {
+    return Suspects.Query.toOpen(1, Set.of(objects));
   }
 }
