@@ -135,6 +135,13 @@ public record Trail(
     return !entries.isEmpty() && entries.getLast().through() > carried;
   }
 
+  /** Whether a delete by filter is among the entries that it is behind by. */
+  public boolean isBehindByAFilter() {
+    return entries.reversed().stream()
+        .takeWhile(entry -> entry.through() > carried)
+        .anyMatch(entry -> !entry.filters().isEmpty());
+  }
+
   /** Whether any entry lies on top of the draft's own rows. */
   public boolean hasEntriesOnTop() {
     return overlay != null && carried > overlay.carried();

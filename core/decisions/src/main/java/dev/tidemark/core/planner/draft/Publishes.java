@@ -91,7 +91,8 @@ final class Publishes {
     if (prepared && Drafts.isServed(draft)) {
       checks.checkRights();
       checks.checkShare();
-      long holdMs = Math.clamp(3 * conversions.lastJobMs(), MIN_HOLD_MS, MAX_HOLD_MS);
+      long jobMs = conversions.lastJobMs();
+      long holdMs = Math.clamp(3 * jobMs, MIN_HOLD_MS, MAX_HOLD_MS);
       boolean heldInVain = waiting.holds && now >= waiting.deadline;
       if (oldest == null && (heldInVain || !awaitsCounts(checks, holdMs))) {
         return true;
@@ -100,7 +101,7 @@ final class Publishes {
       if (!waiting.holds
           && now >= waiting.holdAt
           && conversions.failure().isEmpty()
-          && (oldest == null || draft.replicas().waitedMs(oldest) < holdMs)) {
+          && (oldest == null || Math.max(jobMs, draft.replicas().waitedMs(oldest)) < holdMs)) {
         waiting.holds = true;
         waiting.deadline = now + holdMs;
       }

@@ -188,7 +188,7 @@ public final class Trails {
           .forEach(this::refused);
     }
     if (!behind.isEmpty()) {
-      behind.removeIf(draft -> draft.replicas().isDropped() || carry(draft));
+      behind.removeIf(draft -> draft.replicas().isDropped() || (carry(draft) && !gathers(draft)));
     }
   }
 
@@ -280,6 +280,10 @@ public final class Trails {
       if (overlay == null && (early || runtime.jobs().conversions().oldest().isPresent())) {
         return false;
       }
+      if (!tombstones && gathers(runtime)) {
+        // The publish may hold writers back now. It is not saved while that replay waits.
+        return its != null && its.bulk != UNKNOWN;
+      }
       runtime.replicas().record(new CatalogRecord.Carried(runtime.name(), tombstones, discards));
       runtime.replicas().wake();
     }
@@ -287,6 +291,15 @@ public final class Trails {
       its.bulk = runtime.state().counters().seal();
     }
     return true;
+  }
+
+  /**
+   * Deletes by filter that come during a replay share the next one. With a read of the whole draft
+   * for each, it fell ever further behind a stream of them ({@code FilterStreamTest}).
+   */
+  private static boolean gathers(CollectionRuntime draft) {
+    return draft.state().trail().filter(Trail::isBehindByAFilter).isPresent()
+        && draft.jobs().conversions().awaitsReplay();
   }
 
   /** The revisions of rows deleted before it began go on its own rows, beneath its trail. */

@@ -46,6 +46,7 @@ public final class Conversions {
   private long keptUntil;
 
   private long lastJobMs;
+  private long lastReplayMs;
 
   /** When the job for a seal started, by the seal's first segment. */
   private final Map<Long, Long> startedAt = new HashMap<>();
@@ -216,12 +217,21 @@ public final class Conversions {
       failures.compute(id, (_, _) -> news == null || news.failure() == null ? null : news);
       Long since = startedAt.remove(id);
       lastJobMs = since == null ? lastJobMs : collection.now() - since;
+      boolean replay = convert.carry() != null && convert.carry().replay() != null;
+      lastReplayMs = replay ? lastJobMs : lastReplayMs;
     }
   }
 
-  /** How long the last job for the trail's writes took. */
+  /** How long the last job for the trail's writes took, or the last replay if another waits. */
   public long lastJobMs() {
-    return lastJobMs;
+    return awaitsReplay() ? Math.max(lastJobMs, lastReplayMs) : lastJobMs;
+  }
+
+  /** Whether deletes by filter have yet to run again, which takes a read of the whole draft. */
+  public boolean awaitsReplay() {
+    return collection.backlog().seals().stream()
+        .map(Waiting.Seal::transfer)
+        .anyMatch(transfer -> transfer != null && transfer.kind() == Transfer.Kind.REPLAYED);
   }
 
   /**

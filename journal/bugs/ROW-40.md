@@ -1,0 +1,22 @@
+# ROW-40: beside a stream of deletes by filter, a draft was never published
+
+**Open** for a draft that takes a worker over 10 s to read, and otherwise fixed. **Found by** the model that fixed [ROW-30](ROW-30.md), as a lead.
+
+**How it showed.** The collection got a delete by filter every second. A draft of 3 million rows was published after 50 s. One of 8 million was not in 150 s, nor in the 90 s after the deletes had stopped. Nothing was lost. Each is one run, on a busy machine.
+
+**Cause.** A delete by filter runs again on the draft, by a job that reads all its rows. Once a publish had begun, each later delete got a job of its own, and those run one at a time. So deletes that came faster than one job took left it ever further behind. The lead had guessed only at the job's length.
+
+**Fix.** While such a job waits, the trail is not carried past another delete by filter, so all that come meanwhile share the next job. A publish may hold writers back in that time, and goes by the last such job's length, not by that of a quick one for patches. It holds nobody for a job that is known to take over 10 s. RESULT40
+
+| cure | verdict |
+| --- | --- |
+| Join the waiting seals into one job. | Not built. Other writes between them are converted at once, and would part them. |
+| **Gather them on the trail.** | Chosen. It is what the first job of a publish does already. |
+| Refuse deletes by filter until the publish is saved. | Not built. It would publish any draft, and break the promise that writers wait for at most 10 s. |
+| Have the nodes search the draft for the filter. | Not built. Its job would then cost by the matches. But the draft's nodes would have to serve each step of the trail, and keep the deleted rows' revisions. |
+
+**Tests.** `FilterStreamTest` has five deletes a second, and jobs of 0.6 to 12 s. Without the fix none of its five drafts was published. `itIsPublishedWithoutThatPause` is expected to fail.
+
+**Cost.** In a following draft, writes behind a delete by filter show up to one such job later.
+
+**What is left.** The last job must run while writers wait. One that takes over 10 s cannot, so the deletes must pause for about two such jobs.
