@@ -127,14 +127,16 @@ No tester has seen the fixes for these six finds. These fixes were only read, or
 | A fenced or evicted coordinator may still report ready. | Fixed: SHOW-10. One that only waits for another cell stays ready on purpose. |
 | A store outage of over ten minutes. | No breach in two runs of 13 minutes, with three nodes, small and large writes, and the leader and a worker killed after 11. Of 14,328 searches meanwhile one timed out, and none counted too few rows. The busiest collection took over 520 small writes, and then got 503. New ones were served within 0.3 s of the store's return. Emptied nodes then had exactly the acknowledged rows. In the run that waited for it, 4,400 files of failed uploads were swept within 12 minutes. The outage was the fault hook's, on a directory store. |
 | A coordinator once outlived `log_ends_below_snapshot.py`. | [The script's fault](changed-fault-tests.md#a-script-that-lost-track-of-a-process). At SIGTERM a coordinator ended within 1.3 s in each of six states, among them starting, held, and just sent a snapshot. |
+| `OwedFences` holds calls back only after a fence has failed. | Reproduced on real processes, where it undid four writes of four. Fixed: CALL-19 |
+| A fence that is owed to a forgotten cell may hold a collection's changes for good. | Not possible, by reading: see [CALL-16](bugs/CALL-16.md). |
+| Java's `as` may cut 12.5 to an `int`. | Fixed: CLIENT-22 |
+| `KeptInputs` has no bound on its mappings. | Fixed: ROW-39 |
+| A steady stream of deletes by filter may keep a very large draft from being published. | Reproduced on real processes, and worse than was guessed. Fixed, but for a draft that takes over 10 s to read: ROW-40 |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
 
 These came up in the checks, and have not been tried:
 
-- A delete by filter that a publish runs again reads all the draft's rows, so a steady stream of those may still keep a very large draft from being published.
 - A mistyped `--join` to a trial copy may close the live first cell for good. Each trial restore may add to live cells' lists of replaced clusters, for ever.
-- `OwedFences` holds calls back only after a fence has failed, and not while it is under way. `KeptInputs` has no bound on its mappings.
-- Java's `as` may cut 12.5 to an `int`.
 
 ## What 0.4.0 left stuck
 

@@ -8,6 +8,6 @@
 
 **Fix.** The planner is asked whether the node's pins are void: it is forgotten, or has been silent for 20 s.
 
-**Test.** `VoidPinsTest`, in which such a node is not up and keeps its pins. It needs the new call, so it cannot run without the fix.
+**Test.** `VoidPinsTest`, in which such a node is not up and keeps its pins. With the planner answering by *up*, as before, it got "Expecting value to be false but was true" for a node that a new leader had yet to hear. It was not shown on processes.
 
 **Cost.** The reader of a stopped node gets 503 for 20 s before its 410.

@@ -6,8 +6,8 @@
 
 **Cause.** They were read as plain objects.
 
-**Fix.** A number that a double would change is kept as a decimal (`OpaqueReader`). Any other stays a double, so that a repeated create equals what 0.4.0 stored.
+**Fix.** A number that a double would change is kept as a decimal (`OpaqueReader`). Any other stays a double, as 0.4.0 stored it.
 
 **Test.** `OpaqueSettingsTest`. Three of its five cases failed without the fix.
 
-**Cost.** Settings that 0.4.0 rounded stay so, and to repeat their create gets 409.
+**Cost.** Settings that 0.4.0 rounded stay so. This page first said that to repeat their create gets 409, which was a wrong guess: a create compares only shards and fields. One with `1e400` was sent to 0.4.0, and got 200 again after the upgrade.

@@ -9,3 +9,5 @@
 **Fix.** That fix was undone. [The second](ROW-29.md) takes back every followed seal from the failed one on, converted or not.
 
 **Test.** `UnfollowTest.aPublishThatDiscardsHasNoWriteFromThatOneOnButTheCopysOwn`. With only the seals that are not converted taken back, it found a third segment, of the writes after the bad one.
+
+**Cost.** That publish gives up the collection's good writes behind the bad one, and those that shared its job, though some were converted. The rest is [ROW-29](ROW-29.md)'s.

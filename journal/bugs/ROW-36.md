@@ -10,6 +10,6 @@
 
 A following copy could not serve it, since it must see the collection's earlier writes. An empty draft could, from its own rows, but its publish would be refused for the same row anyway.
 
-**Tests.** `RebuildTest.aDeleteByFilterInABlockedDraftIsRefused`. The model of every call sends deletes by filter to all drafts again.
+**Tests.** `RebuildTest.aDeleteByFilterInABlockedDraftIsRefused`. Without the fix both its cases got "the change that was asked for is not in service yet", after a minute each. The model of every call sends deletes by filter to all drafts again.
 
 **Cost.** Until it is made again, such a draft takes deletes only by id.
