@@ -40,7 +40,7 @@ final class Progress {
     furthest = Math.min(furthest, Load.FETCHED - 1);
   }
 
-  /** Says whether the last failure was the engine's refusal. */
+  /** Says whether the last failure was the engine's refusal, which no new fetch makes good. */
   void refused(boolean byEngine) {
     refused = byEngine;
   }
@@ -56,10 +56,11 @@ final class Progress {
 
   void succeeded() {
     lost = false;
+    refused = false;
   }
 
   ReplicaReport.@Nullable Trouble trouble(StoredObject object, long nowMs) {
     boolean stalled = furthest < Load.FETCHED && nowMs - advancedAtMs >= Timing.STALL_MS;
-    return lost || stalled ? new ReplicaReport.Trouble(object, lost, detail, 0, refused) : null;
+    return lost || refused || stalled ? new ReplicaReport.Trouble(object, lost, detail, 0, refused) : null;
   }
 }

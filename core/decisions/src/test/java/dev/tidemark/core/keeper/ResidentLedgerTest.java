@@ -187,6 +187,21 @@ class ResidentLedgerTest {
   }
 
   @Test
+  void anEnginesRefusalIsReportedAtOnceAndAlsoWhileItIsTriedAgain() {
+    node.assign(version(1, "A"), null);
+    node.keeper.loadRefused(node.loads.remove("A"), "no");
+    node.settle();
+    node.loads.get("A").fetched();
+    node.pass(Timing.HEARTBEAT_MS);
+    assertThat(node.holding().troubles())
+        .containsExactly(new ReplicaReport.Trouble(object("A"), false, "no", 0, true));
+
+    node.loaded("A");
+    node.pass(Timing.HEARTBEAT_MS);
+    assertThat(node.holding().troubles()).isEmpty();
+  }
+
+  @Test
   void aLoadThatKeepsBreakingOffAtTheSamePlaceIsReported() {
     node.assign(version(1, "A"), null);
     for (int tick = 0; tick < 70; tick++) {

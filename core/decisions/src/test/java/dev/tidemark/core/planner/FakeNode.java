@@ -40,6 +40,9 @@ final class FakeNode {
   /** Whether it says that its loads hang. */
   boolean stalls;
 
+  /** Whether it loads the changes that are staged. */
+  boolean stages = true;
+
   List<ShardSet> closeBehind = List.of();
   boolean silent;
   boolean warming;
@@ -116,7 +119,7 @@ final class FakeNode {
                 held.slices().stream().filter(slice -> slice.viewVersion() >= loadsBefore).toList(),
                 closeBehind,
                 held.staged().stream()
-                    .filter(it -> Collections.disjoint(it.objects(), lost))
+                    .filter(it -> stages && Collections.disjoint(it.objects(), lost))
                     .map(Assignment.Staged::change)
                     .toList(),
                 missingBytes,

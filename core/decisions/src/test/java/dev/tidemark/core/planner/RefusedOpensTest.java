@@ -15,6 +15,7 @@ import dev.tidemark.model.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,12 +29,47 @@ class RefusedOpensTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 8})
   void sealsPassRefusedCompactionsAndEachGivesWay(int count) {
-    rig.addNodes(1, 1_000 * MB);
-    var spec = new CollectionSpec(SHOP, 0, count, 1, List.of(), Map.of());
+    assertGiveWay(start(count, 1));
+  }
+
+  @Test
+  void soItIsWhileAnotherCopyIsBehind() {
+    List<Piece> inputs = start(1, 2);
+    FakeNode behind = rig.nodes.get("n2");
+    StoredObject old = inputs.getFirst().content().rows();
+    behind.troubles = List.of(new ReplicaReport.Trouble(old, false, "no", 0, true));
+    behind.loadsBefore = 0;
+    rig.report(behind);
+
+    assertGiveWay(inputs);
+  }
+
+  /** A change is not reported while it has given its room back. */
+  @Test
+  void oneThatWasRefusedAtItsLoadGivesWayWhateverIsReportedByThen() {
+    Piece input = start(1, 1).getFirst();
+    FakeNode node = rig.nodes.get("n1");
+    node.stages = false;
+    node.troubles = List.of(new ReplicaReport.Trouble(compact(input), false, "no", 0, true));
+    rig.report(node);
+    node.troubles = List.of();
+    rig.report(node);
+
+    compact(input);
+    assertThat(rig.state(SHOP).waiting()).hasSize(1);
+  }
+
+  private List<Piece> start(int shards, int copies) {
+    rig.addNodes(copies, 1_000 * MB);
+    var spec = new CollectionSpec(SHOP, 0, shards, copies, List.of(), Map.of());
     rig.call(new Call.Create(spec.withEngine("sum").withSettings(Map.of()), 0));
     rig.write(SHOP, MB);
-    List<Piece> inputs = rig.state(SHOP).current().pieces();
+    rig.pass(1_000);
     rig.nodes.get("n1").loadsBefore = rig.state(SHOP).current().number() + 1;
+    return rig.state(SHOP).current().pieces();
+  }
+
+  private void assertGiveWay(List<Piece> inputs) {
     inputs.forEach(input -> bad.add(compact(input)));
     pass(2_000);
 
@@ -41,7 +77,7 @@ class RefusedOpensTest {
     pass(2_000);
     assertThat(rig.state(SHOP).current().through()).isEqualTo(change);
 
-    pass(count * 1_000L);
+    pass(inputs.size() * 1_000L);
     inputs.forEach(this::compact);
     pass(2_000);
     assertThat(rig.state(SHOP).waiting()).isEmpty();

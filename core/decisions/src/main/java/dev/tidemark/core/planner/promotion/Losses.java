@@ -95,6 +95,11 @@ public final class Losses {
         promotion.unstage(change, 0);
       }
     }
+    // A refused load is remembered, since nodes stop reporting a change that gives its room back.
+    reservations.reservedReplacements().stream()
+        .filter(change -> hasRefusedObject(change) && !collection.state().inNext(change))
+        .filter(change -> stallsShard(change::objectsFor))
+        .forEach(promotion::refusedAlone);
     replaceStalledNext();
     reservations.staged().forEach(this::giveBackIfStalled);
   }
@@ -121,14 +126,14 @@ public final class Losses {
   }
 
   private boolean isBlocked(Waiting change) {
-    return change.objects().stream().anyMatch(it -> isGone(it) || isRefused(it))
+    return (change.objects().stream().anyMatch(this::isGone) || hasRefusedObject(change))
         && stallsShard(change::objectsFor);
   }
 
-  private boolean isRefused(StoredObject object) {
+  private boolean hasRefusedObject(Waiting change) {
     return collection.replicas().stream()
         .flatMap(replica -> replica.troubles().stream())
-        .anyMatch(trouble -> trouble.refused() && trouble.object().equals(object));
+        .anyMatch(trouble -> trouble.refused() && change.objects().contains(trouble.object()));
   }
 
   /** A worker has found an input missing or corrupt. */
@@ -240,11 +245,12 @@ public final class Losses {
       reservations.reservedSeals().forEach(seal -> promotion.unstage(seal, 0));
       return;
     }
+    // One refusal is enough: a copy that is behind never comes to open next (RefusedOpensTest).
     List<Waiting> culprits =
         collection.backlog().inNext().stream()
-            .filter(change -> stallsShard(change::objectsFor))
+            .filter(change -> hasRefusedObject(change) || stallsShard(change::objectsFor))
             .toList();
-    if (culprits.stream().flatMap(it -> it.objects().stream()).anyMatch(this::isRefused)) {
+    if (culprits.stream().anyMatch(this::hasRefusedObject)) {
       promotion.refused();
     }
     if (!culprits.isEmpty()

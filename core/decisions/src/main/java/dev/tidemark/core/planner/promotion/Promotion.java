@@ -228,7 +228,12 @@ public final class Promotion {
         all.size());
   }
 
-  /** Whether an engine has refused a next that had no other change. */
+  /** Notes that no copy of some shard can load a change, and that an engine has refused it. */
+  void refusedAlone(Waiting change) {
+    trials.refusedAlone(change.number());
+  }
+
+  /** Whether an engine has refused to load it, or to open a next that had no other change. */
   boolean wasRefusedAlone(Waiting change) {
     return trials.wasRefusedAlone(change.number());
   }

@@ -31,6 +31,10 @@ final class Trials {
     }
   }
 
+  void refusedAlone(long change) {
+    refusedAlone.add(change);
+  }
+
   boolean wasRefusedAlone(long change) {
     return refusedAlone.contains(change);
   }
@@ -52,7 +56,7 @@ final class Trials {
   }
 
   boolean isEmpty() {
-    return suspects.isEmpty();
+    return suspects.isEmpty() && refusedAlone.isEmpty();
   }
 
   void retainAll(Collection<Long> waiting) {
