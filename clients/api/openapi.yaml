@@ -1551,7 +1551,7 @@ components:
           description: The upload epochs that restores have jumped over. Revisions are dated without them.
           $ref: '#/components/schemas/Count'
         keeps_deletes:
-          description: Present while a draft needs each delete, also of a row that its batch writes again.
+          description: Present while a draft needs each delete, also of a row that its batch writes again. A draft may begin before a seal is posted, so a pipeline should always keep them.
           type: boolean
 
     CollectionSpec:

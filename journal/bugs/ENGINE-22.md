@@ -8,6 +8,6 @@
 
 **Fix.** Once a shard is stalled, any copy's refusal of a change is enough to give next up and [try its changes apart](ENGINE-15.md).
 
-**Test.** `RefusedOpensTest.soItIsWhileAnotherCopyIsBehind`. FAIL22
+**Test.** `RefusedOpensTest.soItIsWhileAnotherCopyIsBehind`. Without the fix the seal was not served: "expected: 4L but was: 2L".
 
 **Cost.** While a shard is stalled and some engine refuses one of next's changes, next is chosen anew twice a second.

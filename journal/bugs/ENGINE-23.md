@@ -8,6 +8,6 @@
 
 **Fix.** A node reports a refusal at once, and until the file is taken or fails in another way. The planner remembers that all copies of a shard have refused a change, since nodes say nothing of one that has given its room back.
 
-**Tests.** `ResidentLedgerTest.anEnginesRefusalIsReportedAtOnceAndAlsoWhileItIsTriedAgain` and `RefusedOpensTest.oneThatWasRefusedAtItsLoadGivesWayWhateverIsReportedByThen`. FAIL23
+**Tests.** `ResidentLedgerTest.anEnginesRefusalIsReportedAtOnceAndAlsoWhileItIsTriedAgain` and `RefusedOpensTest.oneThatWasRefusedAtItsLoadGivesWayWhateverIsReportedByThen`. Without the fix the first found no trouble reported, and the second got "is being replaced".
 
 **Cost.** A compaction that an engine has refused once may be replaced for as long as it waits, even if the engine would take it by then.

@@ -12,4 +12,4 @@ The first fix kept both lines as steps, which caused [ROW-38](ROW-38.md). Markin
 
 **Tests.** `RewrittenRowsTest.itTakesItsRevisionToTheDraft`, which without the fix found the row of revision 5. `RebuildTest.aRowThatOneBatchDeletesAndWritesAgainKeepsItsRevision` has a worker with old rules.
 
-**Cost.** A worker builds the first such write twice. A pipeline builds its own seals, so one that keeps rules from before the draft began drops the delete as before: the cluster never sees its lines.
+**Cost.** A worker builds the first such write twice. A pipeline cannot be told to build again: see [ROW-41](ROW-41.md).

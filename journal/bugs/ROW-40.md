@@ -6,7 +6,7 @@
 
 **Cause.** A delete by filter runs again on the draft, by a job that reads all its rows. Once a publish had begun, each later delete got a job of its own, and those run one at a time. So deletes that came faster than one job took left it ever further behind. The lead had guessed only at the job's length.
 
-**Fix.** While such a job waits, the trail is not carried past another delete by filter, so all that come meanwhile share the next job. A publish may hold writers back in that time, and goes by the last such job's length, not by that of a quick one for patches. It holds nobody for a job that is known to take over 10 s. RESULT40
+**Fix.** While such a job waits, the trail is not carried past another delete by filter, so all that come meanwhile share the next job. A publish may hold writers back in that time, and goes by the last such job's length, not by that of a quick one for patches. It holds nobody for a job that is known to take over 10 s.
 
 | cure | verdict |
 | --- | --- |

@@ -56,13 +56,13 @@ public final class SegmentPipeline implements AutoCloseable {
 
   /** Seals rows and deletes, given as JSON Lines. */
   public ChangeRequest seal(byte[] jsonLines) throws IOException {
-    BuildRules now = rules.get();
+    BuildRules now = rulesOfSeal();
     return request(now, builder.seal(now, jsonLines));
   }
 
   /** Seals rows that a {@link RowParser} has checked. */
   public ChangeRequest seal(List<Row> rows) throws IOException {
-    BuildRules now = rules.get();
+    BuildRules now = rulesOfSeal();
     return request(now, builder.seal(now, rows));
   }
 
@@ -90,6 +90,11 @@ public final class SegmentPipeline implements AutoCloseable {
     String name = new FileName(now.spec().id(), now.uploadEpoch(), unique).toString();
     store.put(name, Payload.of(file));
     return new StoredObject(name, 0, length, (int) crc.getValue(), null, charge);
+  }
+
+  /** A draft may begin before it is posted, and the cluster cannot have it built again. */
+  private BuildRules rulesOfSeal() {
+    return rules.get().keepingDeletes(true);
   }
 
   private static ChangeRequest request(BuildRules rules, Change change) {

@@ -3,6 +3,7 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.ChangeRequest;
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.DraftRequest;
 import dev.tidemark.api.Filter;
@@ -17,6 +18,7 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.SourcePosition;
+import dev.tidemark.worker.SegmentPipeline;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -264,6 +266,21 @@ class RebuildTest {
     admin.createDraft(NAME, "next", DraftRequest.EMPTY);
     client.write(NAME, new Batch().put("a", price(9)).delete("a").put("a", price(2)));
     assertThat(prices()).isEqualTo(Map.of("a", 2L));
+    admin.publish(NAME, "next", ANY_SHARE);
+
+    client.write(NAME, new Batch().put("a", 5, price(0)));
+    assertThat(prices()).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
+  void soDoesOneOfAPipelinesBatchThatWasBuiltBeforeTheDraftBegan() throws IOException {
+    client.write(NAME, new Batch().put("a", 10, price(1)));
+    String store = Clusters.shared().dir().resolve("store").toString();
+    try (var pipeline = new SegmentPipeline(store, () -> admin.buildRules(NAME))) {
+      ChangeRequest seal = pipeline.seal(new Batch().delete("a").put("a", price(2)).toJsonLines());
+      admin.createDraft(NAME, "next", DraftRequest.EMPTY);
+      client.submit(NAME, seal, "built early");
+    }
     admin.publish(NAME, "next", ANY_SHARE);
 
     client.write(NAME, new Batch().put("a", 5, price(0)));

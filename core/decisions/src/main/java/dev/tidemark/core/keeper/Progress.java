@@ -61,6 +61,8 @@ final class Progress {
 
   ReplicaReport.@Nullable Trouble trouble(StoredObject object, long nowMs) {
     boolean stalled = furthest < Load.FETCHED && nowMs - advancedAtMs >= Timing.STALL_MS;
-    return lost || refused || stalled ? new ReplicaReport.Trouble(object, lost, detail, 0, refused) : null;
+    return lost || refused || stalled
+        ? new ReplicaReport.Trouble(object, lost, detail, 0, refused)
+        : null;
   }
 }

@@ -118,7 +118,9 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
    * a later collection of that name.
    */
   private static void requireMatchedInEdition(CollectionState state, Call.Write write) {
-    if (write.matchedBefore(state.newestSpec())) {
+    boolean leftToAWorker =
+        state.draft() != null && Call.Matched.nowhere(state.spec().id()).equals(write.matched());
+    if (write.matchedBefore(state.newestSpec()) && !leftToAWorker) {
       throw new TidemarkException(
           ErrorCode.BACKLOG,
           "the collection was published, rolled back or created again while the matches were sought; nothing was deleted, so send the call again");

@@ -381,7 +381,12 @@ public sealed interface Call<R> {
   }
 
   /** Where a delete by filter sought its matches: in which collection, and up to which change. */
-  record Matched(long collectionId, long through) {}
+  record Matched(long collectionId, long through) {
+    /** For a draft that cannot be searched. It is before any edition, so a worker seeks them. */
+    public static Matched nowhere(long collectionId) {
+      return new Matched(collectionId, -1);
+    }
+  }
 
   /**
    * Asks what would become of a write, before its rows are built. It is refused as the write would

@@ -36,7 +36,10 @@ class RefusedOpensTest {
   void soItIsWhileAnotherCopyIsBehind() {
     List<Piece> inputs = start(1, 2);
     FakeNode behind = rig.nodes.get("n2");
-    StoredObject old = inputs.getFirst().content().rows();
+    Change.Seal seal = rig.seal(SHOP, 100);
+    rig.call(rig.submit(SHOP, seal));
+    pass(500);
+    StoredObject old = seal.objects().getFirst();
     behind.troubles = List.of(new ReplicaReport.Trouble(old, false, "no", 0, true));
     behind.loadsBefore = 0;
     rig.report(behind);

@@ -59,10 +59,9 @@ final class FilteredDeletes {
         () -> {
           var lines = new ByteArrayOutputStream();
           try {
-            CollectionStatus status;
+            Call.Matched matched;
             try {
-              status = service.call(new Call.Status(request.collection())).join();
-              findLines(request.collection(), status.saved(), delete, lines);
+              matched = match(request.collection(), delete, lines);
             } catch (CompletionException | TidemarkException e) {
               var any = new Lines(lineFor(ANY_ID, delete), Json.write(delete), source);
               return refuse(request.collection(), any, arrival, Failures.refusal(e));
@@ -72,7 +71,7 @@ final class FilteredDeletes {
                     lines.toByteArray(),
                     Json.write(delete),
                     source,
-                    new Call.Matched(status.id(), status.saved()),
+                    matched,
                     request.ageMicros(),
                     null);
             return service.write(request.collection(), write, arrival).join();
@@ -102,6 +101,21 @@ final class FilteredDeletes {
         .line();
   }
 
+  /**
+   * A draft that lacks memory cannot be searched, and this may be the write that makes it fit. It
+   * is saved with its filter alone, and a worker finds the matches ({@code TightDraftTest}).
+   */
+  private Call.Matched match(String collection, DeleteRequest delete, ByteArrayOutputStream lines) {
+    CollectionStatus status = service.call(new Call.Status(collection)).join();
+    Wait blocked = status.blocked();
+    if (DraftName.isDraft(collection) && blocked != null && blocked.cause() == Wait.Cause.MEMORY) {
+      add(lineFor(ANY_ID, delete), lines, 0);
+      return Call.Matched.nowhere(status.id());
+    }
+    findLines(collection, status.saved(), delete, lines);
+    return new Call.Matched(status.id(), status.saved());
+  }
+
   private void findLines(
       String collection, long saved, DeleteRequest delete, ByteArrayOutputStream lines) {
     SearchRequest.Builder search =
@@ -115,15 +129,15 @@ final class FilteredDeletes {
     do {
       page = pageOf(collection, search.build(), saved);
       if (page.total() > Limits.MAX_BATCH_ROWS) {
-        throw tooMany(page);
+        throw tooMany(page.total());
       }
       for (Hit hit : page.hits()) {
-        add(lineFor(hit.id(), delete), lines, page);
+        add(lineFor(hit.id(), delete), lines, page.total());
       }
       search.cursor(page.cursor()).minVersion(page.version());
     } while (page.cursor() != null && page.hits().size() == Limits.MAX_HITS);
     if (lines.size() == 0) {
-      add(lineFor(ANY_ID, delete), lines, page);
+      add(lineFor(ANY_ID, delete), lines, page.total());
     }
   }
 
@@ -152,9 +166,9 @@ final class FilteredDeletes {
     }
   }
 
-  private void add(byte[] line, ByteArrayOutputStream lines, SearchResponse page) {
+  private void add(byte[] line, ByteArrayOutputStream lines, long matches) {
     if (lines.size() + line.length >= Limits.MAX_WRITE_BYTES) {
-      throw tooMany(page);
+      throw tooMany(matches);
     }
     if (!room.tryAcquire(line.length + 1)) {
       throw new TidemarkException(ErrorCode.OVERLOADED, "other deletes by filter are under way");
@@ -163,11 +177,11 @@ final class FilteredDeletes {
     lines.write('\n');
   }
 
-  private static TidemarkException tooMany(SearchResponse page) {
+  private static TidemarkException tooMany(long matches) {
     return new TidemarkException(
         ErrorCode.TOO_LARGE,
         ("%d rows match, and one change takes at most %d, or %d bytes of their ids with the filter"
                 + " for each. Nothing was deleted: use a narrower or shorter filter")
-            .formatted(page.total(), Limits.MAX_BATCH_ROWS, Limits.MAX_WRITE_BYTES));
+            .formatted(matches, Limits.MAX_BATCH_ROWS, Limits.MAX_WRITE_BYTES));
   }
 }

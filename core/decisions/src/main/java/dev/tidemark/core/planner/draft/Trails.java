@@ -127,6 +127,7 @@ public final class Trails {
     CollectionSpec source = collection.state().newestSpec();
     if (call.writes().stream().anyMatch(write -> write.matchedBefore(source))) {
       // Its search saw the trail that has just been lifted off, which can hide a draft's own rows.
+      // Or it had none, since the draft lacks memory.
       collection.replicas().record(new CatalogRecord.Refiltered(collection.name()));
     }
     boolean seal = call.change() instanceof Change.Seal;
