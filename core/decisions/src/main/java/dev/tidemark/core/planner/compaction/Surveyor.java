@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -214,8 +215,7 @@ final class Surveyor {
 
   private void noteRewritten(Segments segments, Run run, Job.Compact job) {
     List<Long> edits =
-        Stream.ofNullable(job.context())
-            .flatMap(List::stream)
+        Objects.requireNonNullElse(job.context(), List.<Piece>of()).stream()
             .filter(piece -> piece.content().editCount() > 0)
             .map(Piece::id)
             .toList();
