@@ -75,7 +75,8 @@ final class Markup {
       // WooCommerce writes a line break as a backslash and an n.
       Element body = Jsoup.parseBodyFragment(text.replace("\\n", " ")).body();
       for (Element each : body.getAllElements()) {
-        if (SET_APART.get(each.normalName()) instanceof String start) {
+        String start = SET_APART.get(each.normalName());
+        if (start != null) {
           each.prependText(start).appendText(EDGE);
         }
       }
