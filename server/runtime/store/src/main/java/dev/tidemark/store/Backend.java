@@ -3,6 +3,7 @@ package dev.tidemark.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,6 +11,9 @@ import java.util.Optional;
  * Where the bytes are kept. A key is {@code folder/name}, and {@link ObjectStore} has checked it.
  */
 interface Backend extends Closeable {
+  /** How many keys one request lists. */
+  int PAGE = 1_000;
+
   /**
    * Returns once the bytes are durable. Readers see all of them or none. A key that exists may keep
    * the bytes that it has, so other bytes need a delete first.
@@ -31,4 +35,18 @@ interface Backend extends Closeable {
    * @param folder the only one to list, with its slash, or empty for all
    */
   List<String> list(String folder, String after, int limit) throws IOException;
+
+  /** Every key of a folder that is longer than {@code prefix} and begins with it. */
+  default List<String> listAll(String folder, String prefix) throws IOException {
+    var keys = new ArrayList<String>();
+    List<String> page;
+    do {
+      page =
+          list(folder, keys.isEmpty() ? prefix : keys.getLast(), PAGE).stream()
+              .filter(key -> key.startsWith(prefix))
+              .toList();
+      keys.addAll(page);
+    } while (page.size() == PAGE);
+    return keys;
+  }
 }

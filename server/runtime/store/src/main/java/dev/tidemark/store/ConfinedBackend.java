@@ -37,9 +37,7 @@ final class ConfinedBackend implements Backend {
   }
 
   boolean hasMark(StoreId id) throws IOException {
-    return marks
-        .list(StoreId.FOLDER, StoreId.prefix(id.cluster()), ObjectStore.PAGE)
-        .contains(id.key());
+    return marks.listAll(StoreId.FOLDER, StoreId.prefix(id.cluster())).contains(id.key());
   }
 
   void prove() throws IOException {

@@ -43,8 +43,6 @@ public final class ObjectStore implements Closeable {
   /** A running cluster renews its claim this often, should it have been deleted. */
   public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
 
-  static final int PAGE = 1_000;
-
   /** With fewer, damage on the way would too often hit the same byte of a short object. */
   private static final int BAD_READS = 4;
 
@@ -152,7 +150,7 @@ public final class ObjectStore implements Closeable {
 
   /** The keys of the marks of all other clusters. */
   public List<String> otherMarks(long cluster) throws IOException {
-    return unconfined.list(StoreId.FOLDER, "", PAGE).stream()
+    return unconfined.listAll(StoreId.FOLDER, "").stream()
         .filter(key -> !key.startsWith(StoreId.prefix(cluster)))
         .toList();
   }
@@ -164,16 +162,16 @@ public final class ObjectStore implements Closeable {
 
   /** Whether the place has another cluster's claim or mark, and not this one's claim. */
   public boolean isTakenOver(long cluster) throws IOException {
-    List<String> claims = unconfined.list(CLUSTERS, "", PAGE);
+    List<String> claims = unconfined.listAll(CLUSTERS, "");
     return !claims.contains(claimKey(cluster))
         && !(claims.isEmpty() && otherMarks(cluster).isEmpty());
   }
 
   /** Whether the place has one of these files. It need not have a mark. */
   public boolean hasAnyOf(Set<String> files) throws IOException {
-    for (List<String> page = unconfined.list("", "", PAGE);
+    for (List<String> page = unconfined.list("", "", Backend.PAGE);
         !page.isEmpty();
-        page = unconfined.list("", page.getLast(), PAGE)) {
+        page = unconfined.list("", page.getLast(), Backend.PAGE)) {
       if (page.stream().map(ObjectStore::fileOf).anyMatch(files::contains)) {
         return true;
       }
@@ -346,9 +344,9 @@ public final class ObjectStore implements Closeable {
     var keys = new ArrayList<String>();
     files.forEach(file -> keys.add(checked(file)));
     Set<String> doomed = Set.copyOf(files);
-    for (List<String> page = backend.list(RESTORED, "", PAGE);
+    for (List<String> page = backend.list(RESTORED, "", Backend.PAGE);
         !page.isEmpty();
-        page = backend.list(RESTORED, page.getLast(), PAGE)) {
+        page = backend.list(RESTORED, page.getLast(), Backend.PAGE)) {
       page.stream().filter(key -> doomed.contains(fileOf(key))).forEach(keys::add);
     }
     backend.delete(keys);
@@ -384,7 +382,7 @@ public final class ObjectStore implements Closeable {
    * @return the keys of the claims of all other clusters
    */
   public List<String> renewClaim(long group) throws IOException {
-    var claims = new ArrayList<>(backend.list(CLUSTERS, "", PAGE));
+    var claims = new ArrayList<>(backend.listAll(CLUSTERS, ""));
     if (!claims.remove(claimKey(group))) {
       claim(group);
     }
@@ -399,7 +397,7 @@ public final class ObjectStore implements Closeable {
 
   /** The keys of the claims of all other clusters. */
   public List<String> otherClaims(long group) throws IOException {
-    return backend.list(CLUSTERS, "", PAGE).stream()
+    return backend.listAll(CLUSTERS, "").stream()
         .filter(key -> !key.equals(claimKey(group)))
         .toList();
   }

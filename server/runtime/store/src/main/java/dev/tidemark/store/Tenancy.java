@@ -5,7 +5,6 @@ import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
@@ -54,7 +53,7 @@ public final class Tenancy {
 
   /** The clusters that have a mark here. */
   public List<Long> marked() throws IOException {
-    return keys(anywhere, StoreId.FOLDER, "").stream()
+    return anywhere.listAll(StoreId.FOLDER, "").stream()
         .flatMap(key -> StoreId.clusterOf(key).stream())
         .distinct()
         .toList();
@@ -111,7 +110,7 @@ public final class Tenancy {
 
   /** The files that note a restore, of whichever cluster's backup. */
   public List<String> restores() throws IOException {
-    return keys(own, RESTORES, "");
+    return own.listAll(RESTORES, "");
   }
 
   /**
@@ -188,22 +187,9 @@ public final class Tenancy {
 
   private static List<String> read(Backend place, String folder, long group) throws IOException {
     String prefix = prefix(folder, group);
-    return keys(place, folder, prefix).stream()
+    return place.listAll(folder, prefix).stream()
         .map(key -> URLDecoder.decode(key.substring(prefix.length()), StandardCharsets.UTF_8))
         .toList();
-  }
-
-  private static List<String> keys(Backend place, String folder, String prefix) throws IOException {
-    var keys = new ArrayList<String>();
-    List<String> page;
-    do {
-      page =
-          place.list(folder, keys.isEmpty() ? prefix : keys.getLast(), ObjectStore.PAGE).stream()
-              .filter(key -> key.startsWith(prefix))
-              .toList();
-      keys.addAll(page);
-    } while (page.size() == ObjectStore.PAGE);
-    return keys;
   }
 
   private static String prefix(String folder, long group) {

@@ -54,7 +54,7 @@ class TenancyTest {
 
   private void pileUp(String folder) throws IOException {
     Path path = Files.createDirectories(root.resolve(folder));
-    for (int note = 0; note < ObjectStore.PAGE + 10; note++) {
+    for (int note = 0; note < Backend.PAGE + 10; note++) {
       Files.createFile(path.resolve(CLUSTER + ".1" + note));
     }
   }
@@ -83,5 +83,31 @@ class TenancyTest {
     tenancy.evict(CLUSTER);
 
     assertThat(tenancy.exchangeNotes(CLUSTER, List.of())).containsExactly(Tenancy.EVICTED);
+  }
+
+  @Test
+  void soAreAClustersOwnMarkAndAnothers() throws IOException {
+    pileUp("stores");
+    var own = new StoreId(CLUSTER, 0xabc);
+    var other = new StoreId(CLUSTER + 1, 1);
+    try (ObjectStore store = ObjectStore.open(root.toString())) {
+      store.mark(own);
+      store.mark(other);
+
+      assertThat(store.hasMark(own)).as("its own mark").isTrue();
+      assertThat(store.otherMarks(CLUSTER)).containsExactly(other.key());
+    }
+  }
+
+  @Test
+  void soIsAClaim() throws IOException {
+    pileUp("clusters");
+    try (ObjectStore store = ObjectStore.open(root.toString())) {
+      store.claim(0xabc);
+
+      assertThat(store.isTakenOver(0xabc)).as("taken over").isFalse();
+      assertThat(store.otherClaims(CLUSTER)).contains(ObjectStore.claimKey(0xabc));
+      assertThat(store.renewClaim(CLUSTER)).contains(ObjectStore.claimKey(0xabc));
+    }
   }
 }
