@@ -26,7 +26,7 @@ A first cell that is told no puts that in its own log, and takes no call again, 
 
 ## On the operator's word
 
-`--assume-stopped` is also how a trial copy is made, and the live cells must not be told then. So it tells them only of groups that it finds stopped. The new first cell has the others on its list, and a cell learns of them when it joins. If the first cell that it leaves is running, it tells that one too.
+`--assume-stopped` is also how a trial copy is made, and the live cells must not be told then. So it tells only cells whose first cell it finds stopped, and only of such groups. The new first cell has the silent ones on its list, and a cell learns of them when it joins. If the first cell that it leaves has come back, it tells that one too. One that answers the restore is [not replaced until it stops](bugs/CELL-21.md).
 
 To have every move put the former first cell on record was weighed. One mistyped `--join` would then end the real first cell for good.
 

@@ -177,6 +177,11 @@ class BackupTest {
       }
 
       @Override
+      public boolean answers(Coordinators other) {
+        throw new AssertionError();
+      }
+
+      @Override
       public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
         throw new AssertionError();
       }
@@ -648,6 +653,52 @@ class BackupTest {
     Recovery.restore(trial, trial.store, backup, true, () -> NOON, _ -> {});
 
     assertThat(hasBeenTold(trial, EAST)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyOfAFirstCellThatAnswersHasNotReplacedIt(boolean hasCells) throws IOException {
+    if (hasCells) {
+      addACell();
+    }
+    take(shop);
+    Shop trial = trialCopy("trial", NOON);
+
+    assertThat(trial.catalog.directory().cells().filter(it -> it.hasReplaced(shop.group())))
+        .isEmpty();
+    assertThat(trial.catalog.provenance().beside()).containsExactly(shop.group());
+  }
+
+  @Test
+  void trialCopiesLeaveNothingInTheLiveCells() throws IOException {
+    addACell();
+    take(shop);
+    trialCopy("monday", NOON);
+    Shop trial = trialCopy("tuesday", NOON + 1);
+
+    assertThat(trial.reachable.get(EAST.coordinators())).isEqualTo(listOf(EAST));
+  }
+
+  @Test
+  void aTrialCopyThatRunsOnDoesNotKeepTheCellsFromHearingOfARealRestore() throws IOException {
+    addACell();
+    take(shop);
+    Shop trial = trialCopy("trial", NOON);
+    Shop heir = cluster("heir");
+    heir.running.add(trial.coordinators());
+    heir.reachable.put(EAST.coordinators(), listOf(EAST));
+    Recovery.restore(heir, heir.store, backup, true, () -> NOON + 1, _ -> {});
+
+    assertThat(hasBeenTold(heir, EAST)).isTrue();
+  }
+
+  private Shop trialCopy(String name, long nowMs) throws IOException {
+    Shop trial = cluster(name);
+    trial.running.add(shop.coordinators());
+    trial.reachable.put(shop.coordinators(), listOf(EAST));
+    trial.reachable.put(EAST.coordinators(), listOf(EAST));
+    Recovery.restore(trial, trial.store, backup, true, () -> nowMs, _ -> {});
+    return trial;
   }
 
   private boolean hasBeenTold(Shop by, Cells.Member cell) {

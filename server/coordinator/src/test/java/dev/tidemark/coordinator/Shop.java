@@ -157,6 +157,11 @@ final class Shop implements LiveCatalog {
   }
 
   @Override
+  public boolean answers(Coordinators other) {
+    return running.contains(other) && reachable.containsKey(other);
+  }
+
+  @Override
   public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
     return Optional.ofNullable(
         reachable.computeIfPresent(cell, (_, list) -> list.replacing(oldFirstCells)));

@@ -51,7 +51,6 @@ class FirstCellTest {
     join("east", "old");
   }
 
-  /** Takes the steps of a restore, which itself needs a store. */
   private void loseTheFirstCellAndRestoreIt(String... told) throws IOException {
     CatalogImage backup = operate("old", RemoteCatalog::image);
     Coordinators old = operate("old", RemoteCatalog::coordinators);
@@ -64,13 +63,16 @@ class FirstCellTest {
       assertThat(this.<Optional<Cells>>operate("new", catalog -> catalog.tell(at, replaced)))
           .isPresent();
     }
+    restore(backup.replacing(replaced), old, List.of());
+  }
+
+  /** Takes the last step of a restore, which itself needs a store. */
+  private void restore(CatalogImage backup, Coordinators old, List<Long> beside) {
     operate(
         "new",
         catalog -> {
           catalog.restore(
-              backup
-                  .replacing(replaced)
-                  .with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1))),
+              backup.with(Provenance.ofRestore(new Provenance.BackupId(1, 1, 1), beside)),
               Restore.base(System.currentTimeMillis()),
               new LiveCatalog.Source(old, false));
           return true;
@@ -122,6 +124,25 @@ class FirstCellTest {
 
     stop("east");
     join("east", "old");
+  }
+
+  @Test
+  void aCellThatIsPointedAtATrialCopyStaysOutUntilTheLiveFirstCellHasStopped() throws Exception {
+    Coordinators old = operate("old", RemoteCatalog::coordinators);
+    start("new", Optional.empty());
+    restore(operate("old", RemoteCatalog::image), old, List.of(old.group()));
+    stop("east");
+    start("east", Optional.of("new"));
+
+    assertThat(fenceAfterSomeReports("east")).contains(FENCED);
+    assertThat(fence("old")).isEqualTo(OPEN);
+
+    stop("old");
+    Eventually.holds(() -> assertThat(fence("east")).isEqualTo(OPEN));
+    stop("east");
+    start("old", Optional.empty());
+    start("east", Optional.of("old"));
+    assertNeverOpensAndRetires();
   }
 
   @Test

@@ -112,7 +112,7 @@ public final class CellDirectory {
             saved == null ? List.of() : saved.cells().forgotten(),
             here == null ? List.of() : here.cells().clashes(),
             0,
-            lineage),
+            new Lineage(lineage.replaced(), backup.provenance().beside(), lineage.newcomers())),
         homes);
   }
 

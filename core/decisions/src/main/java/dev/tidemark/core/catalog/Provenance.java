@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param store the random number that marks its store, or 0 until a worker has marked one
  * @param stamp tells that store from copies of it, or 0. A fork forgets it, as it may be too old.
  * @param restoredFrom the backup that it was filled from
+ * @param beside the first cells that were running when it was filled. It is a copy of them, as for
+ *     a trial, and has taken no place of theirs.
  * @param forks each time that its group was forced, and so may have lost its log's end
  */
 public record Provenance(
-    long store, long stamp, @Nullable BackupId restoredFrom, List<Fork> forks) {
+    long store, long stamp, @Nullable BackupId restoredFrom, List<Long> beside, List<Fork> forks) {
   /** Of a catalog that has recorded nothing, which none before format 4 has. */
-  public static final Provenance NONE = new Provenance(0, 0, null, List.of());
+  public static final Provenance NONE = new Provenance(0, 0, null, List.of(), List.of());
 
   /**
    * Tells one backup from every other, those of the same cluster too.
@@ -44,20 +46,24 @@ public record Provenance(
 
   /** What a restore puts into the image that it sends. */
   public static Provenance ofRestore(BackupId backup) {
-    return new Provenance(0, 0, backup, List.of());
+    return ofRestore(backup, List.of());
+  }
+
+  public static Provenance ofRestore(BackupId backup, List<Long> beside) {
+    return new Provenance(0, 0, backup, beside, List.of());
   }
 
   Provenance inStore(long number) {
-    return new Provenance(number, stamp, restoredFrom, forks);
+    return new Provenance(number, stamp, restoredFrom, beside, forks);
   }
 
   Provenance stamped(long latest) {
-    return new Provenance(store, latest, restoredFrom, forks);
+    return new Provenance(store, latest, restoredFrom, beside, forks);
   }
 
   /** A restore leaves the store as it is, and with it the files that a fork has lost track of. */
   Provenance restoredFrom(Provenance backup) {
-    return new Provenance(store, stamp, backup.restoredFrom, forks);
+    return new Provenance(store, stamp, backup.restoredFrom, backup.beside, forks);
   }
 
   /** The last collection id of a catalog that has made none. A fork raises it with the rest. */
@@ -67,7 +73,7 @@ public record Provenance(
 
   Provenance forked(Fork fork) {
     return new Provenance(
-        store, 0, restoredFrom, Stream.concat(forks.stream(), Stream.of(fork)).toList());
+        store, 0, restoredFrom, beside, Stream.concat(forks.stream(), Stream.of(fork)).toList());
   }
 
   /** Whether it has had the fork that was asked for at this base. */

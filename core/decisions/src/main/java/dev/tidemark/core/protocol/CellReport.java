@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What a cell tells the first cell of itself, each {@link #PERIOD_MS}.
  *
  * @param revision of the list of cells that it has
+ * @param following whose list that is
  * @param known the cells on that list
  * @param forgotten those that were written off, which a restored directory may not know
  * @param budgetBytes the sum over its nodes that take copies
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record CellReport(
     Cells.Member cell,
     long revision,
+    Following following,
     List<CellId> known,
     List<CellId> forgotten,
     long budgetBytes,
@@ -26,10 +28,26 @@ public record CellReport(
 
   public static final long PERIOD_MS = 1_000;
 
+  /**
+   * The first cell that a cell has last been in touch with.
+   *
+   * @param beside as in its {@link Lineage}
+   * @param isLeftRunning whether it still answers, though the report is for another. Only a report
+   *     with names says so.
+   */
+  public record Following(long group, List<Long> beside, boolean isLeftRunning) {}
+
   /** With where its coordinators are, which a planner does not know. */
   public CellReport from(Coordinators coordinators) {
     var located = new Cells.Member(cell.id(), cell.gateways(), cell.awaited(), coordinators);
     return new CellReport(
-        located, revision, known, forgotten, budgetBytes, usedBytes, floor, names);
+        located, revision, following, known, forgotten, budgetBytes, usedBytes, floor, names);
+  }
+
+  /** With the news that the first cell which it follows is not the one asked, and runs. */
+  public CellReport leavingItsFirstRunning() {
+    var left = new Following(following.group(), following.beside(), true);
+    return new CellReport(
+        cell, revision, left, known, forgotten, budgetBytes, usedBytes, floor, names);
   }
 }

@@ -10,14 +10,15 @@ import java.util.stream.Stream;
  *
  * @param replaced the groups that were the first cell until a restore. No cell that has one on
  *     record vouches for it again.
+ * @param beside the first cells that this list's is a copy of, which admit no cell that has it
  * @param newcomers the cells that some other has yet to hear of. A restore might not find them, so
  *     their word alone does not open the first cell.
  */
-public record Lineage(List<Long> replaced, List<String> newcomers) {
-  public static final Lineage NONE = new Lineage(List.of(), List.of());
+public record Lineage(List<Long> replaced, List<Long> beside, List<String> newcomers) {
+  public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of());
 
   public Lineage replacing(List<Long> groups) {
     return new Lineage(
-        Stream.concat(replaced.stream(), groups.stream()).distinct().toList(), newcomers);
+        Stream.concat(replaced.stream(), groups.stream()).distinct().toList(), beside, newcomers);
   }
 }

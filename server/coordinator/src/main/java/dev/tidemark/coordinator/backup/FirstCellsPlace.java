@@ -2,13 +2,16 @@ package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CellDirectory;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.protocol.CellSurvey;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,33 +42,61 @@ record FirstCellsPlace(
     }
   }
 
-  /** Tells the other cells, which cannot be undone, and returns the groups that are replaced. */
-  List<Long> take(CatalogImage live) {
+  /**
+   * Tells the other cells, which cannot be undone. Returns the backup's catalog, with the first
+   * cells that it replaces and those that it leaves running.
+   */
+  CatalogImage take(CatalogImage live) {
     CellSurvey survey = check(live);
-    if (survey.lists().isEmpty()) {
-      return List.of();
-    }
     List<Coordinators> old = oldFirstCells(survey);
+    List<Long> running = isOfFirst() ? groups(old.stream().filter(catalog::answers)) : List.of();
+    var replaced = new ArrayList<Long>();
+    if (!survey.lists().isEmpty()) {
+      tellOfStopped(survey, old, live);
+      replaced.addAll(groups(old.stream()));
+      replaced.removeAll(running);
+    }
+    var beside = new LinkedHashSet<>(manifest.catalog().provenance().beside());
+    beside.addAll(running);
+    return manifest
+        .catalog()
+        .replacing(replaced)
+        .with(Provenance.ofRestore(manifest.id(), List.copyOf(beside)));
+  }
+
+  private void tellOfStopped(CellSurvey survey, List<Coordinators> old, CatalogImage live) {
     // One that is only assumed to be stopped may be the live one beside a trial copy.
     // A group that has moved is listed twice, and nothing runs at its former addresses.
     List<Long> unstopped =
-        assumeStopped
-            ? groups(old.stream().filter(it -> !catalog.isStopped(it)).toList())
-            : List.of();
-    List<Long> stopped = groups(old).stream().filter(group -> !unstopped.contains(group)).toList();
-    if (!stopped.isEmpty()) {
-      Map<Cells.Member, Cells> told = tell(survey.reached(), stopped);
-      requireReached(new CellSurvey(survey.lists(), List.copyOf(told.keySet())), live);
-      requireStopped(old); // One may have been opened meanwhile.
+        assumeStopped ? groups(old.stream().filter(it -> !catalog.isStopped(it))) : List.of();
+    List<Long> stopped = groups(old.stream().filter(it -> !unstopped.contains(it.group())));
+    if (stopped.isEmpty()) {
+      return;
     }
-    return groups(old);
+    var cells = new ArrayList<>(survey.reached());
+    if (!unstopped.isEmpty()) {
+      // Its cells would otherwise keep every earlier trial copy on record (BackupTest).
+      tell(cells, List.of())
+          .forEach(
+              (cell, list) -> {
+                if (unstopped.contains(list.firstCoordinators().group())) {
+                  cells.remove(cell);
+                }
+              });
+    }
+    Map<Cells.Member, Cells> told = tell(cells, stopped);
+    requireReached(new CellSurvey(survey.lists(), List.copyOf(told.keySet())), live);
+    requireStopped(old); // One may have been opened meanwhile.
+  }
+
+  private boolean isOfFirst() {
+    return CellDirectory.idOf(manifest.catalog()).isFirst();
   }
 
   /** Returns an empty survey if the restore takes no first cell's place. */
   private CellSurvey check(CatalogImage live) {
-    boolean ofFirst = CellDirectory.idOf(manifest.catalog()).isFirst();
-    if (!ofFirst || lists(live).allMatch(list -> list.all().size() < 2)) {
-      if (ofFirst) {
+    if (!isOfFirst() || lists(live).allMatch(list -> list.all().size() < 2)) {
+      if (isOfFirst()) {
         requireKnownToBeACopy();
       }
       return new CellSurvey(List.of(), List.of());
@@ -105,11 +136,8 @@ record FirstCellsPlace(
     }
   }
 
-  private static List<Long> groups(List<Coordinators> all) {
-    return all.stream()
-        .map(Coordinators::group)
-        .filter(it -> it != Coordinators.UNKNOWN.group())
-        .toList();
+  private static List<Long> groups(Stream<Coordinators> all) {
+    return all.map(Coordinators::group).filter(it -> it != Coordinators.UNKNOWN.group()).toList();
   }
 
   private Stream<Cells> lists(CatalogImage live) {

@@ -29,6 +29,9 @@ public interface LiveCatalog {
   /** Whether another cluster is known to be stopped. */
   boolean isStopped(Coordinators other);
 
+  /** Whether another cluster is seen to run. A silent one neither answers nor is stopped. */
+  boolean answers(Coordinators other);
+
   /**
    * Has another cluster put in its log that these groups are the first cell no more.
    *

@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator.backup;
 
 import dev.tidemark.core.catalog.CatalogImage;
-import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Coordinators;
 import dev.tidemark.model.ErrorCode;
@@ -90,9 +89,9 @@ public final class Recovery {
     succession.evict(tenants);
     earlier.noteInStore(base);
     requireUndamaged(Transfers.run(files, recovery::put));
-    List<Long> replaced = place.take(catalog.image());
+    CatalogImage placed = place.take(catalog.image());
     catalog.restore(
-        manifest.catalog().replacing(replaced).with(Provenance.ofRestore(manifest.id())),
+        placed,
         Math.max(base, Restore.base(unixTimeMs.getAsLong())),
         new LiveCatalog.Source(manifest.coordinators(), assumeStopped));
     // Copying took time, and the leader has a clock too.

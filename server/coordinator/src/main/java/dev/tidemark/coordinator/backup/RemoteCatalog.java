@@ -104,6 +104,11 @@ public final class RemoteCatalog implements LiveCatalog {
   }
 
   @Override
+  public boolean answers(Coordinators other) {
+    return Predecessors.anyAnswers(wire, other);
+  }
+
+  @Override
   public Optional<Cells> tell(Coordinators cell, List<Long> oldFirstCells) {
     if (cell.addresses().isEmpty() || isStopped(cell)) {
       return Optional.empty();

@@ -196,6 +196,7 @@ public final class CellHeartbeat implements AutoCloseable {
 
   private void report(String cell, FirstCell to) {
     CellReport report = ownReport(cell, null, false);
+    Coordinators former = fence.cells().firstCoordinators();
     Cells heard;
     try {
       heard = to.call(join(report), TIMEOUT_MS);
@@ -203,10 +204,13 @@ public final class CellHeartbeat implements AutoCloseable {
       if (e.code() != ErrorCode.NOT_FOUND) {
         throw e;
       }
-      heard = to.call(join(ownReport(cell, null, true)), JOIN_TIMEOUT_MS);
+      CellReport whole = ownReport(cell, null, true);
+      heard =
+          to.call(
+              join(to.leavesRunning(former) ? whole.leavingItsFirstRunning() : whole),
+              JOIN_TIMEOUT_MS);
     }
     if (heard.revision() > report.revision()) {
-      Coordinators former = fence.cells().firstCoordinators();
       if (!former.equals(Coordinators.UNKNOWN)
           && former.group() != heard.firstCoordinators().group()) {
         // Before the catalog forgets where they are.

@@ -85,6 +85,16 @@ final class FirstCell implements AutoCloseable {
     return Failures.await(answer);
   }
 
+  /** Whether the line has reached another first cell than {@code former}, and that one answers. */
+  boolean leavesRunning(Coordinators former) {
+    if (former.group() == wire.cluster()) {
+      return false;
+    }
+    try (var apart = new Wire(id, 1, options)) {
+      return Predecessors.anyAnswers(apart, former);
+    }
+  }
+
   /**
    * Fences the first cell that this one has left, and blocks for one attempt. Silence does not keep
    * the cell from moving, since lost machines stay silent, but they are tried until this is closed.

@@ -85,6 +85,11 @@ public final class Predecessors {
     return worst(wire, new Ask(old, Wish.LOOK, Wire.NO_CLUSTER)) == Standing.GONE;
   }
 
+  /** Whether one of them is seen to run. It blocks. */
+  public static boolean anyAnswers(Wire wire, Coordinators old) {
+    return findAll(wire, new Ask(old, Wish.LOOK, Wire.NO_CLUSTER)).contains(Standing.RUNNING);
+  }
+
   /**
    * For the first cell's leader, before it makes the call: fences whom that would replace, and
    * tells the planner if that worked. It never fails, since the call itself gets the planner's
@@ -121,11 +126,14 @@ public final class Predecessors {
   }
 
   private static Standing worst(Wire wire, Ask ask) {
+    return findAll(wire, ask).stream().max(Standing::compareTo).orElse(Standing.SILENT);
+  }
+
+  private static List<Standing> findAll(Wire wire, Ask ask) {
     List<String> addresses = ask.old().addresses();
     return addresses.stream()
         .gather(Gatherers.mapConcurrent(Math.max(1, addresses.size()), at -> find(wire, at, ask)))
-        .max(Standing::compareTo)
-        .orElse(Standing.SILENT);
+        .toList();
   }
 
   private static Standing find(Wire wire, String address, Ask ask) {

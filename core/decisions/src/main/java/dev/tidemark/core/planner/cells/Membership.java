@@ -69,6 +69,8 @@ public final class Membership {
     return new CellReport(
         new Cells.Member(cells().self(), gateways(), false),
         cells().revision(),
+        new CellReport.Following(
+            cells().firstCoordinators().group(), cells().lineage().beside(), false),
         cells().all().stream().map(Cells.Member::id).toList(),
         cells().forgotten(),
         open.stream().mapToLong(node -> node.info().budgetBytes()).sum(),

@@ -64,6 +64,7 @@ public final class Registrar {
   /** Takes in a report. The answer says where {@code own} are, for a cell that may leave them. */
   public Cells join(CellReport report, long base, Coordinators own) {
     membership.requireToBe(FIRST);
+    keepCopiesApart(report, own);
 
     CellId id = report.cell().id();
     if (!id.isFirst()) {
@@ -83,6 +84,10 @@ public final class Registrar {
     }
     if (known.isEmpty() && cells.all().size() >= MAX_CELLS) {
       throw conflict("a service has at most " + MAX_CELLS + " cells");
+    }
+    if (beside().contains(report.following().group())) {
+      // It has stopped, and this copy now takes its place after all.
+      var _ = membership.noteReplaced(List.of(report.following().group()));
     }
     boolean isNew = known.filter(member -> member.id().equals(id) && !member.awaited()).isEmpty();
 
@@ -127,6 +132,33 @@ public final class Registrar {
     return membership.cells();
   }
 
+  /**
+   * A cell with a wrong {@code --join} must not pass between a service and its trial copy. The copy
+   * would serve old rows to the service's clients, and its restored and forgotten cells would
+   * displace the live ones (RegistrarTest).
+   */
+  private void keepCopiesApart(CellReport report, Coordinators own) {
+    CellReport.Following following = report.following();
+    if (following.beside().contains(own.group())) {
+      throw new TidemarkException(
+          ErrorCode.UNAVAILABLE,
+          "this cell has joined a copy of that first cell, and cannot move to the original. Correct --join, or start a new cell on empty directories");
+    }
+    if (beside().contains(following.group())
+        && !membership.cells().hasReplaced(following.group())) {
+      var _ = namesIn(report);
+      if (following.isLeftRunning()) {
+        throw new TidemarkException(
+            ErrorCode.UNAVAILABLE,
+            "--join names a copy of this cell's first cell, which still runs. Correct --join or, if the copy is to replace it for good, stop the old first cell");
+      }
+    }
+  }
+
+  private List<Long> beside() {
+    return planner.catalog().provenance().beside();
+  }
+
   /** A directory that was restored may list cells that have since been forgotten. */
   private void takeInLosses(CellReport report, Coordinators own) {
     if (directory.cells().isEmpty()) {
@@ -134,7 +166,10 @@ public final class Registrar {
       planner.record(new CatalogRecord.Bound(FIRST, membership.names()));
       // Its backup knew of no cell, so the restore told none. Those that move here learn it now.
       Provenance.BackupId source = planner.catalog().provenance().restoredFrom();
-      if (source != null && source.cluster() != own.group() && report.revision() > 0) {
+      if (source != null
+          && source.cluster() != own.group()
+          && !beside().contains(source.cluster())
+          && report.revision() > 0) {
         var _ = membership.noteReplaced(List.of(source.cluster()));
       }
     }
@@ -358,7 +393,8 @@ public final class Registrar {
                 forgotten,
                 List.copyOf(clashes),
                 membership.cells().homesFrom(),
-                new Lineage(membership.cells().lineage().replaced(), newcomersAmong(all)))));
+                new Lineage(
+                    membership.cells().lineage().replaced(), beside(), newcomersAmong(all)))));
   }
 
   /** A cell's coordinators are newcomers until every other cell has a list that names them. */

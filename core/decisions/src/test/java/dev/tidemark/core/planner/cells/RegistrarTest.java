@@ -12,6 +12,7 @@ import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellId;
+import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
@@ -79,6 +80,45 @@ class RegistrarTest {
 
     assertThat(east.forced(4 * BASE).membership.cells().hasReplaced(first.coordinators.group()))
         .isTrue();
+  }
+
+  private Group copyBesideTheFirst() {
+    long live = first.coordinators.group();
+    var origin = Provenance.ofRestore(new Provenance.BackupId(live, 1, 1), List.of(live));
+    return Group.alone().restore(first.image().with(origin));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCellMovesToACopyOfItsFirstCellOnlyOnceThatHasStopped(boolean isInTheBackup) {
+    if (isInTheBackup) {
+      east.join(first);
+    }
+    Group copy = copyBesideTheFirst();
+    east.join(first);
+    CatalogImage before = copy.image();
+
+    CellReport running = east.membership.report(true).leavingItsFirstRunning();
+    assertThatThrownBy(() -> copy.registrar.join(running, BASE, copy.coordinators))
+        .hasMessageContaining("still runs");
+    CellReport unsure = east.membership.report(false);
+    assertThat(refusal(() -> copy.registrar.join(unsure, BASE, copy.coordinators)))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(copy.image()).isEqualTo(before);
+
+    assertThat(east.join(copy).membership.cells().hasReplaced(first.coordinators.group())).isTrue();
+  }
+
+  @Test
+  void aCellThatWasRestoredIntoACopyCannotDisplaceTheLiveOne() {
+    east.join(first);
+    Group copy = copyBesideTheFirst();
+    copy.forget("east", 2 * BASE);
+    Group twin = Group.cell("east", 8).join(copy).restore(east.image(), copy, 3 * BASE).join(copy);
+    CatalogImage before = first.image();
+
+    assertThatThrownBy(() -> twin.join(first)).hasMessageContaining("has joined a copy");
+    assertThat(first.image()).isEqualTo(before);
   }
 
   @Test

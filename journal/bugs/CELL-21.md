@@ -1,0 +1,21 @@
+# A wrong `--join` between a service and its trial copy closed the live first cell for good
+
+**Found by** a model that checked the fix of [CELL-17](CELL-17.md), as a lead. That fix had caused it.
+
+**How it showed.** A first cell's backup was restored beside the running one. On real processes, each of these then closed the live first cell, and correcting the flag did not open it:
+
+- A live cell was restarted with the copy as `--join`. Its node also answered with the copy's 100 rows, of 200.
+- The same, with a backup from before there were cells, whose restore needs no `--assume-stopped`.
+- A cell that had joined the copy was restarted with the live first cell as `--join`.
+
+By reading, a cell that was restored into the copy would also have displaced its live namesake.
+
+**Cause.** A copy listed every old first cell as replaced, even one that had answered the restore. Any cell that took its list passed that on.
+
+**Fix.** A first cell that answers the restore is not replaced. The copy records that it stands *beside* it, and its cells' lists say so. The original admits no cell with such a list. The copy admits one of the original's cells only if that cell finds none of the original's coordinators answering, and then records it as replaced. A cell that is refused says why in status, and changes nothing.
+
+To refuse every move from a first cell that runs was weighed. One that was silent during the restore and has come back must be closed by the first cell that moves, so the restore has to say which it is. To refuse such cells for good would strand an operator who meant to replace the old cluster, and stopped it late.
+
+**Test.** `RegistrarTest.aCellMovesToACopyOfItsFirstCellOnlyOnceThatHasStopped` and the case after it printed "Expecting code to raise a throwable" without the fix. `FirstCellTest.aCellThatIsPointedAtATrialCopyStaysOutUntilTheLiveFirstCellHasStopped` found the cell "open". `BackupTest.aCopyOfAFirstCellThatAnswersHasNotReplacedIt` covers the restore. On processes, all three cases now end with both cells taking writes.
+
+**Cost.** An old first cell that answered its restore goes on until it is stopped, and no cell moves before that. A restore and a moving cell each try the old coordinators once more, which takes 1.5 to 3 s if those are silent. One that is out of the restore's reach, or whose addresses a backup of 0.4.0 lacks, is replaced on the operator's word as before. The catalog, the list of cells and a cell's report each gain a field, in format 4.
