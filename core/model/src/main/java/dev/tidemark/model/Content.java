@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,6 +147,23 @@ public record Content(
 
   public Optional<Index> index(String field) {
     return indexes.stream().filter(index -> index.field().equals(field)).findFirst();
+  }
+
+  /** The same segment, with its objects in other places. */
+  public Content moved(UnaryOperator<StoredObject> place) {
+    return new Content(
+        shards,
+        rowCount,
+        deleteCount,
+        place.apply(rows),
+        indexes.stream()
+            .map(index -> new Index(index.field(), index.settings(), place.apply(index.object())))
+            .toList(),
+        editCount,
+        noSettledRevisions,
+        largeRows,
+        patchBytes,
+        summarizes);
   }
 
   /** The same rows with {@code index} in place of any that the field has. */

@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,17 @@ public record StoredObject(
   /** The same object, carrying its bytes, or none. */
   public StoredObject withLogged(byte @Nullable [] bytes) {
     return new StoredObject(file, offset, length, crc32c, bytes);
+  }
+
+  /** Where each of these objects is in a file that has their bytes one after another. */
+  public static Map<StoredObject, StoredObject> laidOut(List<StoredObject> objects, String file) {
+    var places = new HashMap<StoredObject, StoredObject>();
+    long offset = 0;
+    for (StoredObject object : objects) {
+      places.put(object, new StoredObject(file, offset, object.length, object.crc32c));
+      offset += object.length;
+    }
+    return places;
   }
 
   /** Whether its bytes are in the catalog's log, and not in the store. */

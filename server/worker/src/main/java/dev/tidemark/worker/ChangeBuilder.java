@@ -17,6 +17,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.RecentObjects;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -191,6 +192,13 @@ final class ChangeBuilder implements AutoCloseable {
     var segments = new SegmentBuilder(engine, job.rules());
     byte[] summary = fetcher.with(List.of(), source -> segments.summarize(job.segments(), source));
     return job.changeOf(uploader.uploadObject(refresh.apply(job.rules()), summary));
+  }
+
+  /** Returns the file's name. */
+  String spill(Job.Spill job) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    job.objects().forEach(object -> bytes.writeBytes(Objects.requireNonNull(object.logged())));
+    return uploader.uploadObject(job.rules(), bytes.toByteArray()).file();
   }
 
   /** Checks that the store really holds the objects of a change from outside, and that they fit. */

@@ -115,8 +115,9 @@ final class JobLanes implements AutoCloseable {
     String failure = "the worker failed; see its log";
     StoredObject lost = null;
     boolean misfit = false;
+    String file = null;
     try {
-      runner.run(work);
+      file = runner.run(work);
       failure = null;
     } catch (LostObjectException e) {
       failure = e.getMessage();
@@ -135,7 +136,7 @@ final class JobLanes implements AutoCloseable {
             failure);
       }
       metrics.jobEnded(work.job(), failure == null, start);
-      ended(work, new FromPeer.JobEnded(work.term(), work.id(), failure, lost, misfit));
+      ended(work, new FromPeer.JobEnded(work.term(), work.id(), failure, lost, misfit, file));
     }
   }
 

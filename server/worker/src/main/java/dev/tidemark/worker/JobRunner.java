@@ -12,6 +12,7 @@ import dev.tidemark.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out one of the planner's jobs, on the calling thread. */
 final class JobRunner {
@@ -44,7 +45,8 @@ final class JobRunner {
     this.smallJobMemory = new BuildMemory(slots * SMALL_JOB_BYTES * BuildMemory.HEAP_PER_BYTE);
   }
 
-  void run(ToPeer.Work work) throws IOException {
+  /** Returns the file that it has written, if it is a spill. */
+  @Nullable String run(ToPeer.Work work) throws IOException {
     switch (work.job()) {
       case Job.Compact compact ->
           build(
@@ -74,9 +76,13 @@ final class JobRunner {
           build(work, summary.rules(), List.of(), () -> builder.summarize(summary));
       case Job.Convert convert ->
           build(work, convert.rules(), convert.inputs(), () -> builder.convert(convert));
+      case Job.Spill spill -> {
+        return builder.spill(spill);
+      }
       case Job.Delete delete -> store.delete(delete.files());
       case Job.Sweep order -> sweep.run(order.uploadFloor());
     }
+    return null;
   }
 
   private void build(

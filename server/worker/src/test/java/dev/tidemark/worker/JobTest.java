@@ -20,6 +20,8 @@ import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.WriteToken;
 import dev.tidemark.store.Payload;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,21 @@ class JobTest extends WorkerFixture {
     Change compact = run(compactAll(false));
     assertThat(compact.objects()).extracting(StoredObject::file).hasSize(2).doesNotHaveDuplicates();
     assertSavedObjectsAreReadable();
+  }
+
+  @Test
+  void aSpillPutsLoggedObjectsWhereTheCatalogWillLookForThem() throws Exception {
+    seal(smallRows(0, 10));
+    seal(smallRows(10, 20));
+    List<StoredObject> logged = Piece.objectsOf(coordinator.pieces());
+    give(new Job.Spill(coordinator.rules, "before-3", logged));
+
+    String file = Objects.requireNonNull(next(coordinator.ended).file());
+    Map<StoredObject, StoredObject> places = StoredObject.laidOut(logged, file);
+    assertThat(places).hasSizeGreaterThan(2);
+    for (StoredObject object : logged) {
+      assertThat(store.read(Objects.requireNonNull(places.get(object)))).isEqualTo(object.logged());
+    }
   }
 
   @Test

@@ -138,6 +138,19 @@ final class SimEngine {
     }
   }
 
+  /** Returns the file that now has the job's objects too. */
+  String spill(Job.Spill job) {
+    String file = new Upload(job.rules()).file;
+    Map<StoredObject, StoredObject> places = StoredObject.laidOut(job.objects(), file);
+    places.forEach(
+        (logged, stored) -> {
+          contents.compute(stored, (_, _) -> contents.get(logged));
+          fieldCounts.compute(stored, (_, _) -> fieldCounts.get(logged));
+          indexed.compute(stored, (_, _) -> places.get(indexed.get(logged)));
+        });
+    return file;
+  }
+
   Change.Seal seal(BuildRules rules, List<Row> rows) {
     return new Change.Seal(new Upload(rules).batch(rows));
   }

@@ -134,6 +134,11 @@ final class SimWorker extends Peer {
               rules -> engine.rebuild(rules, job.segment(), job.field()));
       case Job.Summarize job ->
           build(work, job.rules(), job.segments(), rules -> engine.summarize(rules, job));
+      case Job.Spill job -> {
+        String file = engine.spill(job);
+        sim.store.restoreFile(file);
+        end(new FromPeer.JobEnded(work.term(), work.id(), null, null, false, file));
+      }
       case Job.Delete job -> delete(work, job.files());
       case Job.Sweep job -> sweep(work, job.uploadFloor());
     }
@@ -215,9 +220,13 @@ final class SimWorker extends Peer {
 
   private void end(ToPeer.Work work, @Nullable String failure, @Nullable StoredObject lost) {
     sim.tally.failedJobs += failure == null ? 0 : 1;
-    if (work.term() == jobsTerm) {
-      running.remove(work.id());
+    end(new FromPeer.JobEnded(work.term(), work.id(), failure, lost));
+  }
+
+  private void end(FromPeer.JobEnded news) {
+    if (news.term() == jobsTerm) {
+      running.remove(news.id());
     }
-    sendToLeader(new FromPeer.JobEnded(work.term(), work.id(), failure, lost));
+    sendToLeader(news);
   }
 }

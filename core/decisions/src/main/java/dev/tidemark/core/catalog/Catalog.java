@@ -173,6 +173,7 @@ public final class Catalog {
                   edit.keep(
                       new Checkpoint(
                           r.name(), SavedRows.of(get(r.collection()), format), r.expiresAt())));
+      case CatalogRecord.Spilled r -> edit(r, edit -> edit.spill(r.checkpoint(), r.file()));
       case CatalogRecord.CheckpointDropped r -> edit(r, edit -> edit.forget(r.name()));
       case CatalogRecord.Dropped(String name) -> drop(name, format);
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec(), format < 3));

@@ -197,6 +197,11 @@ public sealed interface CatalogRecord {
   /** Keeps the collection's saved rows, in place of any checkpoint of that name. */
   record Checkpointed(String collection, String name, long expiresAt) implements OfCollection {}
 
+  /**
+   * A file now has the {@link SavedRows#logged} objects of a checkpoint, which reads them there.
+   */
+  record Spilled(String collection, String checkpoint, String file) implements OfCollection {}
+
   record CheckpointDropped(String collection, String name) implements OfCollection {}
 
   /** Makes next from current and these waiting changes, whose seals are the oldest that wait. */

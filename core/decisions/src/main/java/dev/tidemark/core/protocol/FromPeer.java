@@ -69,12 +69,23 @@ public sealed interface FromPeer {
    * @param failure why it failed, if it did
    * @param lost the input that is missing or corrupt in the store, if that is why
    * @param misfit whether it is because of a value that a draft's field does not take
+   * @param file the one that a {@link Job.Spill} has written
    */
   record JobEnded(
-      long term, long id, @Nullable String failure, @Nullable StoredObject lost, boolean misfit)
+      long term,
+      long id,
+      @Nullable String failure,
+      @Nullable StoredObject lost,
+      boolean misfit,
+      @Nullable String file)
       implements FromPeer {
     public JobEnded(long term, long id, @Nullable String failure, @Nullable StoredObject lost) {
       this(term, id, failure, lost, false);
+    }
+
+    public JobEnded(
+        long term, long id, @Nullable String failure, @Nullable StoredObject lost, boolean misfit) {
+      this(term, id, failure, lost, misfit, null);
     }
 
     /** Whether it failed for its inputs, so that no other worker or later try would do better. */

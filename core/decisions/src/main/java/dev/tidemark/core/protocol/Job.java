@@ -189,6 +189,17 @@ public sealed interface Job {
     }
   }
 
+  /**
+   * Puts the bytes of a checkpoint's logged objects in one file, one after another, and names that
+   * when it {@linkplain FromPeer.JobEnded ends}.
+   */
+  record Spill(BuildRules rules, String checkpoint, List<StoredObject> objects) implements Job {
+    @Override
+    public boolean quick() {
+      return true;
+    }
+  }
+
   /** Deletes files for which the catalog has no use. */
   record Delete(List<String> files) implements Job {
     @Override

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.core.catalog.Checkpoint;
+import dev.tidemark.core.catalog.FileUse;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.core.protocol.Job;
+import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.status.State;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -167,6 +171,47 @@ class HistoryTest {
     guarded(new Call.SetCheckpoint("shop", names.get(2), false));
     guarded(new Call.SetCheckpoint("shop", names.get(3), false));
     guarded(undo);
+  }
+
+  @Test
+  void loggedRowsOfCheckpointsGoToTheStoreBeforeTheyFillTheRoom() {
+    var worker = new FakeWorker(rig);
+    checkpoint("shop", "first");
+    for (int turn = 0; turn < 200; turn++) {
+      rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, (int) MB)));
+      guarded(new Call.Rollback("shop", "first"));
+      worker.work(2 * Timing.TICK_MS, Job.Spill.class);
+      worker.finishSpills();
+    }
+
+    Checkpoint oldest = rig.state("shop").checkpoints().get(1);
+    List<StoredObject> objects = Piece.objectsOf(oldest.rows().pieces());
+    assertThat(objects).noneMatch(StoredObject::inLog);
+    assertThat(FileUse.needed(rig.state("shop"))).containsAll(objects);
+    guarded(new Call.Rollback("shop", oldest.name()));
+    assertThat(served("shop")).flatExtracting(Content::objects).isEqualTo(objects);
+  }
+
+  @Test
+  void aSpillLeavesAloneACheckpointThatWasMadeAnewMeanwhile() {
+    checkpoint("shop", "first");
+    rig.call(rig.submit("shop", rig.loggedSeal("shop", 0, (int) MB)));
+    checkpoint("shop", "daily");
+    while (catchThrowable(() -> guarded(new Call.Rollback("shop", "first"))) == null) {
+      logAfresh();
+    }
+    var worker = new FakeWorker(rig);
+    assertThat(worker.work(1_000, Job.Spill.class))
+        .extracting(Job.Spill::checkpoint)
+        .containsExactly("daily");
+    guarded(
+        new Call.SetCheckpoint("shop", rig.state("shop").checkpoints().getLast().name(), false));
+    checkpoint("shop", "daily");
+    List<Checkpoint> before = rig.state("shop").checkpoints();
+
+    worker.finishSpills();
+
+    assertThat(rig.state("shop").checkpoints()).isEqualTo(before);
   }
 
   @Test

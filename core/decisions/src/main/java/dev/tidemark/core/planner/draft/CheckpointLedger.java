@@ -5,12 +5,14 @@ import dev.tidemark.core.catalog.Checkpoint;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.model.Piece;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +31,11 @@ final class CheckpointLedger {
   private static final long ENTRY_BYTES = 160;
 
   /** What a checkpoint is charged while it follows {@code before}. */
-  private record Line(@Nullable SavedRows before, long bytes) {}
+  private record Line(@Nullable SavedRows before, long bytes, boolean hasLogged) {}
 
   /** {@code lines} is by identity, so that only a new checkpoint or neighbour is weighed. */
-  private record Account(List<Checkpoint> checkpoints, Map<SavedRows, Line> lines, long bytes) {}
+  private record Account(
+      List<Checkpoint> checkpoints, Map<SavedRows, Line> lines, long bytes, List<String> logged) {}
 
   private final Catalog catalog;
   private final long budget;
@@ -75,6 +78,24 @@ final class CheckpointLedger {
     return bytes;
   }
 
+  /**
+   * Each collection's checkpoints that have logged bytes, once a quarter of the budget is taken.
+   * That leaves a quarter for the time that those take to reach the store, before any is refused.
+   */
+  Map<String, List<String>> toSpill() {
+    var due = new TreeMap<String, List<String>>();
+    if (total > budget / 4) {
+      forgetDropped();
+      accounts.forEach(
+          (name, account) -> {
+            if (!account.logged().isEmpty()) {
+              due.put(name, account.logged());
+            }
+          });
+    }
+    return due;
+  }
+
   /** Those that have any checkpoint. */
   List<String> collections() {
     return List.copyOf(accounts.keySet());
@@ -94,6 +115,7 @@ final class CheckpointLedger {
   private Account weigh(CollectionState state, List<Checkpoint> checkpoints) {
     Account old = accounts.get(state.spec().name());
     var lines = new IdentityHashMap<SavedRows, Line>();
+    var logged = new ArrayList<String>();
     long bytes = 0;
     SavedRows before = null;
     for (Checkpoint checkpoint : checkpoints) {
@@ -101,13 +123,16 @@ final class CheckpointLedger {
       Line line = old == null ? null : old.lines().get(rows);
       if (line == null || line.before() != before) {
         long pieces = ofPieces(rows.pieces(), before == null ? List.of() : before.pieces());
-        line = new Line(before, pieces + ofSettings(rows, before));
+        line = new Line(before, pieces + ofSettings(rows, before), !rows.logged().isEmpty());
       }
       lines.put(rows, line);
       bytes += line.bytes();
+      if (line.hasLogged()) {
+        logged.add(checkpoint.name());
+      }
       before = rows;
     }
-    return new Account(checkpoints, lines, bytes);
+    return new Account(checkpoints, lines, bytes, logged);
   }
 
   private static long ofPieces(List<Piece> pieces, List<Piece> before) {

@@ -48,7 +48,7 @@ public final class Checkpoints {
           ErrorCode.CONFLICT,
           "a collection keeps at most " + MAX_NAMED + " named checkpoints; delete one first");
     }
-    long lack = ledger.lack(state, with(state, name));
+    long lack = lack(state, name);
     if (lack > 0) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
@@ -59,6 +59,20 @@ public final class Checkpoints {
         .replicas()
         .record(new CatalogRecord.Checkpointed(runtime.name(), name, Checkpoint.NEVER));
     ledger.book(runtime.state());
+    spill();
+  }
+
+  /** For a new checkpoint of this name. A new planner may be asked before it has begun to spill. */
+  private long lack(CollectionState state, String name) {
+    long lack = ledger.lack(state, with(state, name));
+    if (lack > 0) {
+      spill();
+    }
+    return lack;
+  }
+
+  private void spill() {
+    ledger.toSpill().forEach((name, due) -> runtimes.get(name).jobs().spills().want(due));
   }
 
   /** A collection's checkpoints, as they would be with a new one of this name. */
@@ -99,6 +113,7 @@ public final class Checkpoints {
     ledger.book(runtime.state());
     runtime.replicas().record(record);
     runtime.replicas().wake();
+    spill();
     return change;
   }
 
@@ -114,7 +129,7 @@ public final class Checkpoints {
             .filter(each -> each.expires() && !each.name().equals(target))
             .toList();
     boolean tooMany = automatic.size() >= MAX_AUTOMATIC;
-    if (tooMany || (!automatic.isEmpty() && ledger.lack(state, with(state, name)) > 0)) {
+    if (tooMany || (!automatic.isEmpty() && lack(state, name) > 0)) {
       throw new TidemarkException(
           ErrorCode.CONFLICT,
           "%s. Wait until others expire, or delete some, as with: tidemark checkpoint %s %s --delete"
@@ -138,6 +153,7 @@ public final class Checkpoints {
         }
       }
     }
+    spill();
   }
 
   public CheckpointList list(CollectionRuntime runtime) {

@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.compaction.Compaction;
 import dev.tidemark.core.planner.memory.Reservations;
 import dev.tidemark.core.planner.promotion.Losses;
+import dev.tidemark.core.planner.state.PlannerState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.Job;
@@ -33,6 +34,7 @@ public final class CollectionJobs {
   private final Losses losses;
   private final BacklogMerges backlog;
   private final Conversions conversions;
+  private final Spills spills;
   private final Workers workers;
   private final List<Job> running = new ArrayList<>();
   private final Setbacks setbacks = new Setbacks();
@@ -40,6 +42,7 @@ public final class CollectionJobs {
   private long retryAt;
 
   public CollectionJobs(
+      PlannerState planner,
       ReplicaSet collection,
       Compaction compaction,
       Reservations reservations,
@@ -50,6 +53,7 @@ public final class CollectionJobs {
     this.losses = losses;
     this.backlog = new BacklogMerges(collection, reservations);
     this.conversions = new Conversions(collection);
+    this.spills = new Spills(planner, collection);
     this.workers = workers;
   }
 
@@ -63,6 +67,7 @@ public final class CollectionJobs {
     }
     var jobs = new ArrayList<>(forWaitingSeals());
     jobs.addAll(compaction.proposed());
+    spills.job(compaction::rules, running).ifPresent(jobs::add);
     return jobs;
   }
 
@@ -124,6 +129,9 @@ public final class CollectionJobs {
       setbacks.failed(job, worker, why, running, collection.now());
     }
     running.removeIf(each -> each == job);
+    if (job instanceof Job.Spill spill && told != null && told.file() != null) {
+      spills.finish(spill, told.file());
+    }
     conversions.ended(job, news);
     compaction.jobEnded();
     failure = news == null ? null : why;
@@ -169,6 +177,10 @@ public final class CollectionJobs {
 
   public Conversions conversions() {
     return conversions;
+  }
+
+  public Spills spills() {
+    return spills;
   }
 
   public List<Job> running() {

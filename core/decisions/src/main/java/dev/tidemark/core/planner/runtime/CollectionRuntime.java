@@ -63,7 +63,7 @@ public record CollectionRuntime(
         losses,
         barrier,
         compaction,
-        new CollectionJobs(replicas, compaction, reservations, losses, workers),
+        new CollectionJobs(planner, replicas, compaction, reservations, losses, workers),
         new DropGuard(planner, replicas.state()));
   }
 
