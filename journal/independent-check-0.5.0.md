@@ -132,11 +132,10 @@ No tester has seen the fixes for these six finds. These fixes were only read, or
 | Java's `as` may cut 12.5 to an `int`. | Fixed: CLIENT-22 |
 | `KeptInputs` has no bound on its mappings. | Fixed: ROW-39 |
 | A steady stream of deletes by filter may keep a very large draft from being published. | Reproduced on real processes, and worse than was guessed. Fixed, but for a draft that takes over 10 s to read: ROW-40 |
+| A mistyped `--join` to a trial copy may close the live first cell for good. | Reproduced on real processes, in both directions. Fixed: [CELL-21](bugs/CELL-21.md) |
+| Each trial restore may add to live cells' lists of replaced clusters, for ever. | Reproduced in a test. Fixed: [CELL-22](bugs/CELL-22.md) |
+| Claims and marks are read as one page of 1,000. | Fixed: [STORE-27](bugs/STORE-27.md) |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
-
-These came up in the checks, and have not been tried:
-
-- A mistyped `--join` to a trial copy may close the live first cell for good. Each trial restore may add to live cells' lists of replaced clusters, for ever.
 
 ## What 0.4.0 left stuck
 

@@ -8,6 +8,6 @@
 
 **Fix.** That of [CELL-17](CELL-17.md). The replaced groups stay in the cell's log for good, and it takes no answer from one, so it neither takes its list nor leaves the successor.
 
-**Test.** `FirstCellTest.norDoesOneThatHasBeenWithTheSuccessor`. It was written after the fix. The tester's script showed the bug three times in three before it.
+**Test.** `FirstCellTest.norDoesOneThatHasBeenWithTheSuccessor`. It was written after the fix. With a cell no longer keeping the replaced groups of a list that it takes, it printed `[the old first cell's fence] Expecting ["open"] not to contain ["open"]`. The tester's script showed the bug three times in three before the fix.
 
 **Cost.** While a member with the old `--join` leads, its cell is out of touch with the first, and status says why.
