@@ -6,7 +6,7 @@
 
 **Cause.** No node reports the waste of a draft that none holds. Such a draft is rewritten once a quarter of it is new, and only writes counted as new. But compactions store each patched row, once for the patch and once for its old segment ([MEM-20](MEM-20.md)).
 
-**Fix.** Edits also count as new rows when they have been settled, and no compaction of the draft is under way. Counting every compaction's output would have let a rewrite call for the next, without end. Edits are settled only once.
+**Fix.** Edits also count as new rows, with the bytes that the draft grew by, when they have been settled and no compaction of the draft is under way. Counting every compaction's output would have let a rewrite call for the next, without end. Edits are settled only once.
 
 **Test.** `PatchedCopyTest`, with four shards, got `no_room` for three minutes without the fix. The tester's script passes.
 

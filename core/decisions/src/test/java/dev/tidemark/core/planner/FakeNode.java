@@ -47,6 +47,13 @@ final class FakeNode {
   boolean silent;
   boolean warming;
   long patchedBytes;
+
+  /** What it has built from patches for each other collection, while it holds that. */
+  long patchedElsewhere;
+
+  /** How many times it was given a slice of a collection of which it had none. */
+  int copiesBegun;
+
   long missingBytes;
   List<ReplicaReport.Trouble> troubles = List.of();
   List<ReplicaReport.Waste> waste = List.of();
@@ -75,7 +82,8 @@ final class FakeNode {
       command.released().forEach(assigned::remove);
       for (Assignment each : command.assignments()) {
         changed.add(each.collection());
-        assigned.put(each.collection(), each);
+        Assignment old = assigned.put(each.collection(), each);
+        copiesBegun += !each.slices().isEmpty() && (old == null || old.slices().isEmpty()) ? 1 : 0;
         if (each.spec() != null) {
           specs.put(each.collection(), each.spec());
         }
@@ -124,7 +132,7 @@ final class FakeNode {
                     .toList(),
                 missingBytes,
                 0,
-                name.equals("shop") ? patchedBytes : 0,
+                name.equals("shop") ? patchedBytes : held.slices().isEmpty() ? 0 : patchedElsewhere,
                 0,
                 troubles(held),
                 admitting.get(name),

@@ -35,7 +35,7 @@ final class Unloaded {
 
   /**
    * No node counts the waste of a draft that none holds. It is rewritten whenever one part in this
-   * many of its rows or bytes has come since it last was.
+   * many of its rows or bytes has come since it last was, or as many bytes as it lacks.
    */
   private static final int REWRITE_PART = 4;
 
@@ -60,8 +60,10 @@ final class Unloaded {
 
   private final Map<CollectionRuntime, Unseen> drafts = new LinkedHashMap<>();
 
-  /** The most edits that each draft has had since no compaction of it was last under way. */
-  private final Map<CollectionRuntime, Long> mostEdits = new HashMap<>();
+  /** A draft's size when no compaction of it was last under way, and its most edits since. */
+  private record Settling(long bytes, long mostEdits) {}
+
+  private final Map<CollectionRuntime, Settling> settling = new HashMap<>();
 
   /** A new planner does not know what a draft has taken in, and counts all of it. */
   void watch(CollectionRuntime draft) {
@@ -71,8 +73,8 @@ final class Unloaded {
   /** To be called once a tick. */
   void tick() {
     drafts.keySet().removeIf(draft -> draft.replicas().isDropped());
-    mostEdits.keySet().retainAll(drafts.keySet());
-    drafts.replaceAll((draft, unseen) -> unseen.plus(settled(draft)));
+    settling.keySet().retainAll(drafts.keySet());
+    drafts.replaceAll((draft, unseen) -> unseen.plus(settled(draft)).plus(unsettled(draft)));
     drafts.replaceAll(
         (draft, unseen) ->
             lackOf(draft) != null
@@ -88,13 +90,22 @@ final class Unloaded {
   private Unseen settled(CollectionRuntime draft) {
     CollectionState state = draft.state();
     long edits = state.current().pieces().stream().mapToLong(it -> it.content().editCount()).sum();
-    long most = mostEdits.merge(draft, edits, Math::max);
+    var now = new Settling(sizeOf(state).bytes(), edits);
+    Settling since =
+        settling.merge(
+            draft, now, (old, _) -> new Settling(old.bytes(), Math.max(old.mostEdits(), edits)));
     if (!draft.jobs().running().isEmpty()
         || !state.waiting().stream().allMatch(Waiting.Seal.class::isInstance)) {
       return Unseen.NONE;
     }
-    mostEdits.put(draft, edits);
-    return new Unseen(most - edits, 0);
+    settling.put(draft, now);
+    long rows = since.mostEdits() - edits;
+    return rows == 0 ? Unseen.NONE : new Unseen(rows, Math.max(0, now.bytes() - since.bytes()));
+  }
+
+  /** With no node to report the rows that its patches give, only a rewrite would settle those. */
+  private static Unseen unsettled(CollectionRuntime draft) {
+    return new Unseen(0, draft.admission().takeEvictedPatchBytes());
   }
 
   /** Makes current all that could be loaded, and returns the seals among that. */
@@ -121,7 +132,11 @@ final class Unloaded {
 
   private static Unseen rewriteIfDue(CollectionRuntime draft, Unseen unseen) {
     CollectionState state = draft.state();
-    if (state.spec().opaque() || isShrinking(draft) || !unseen.isMuchOf(sizeOf(state))) {
+    Shortage lack = lackOf(draft);
+    boolean mayFit = lack != null && unseen.bytes() >= Math.max(1, lack.bytes());
+    if (state.spec().opaque()
+        || isShrinking(draft)
+        || !(mayFit || unseen.isMuchOf(sizeOf(state)))) {
       return unseen;
     }
     draft.replicas().record(new CatalogRecord.RewriteOrdered(draft.name()));

@@ -1,10 +1,14 @@
 package dev.tidemark.core.planner.memory;
 
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.state.Invariant;
+import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
 import dev.tidemark.model.Copy;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.Version;
@@ -12,6 +16,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +33,17 @@ public final class ReplicaAdmission {
 
   /** The copies on live nodes that wait for room. */
   private Map<Copy, Shortage> waiting = Map.of();
+
+  /** What a node had built from the edits of some segments. */
+  private record Built(Set<Long> segments, long bytes) {}
+
+  /**
+   * What each node had built when its copy of a draft was last evicted. A copy that fitted only
+   * without those rows was loaded and evicted for ever ({@code EvictedPatchesTest}).
+   */
+  private final Map<NodeState, Built> evicted = new HashMap<>();
+
+  private long newlyEvicted;
 
   public ReplicaAdmission(
       ReplicaSet collection, Reservations reservations, Accounts accounts, Ledgers ledgers) {
@@ -51,6 +68,10 @@ public final class ReplicaAdmission {
         }
       }
       if (isInTheWay(replica)) {
+        if (collection.isDraft() && Footprint.patched(replica) > 0) {
+          evicted.put(replica.node(), new Built(segmentsWithEdits(), Footprint.patched(replica)));
+          newlyEvicted = Math.max(newlyEvicted, Footprint.patched(replica));
+        }
         replica.setActive(List.of());
       }
       anyInactive |= replica.hasInactiveCopy();
@@ -146,7 +167,7 @@ public final class ReplicaAdmission {
     Footprint footprint = reservations.footprint();
     long growth =
         footprint.steady(shards, reservations.reservedSeals(), reservations.reservedReplacements())
-            + Footprint.patched(replica)
+            + Math.max(Footprint.patched(replica), patchedBefore(replica))
             - replica.share().steady();
     boolean keptAndResident =
         line == Ledger.Line.BUDGET
@@ -155,6 +176,30 @@ public final class ReplicaAdmission {
             && loadOf(replica, copy) == 0;
     long largest = footprint.ofNewest(shards).largestSegment();
     return new Claim(Claim.Kind.KEPT, line, 0, keptAndResident ? 0 : growth, largest, false);
+  }
+
+  /** It counts until one of those segments is compacted. */
+  private long patchedBefore(ReplicaState replica) {
+    Built built =
+        evicted.computeIfPresent(
+            replica.node(),
+            (_, its) ->
+                !its.segments().isEmpty() && segmentsWithEdits().containsAll(its.segments())
+                    ? its
+                    : null);
+    return built == null ? 0 : built.bytes();
+  }
+
+  private Set<Long> segmentsWithEdits() {
+    CollectionState state = collection.state();
+    return Stream.concat(
+            state.current().pieces().stream().map(Piece::segment),
+            state.waiting().stream()
+                .filter(Waiting.Seal.class::isInstance)
+                .flatMap(seal -> seal.added().stream()))
+        .filter(segment -> segment.content().editCount() > 0)
+        .map(Segment::id)
+        .collect(Collectors.toSet());
   }
 
   private long loadOf(ReplicaState replica, Copy copy) {
@@ -170,6 +215,13 @@ public final class ReplicaAdmission {
     }
     reservations.staged().forEach(change -> objects.addAll(change.objectsFor(shards)));
     return replica.held().bytesToAdd(objects);
+  }
+
+  /** The most bytes of patched rows that a copy was evicted with since this was last asked. */
+  public long takeEvictedPatchBytes() {
+    long bytes = newlyEvicted;
+    newlyEvicted = 0;
+    return bytes;
   }
 
   /** Whether a copy waits for room. */
