@@ -8,6 +8,6 @@
 
 **Fix.** An open counts as a repeat of any earlier one whose new objects it all has. A verdict on each object was weighed: it would refuse a sound compaction that was opened with a bad one, which [the planner tries apart](ENGINE-15.md).
 
-**Test.** `SuspectsTest.anOpenThatLaterSealsHaveJoinedIsTheSameCall`. Without the fix the longer list was no suspect.
+**Test.** `SuspectsTest.anOpenThatLaterSealsHaveJoinedIsTheSameCall`. Without the fix the longer list was no suspect. The tester's script then counted two ends in 30 s.
 
 **Cost.** Each open looks through the node's suspects, of which there are at most 4,096, and as a rule none.

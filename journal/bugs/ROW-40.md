@@ -8,6 +8,8 @@
 
 **Fix.** While such a job waits, the trail is not carried past another delete by filter, so all that come meanwhile share the next job. A publish may hold writers back in that time, and goes by the last such job's length, not by that of a quick one for patches. It holds nobody for a job that is known to take over 10 s.
 
+With the fix, a draft of a million rows was published in 9 s beside up to five deletes a second, of which the slowest took 5.1 s. The draft of 8 million was not published in 31 s, in which the slowest took 8.9 s, and was published 21 s after they stopped.
+
 | cure | verdict |
 | --- | --- |
 | Join the waiting seals into one job. | Not built. Other writes between them are converted at once, and would part them. |
