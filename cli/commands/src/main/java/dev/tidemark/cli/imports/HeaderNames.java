@@ -2,6 +2,7 @@ package dev.tidemark.cli.imports;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -9,6 +10,8 @@ import java.util.stream.Collectors;
  * for a row, it would let that table's values fill the wrong fields ({@code MisreadsTest}).
  */
 final class HeaderNames {
+  private static final Pattern NO = Pattern.compile("(?i)\\s*no?\\s*");
+
   private final int idColumn;
   private final String idAsWritten;
   private final String id;
@@ -30,41 +33,54 @@ final class HeaderNames {
   /**
    * Whether a line is a header: its id is the id column's own name, or it names several columns.
    * Rows have values such as {@code Type} too, so those must be most of its cells, or include the
-   * id's. Since {@code ID} is also a state, that last does not count against a row with a number
-   * for its id.
+   * id's. Numbers alone name nothing, or counts under the sizes 6, 8 and 10 would be a header.
    */
   boolean areRepeatedIn(List<String> cells) {
-    boolean namesId = false;
+    String itsId = idColumn < cells.size() ? cells.get(idColumn) : "";
+    String idsName = null;
+    boolean worded = false;
     int others = 0;
     for (String cell : cells) {
       String name = bare(cell, longest);
       if (name.equals(id)) {
-        namesId = true;
+        idsName = cell;
       } else if (names.contains(name)) {
         others++;
+        worded |= !isNumber(name);
       }
     }
-    int named = others + (namesId ? 1 : 0);
-    String itsId = idColumn < cells.size() ? cells.get(idColumn) : "";
-    boolean numbered = !itsId.isEmpty() && Character.isDigit(itsId.charAt(0));
+    int named = idsName != null ? others + 1 : worded ? others : 0;
     return itsId.equals(idAsWritten)
-        || (named > 1 && (2 * named > cells.size() || (namesId && !numbered)));
+        || (named > 1
+            && (2 * named > cells.size() || (idsName != null && !mayBeAValue(idsName, itsId))));
+  }
+
+  /** An id's name can be a value too: No is an answer, and ID a state in a numbered row. */
+  private static boolean mayBeAValue(String idsName, String itsId) {
+    return NO.matcher(idsName).matches()
+        || (!itsId.isEmpty() && Character.isDigit(itsId.charAt(0)));
+  }
+
+  private static boolean isNumber(String name) {
+    return name.chars().anyMatch(Character::isDigit) && name.chars().noneMatch(Character::isLetter);
   }
 
   /**
-   * A name without its case and punctuation, unless it is all punctuation, as # is. Every cell of a
-   * table passes through here, so it stops once it has more than {@code most} characters.
+   * A name without its case and punctuation, unless it has no letter: 2.50 is not 250. Every cell
+   * of a table passes through here, so it stops once it has more than {@code most} characters.
    */
   private static String bare(String name, int most) {
     String composed = Columns.composed(name);
-    var letters = new StringBuilder();
-    for (int at = 0; at < composed.length() && letters.length() <= most; ) {
+    var kept = new StringBuilder();
+    boolean hasLetter = false;
+    for (int at = 0; at < composed.length() && kept.length() <= most; ) {
       int one = composed.codePointAt(at);
       if (Character.isLetterOrDigit(one)) {
-        letters.appendCodePoint(Character.toLowerCase(Character.toUpperCase(one)));
+        kept.appendCodePoint(Character.toLowerCase(Character.toUpperCase(one)));
+        hasLetter |= Character.isLetter(one);
       }
       at += Character.charCount(one);
     }
-    return letters.isEmpty() ? name.strip() : letters.toString();
+    return hasLetter ? kept.toString() : name.strip();
   }
 }

@@ -387,11 +387,15 @@ class MisreadsTest extends FilesTest {
         "id,title,brand,colour      | ,id,title,finish",
         "id,café,thé                | sku,the\u0301,cafe\u0301",
         "id,title,2024              | 2025,id,title",
+        "id,title,brand,1,2,3       | sku,brand,title,1,2,3",
+        "No,title                   | title,No",
+        "No.,title,brand,colour     | brand,No.,material,finish",
         "id,$,%                     | sku,%,$"
       })
   void aJoinedHeaderIsKnownHoweverItIsSpelled(String first, String second) {
     String row = first.replaceAll("[^,]+", "x");
-    assertThatThrownBy(() -> read(String.join("\n", first, row, second, row)))
+    String id = "--id=" + first.substring(0, first.indexOf(','));
+    assertThatThrownBy(() -> read(String.join("\n", first, row, second, row), id))
         .hasMessageContaining("another file");
   }
 
@@ -402,10 +406,16 @@ class MisreadsTest extends FilesTest {
         "id,name,state,county,type\n16001,Ada,ID,Ada,County\n",
         "id,en,de,from,to\nhello,Hello,Hallo,en,de\n",
         "id,title,type,option1,option2\noak,Oak,Table,Title,Type\n",
+        "id,100,250,500\nA4,5.00,2.50,1.00\n",
+        "id,type,100,250\nA4,Type,2.50,1.00\n",
+        "id,1,2,3,4,5\noak,1,1,3,2,40\n",
+        "No.,name,type,inventory,blocked\nSP-1,Pot,Inventory,20,No\n",
+        "No,name,role,manager,remote\nE-2,Bob,Manager,Cy,no\n",
+        "N°,name,role,manager,remote\nE-2,Bob,Manager,Cy,N\n",
         "id,#,%\na,-,-\n"
       })
   void aRowMayHaveColumnsNamesAsValues(String file) throws IOException {
-    assertThat(read(file)).hasSize(1);
+    assertThat(read(file, "--id=" + file.substring(0, file.indexOf(',')))).hasSize(1);
   }
 
   @Test
