@@ -46,6 +46,7 @@ final class FakeNode {
   List<ShardSet> closeBehind = List.of();
   boolean silent;
   boolean warming;
+  String troubled = "shop";
   long patchedBytes;
 
   /** What it has built from patches for each other collection, while it holds that. */
@@ -151,7 +152,7 @@ final class FakeNode {
       return List.of(new ReplicaReport.Trouble(new StoredObject("1/0-f", 0, 1, 0), false, "hangs"));
     }
     return Stream.concat(
-            troubles.stream().filter(_ -> held.collection().equals("shop")),
+            troubles.stream().filter(_ -> held.collection().equals(troubled)),
             held.staged().stream()
                 .flatMap(it -> it.objects().stream())
                 .filter(lost::contains)

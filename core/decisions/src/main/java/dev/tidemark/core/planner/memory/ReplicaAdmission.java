@@ -6,6 +6,7 @@ import dev.tidemark.core.planner.state.Invariant;
 import dev.tidemark.core.planner.state.NodeState;
 import dev.tidemark.core.planner.state.ReplicaSet;
 import dev.tidemark.core.planner.state.ReplicaState;
+import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.model.Copy;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
@@ -67,10 +68,12 @@ public final class ReplicaAdmission {
           replica.setActive(replica.active().stream().filter(replica::follows).toList());
         }
       }
-      if (isInTheWay(replica)) {
-        if (collection.isDraft() && Footprint.patched(replica) > 0) {
-          evicted.put(replica.node(), new Built(segmentsWithEdits(), Footprint.patched(replica)));
-          newlyEvicted = Math.max(newlyEvicted, Footprint.patched(replica));
+      long unbuilt = unbuiltOfDraft(replica);
+      if (unbuilt > 0 || isInTheWay(replica)) {
+        long patched = Math.max(unbuilt, Footprint.patched(replica));
+        if (collection.isDraft() && patched > 0) {
+          evicted.put(replica.node(), new Built(segmentsWithEdits(), patched));
+          newlyEvicted = Math.max(newlyEvicted, patched);
         }
         replica.setActive(List.of());
       }
@@ -91,6 +94,19 @@ public final class ReplicaAdmission {
       }
     }
     return clear;
+  }
+
+  /**
+   * The patched rows for which a node has found no room, if it cannot open a draft's current.
+   * Patches become current there without a node, so {@link UnbuiltPatches} never sees them.
+   */
+  private long unbuiltOfDraft(ReplicaState replica) {
+    if (!collection.isDraft()
+        || replica.active().stream()
+            .allMatch(copy -> replica.canServe(collection.state().current(), copy))) {
+      return 0;
+    }
+    return replica.troubles().stream().mapToLong(ReplicaReport.Trouble::patchBytes).max().orElse(0);
   }
 
   /** A copy for heat stays while no other copy of its shards is in sync, as searches need it. */
