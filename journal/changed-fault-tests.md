@@ -556,7 +556,7 @@ file was then reported after 35 s, which was a bug: [MEM-22](bugs/MEM-22.md).
 ### The changes after aa13e52b
 
 A model that wrote none of them read every change to an existing test, harness, guard, model or
-simulator from aa13e52b to e782fc28, and four replacements of scripts. Verdicts come from reading
+simulator from aa13e52b to 6e840e33, and four replacements of scripts. Verdicts come from reading
 unless a run is named.
 
 | looser | what no longer fails | since then |
@@ -574,7 +574,11 @@ unless a run is named.
 | `MisreadsTest` takes a row whose id is `id` only with `--format csv`. | It follows [CLI-27](bugs/CLI-27.md), and still takes `ID`. |
 | LOG-1's script with default settings lets the emptied member catch up, if the cut before its election left it behind. | As strict. The two stale members stay cut off, and the limits and checks are the same. On the old code its author's run found 2 of 22 rows, without needing the new step. |
 | LOG-4's script kills its member after three kills that missed their moment. | As strict: the original then started a second process on the same directory. **Such a run passes without the fault**, which only its list of files shows. The case with a damaged byte is unchanged. |
-| `ProbesTest`, `OlderDraftsTest`, `RevisedDeletesTest`, `SwitchesTest` and `check-release`. | Added cases. No Spin model changed. |
+| `FrozenNodeTest`, `RecreatedCollectionTest`, `Backlog`, and the model's 409 for a delete by filter. | Stricter, as the last review asked. A trial can only start over more often, and a failed assertion never does. |
+| `GhostCellTest` also waits for a coordinator to say that it was forgotten. | Stricter. The search that only sleep can refuse comes before that wait. |
+| `RefusedOpensTest`, `ProcessEngineTest`, `SuspectsTest` and `FirstCellTest` share their set-up with new cases. | As strict: the old cases keep their steps, limits and assertions. |
+| The simulator's worker moves a checkpoint's logged rows to the store. | No check changed. But that job takes no time there, so **no simulated fault falls inside its upload**. |
+| `FakeNode`, `FakeWorker`, `Shop`, `check-release` and the other tests. | Added cases, and hooks whose defaults change nothing. No Spin model changed. |
 
 ### A script that elects an emptied member
 
