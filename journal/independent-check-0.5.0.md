@@ -65,6 +65,29 @@ Most of those histories were of a drill on 24 nodes in three zones, which were 8
 
 No tester has seen the fixes for these six finds. These fixes were only read, or not reached: hedged searches, own engines, TypeScript's long numbers, scores of format 2, packing at a restore, moves for a publish, attendance, warnings of workers and marks, and followers' recovery from a fence.
 
+## Of `0f1d76c0`, before the release
+
+| part | finds | what held |
+| --- | --- | --- |
+| recorded histories under faults | MEM-20, MEM-21, MEM-23, ROW-42 | About 11,500 writes and 1.8 million compared rows, on nodes that were 87% to 96% full. 201 publishes and 135 rollbacks against a model, under faults. |
+| clients and connectors | CALL-19, ROW-41, ENGINE-20 to 23, CLI-29 | 330 s of kills, pauses, cuts and a slow store, through all three clients and plain HTTP |
+| the operator's tools | CLI-28, CLI-30 | Directories and backups of all three releases, stopped cleanly and killed, and a chain of upgrades: 864,000 lines, 124 publishes and 260 rollbacks against a model. Each release's clients went on working. |
+| the fixes of checkpoints, lone coordinators and restores | STORE-28, which a fix had caused | The finders' scripts of CELL-18 to 20, STORE-26, LOG-28 and LOG-29. 23 kills of a lone coordinator. |
+
+Two more, GUARD-12 and MEM-22, came from tracing scripts that had failed once or in their set-up.
+
+## Of the fixes for those
+
+Each tester had about 25 minutes.
+
+| fixes | finds that a fix had caused | finds that a fix had missed | what held |
+| --- | --- | --- | --- |
+| memory, tokens and the launcher | | MEM-24, MEM-25 | About 25 other shapes of patches, and 7,491 replies to a `monitor` token |
+| fences, deletes by filter, engines and the importer | CLI-31 | | 1,311 confirmed writes behind abandoned calls, 12 publishes against a model, and 1,717 answers of an engine that refused files at random |
+| checkpoints and cells | CELL-23 | | 487 publishes, 249 rollbacks and over 560 spills under faults, and then a restore. A trial of two cells with a wrong `--join` each way. |
+
+These fixes were only read, or not reached: CALL-17, CELL-22, STORE-27, ROW-34, ROW-38, ROW-39, FIND-8, LOG-25, LOG-26, and MEM-9, 10, 15, 18 and 22.
+
 ## Leads
 
 | lead | verdict |
@@ -136,6 +159,22 @@ No tester has seen the fixes for these six finds. These fixes were only read, or
 | Each trial restore may add to live cells' lists of replaced clusters, for ever. | Reproduced in a test. Fixed: [CELL-22](bugs/CELL-22.md) |
 | Claims and marks are read as one page of 1,000. | Fixed: [STORE-27](bugs/STORE-27.md) |
 | One `whole_version` breach in chaos. | Not seen again in 22,007 answers. |
+
+These came up in the last checks, and have not been tried:
+
+- A collection's first automatic checkpoint is not held to the heap's allowance, so very many large collections might exhaust that.
+- A live first cell that is only paused, while a cell is pointed at its trial copy, is closed, by reading. An old trial's cell might join the live cluster's successor.
+- Spills against a hanging store, or after the upgrade, and a spilled file that is lost. Owed fences across cells.
+- An upgrade within seconds of a `--force` by 0.4.0 put numbers 16 minutes ahead of the clock, and a restore in that time may be refused.
+- A merge that waits behind a suspect load gets `overloaded`, and is not tried on another copy. Files that crash an own engine only when they are loaded again.
+
+These were seen once, and not traced:
+
+- After the coordinators had been out for 25 s under load, owed fences kept one collection from taking writes for 16 s.
+- A node that was restarted without its engine was not ready after 50 s, and no problem was listed.
+- A collection waited for memory for 20 s beside a draft that was stuck as in MEM-25. A draft beside a collection whose rows were all patched was blocked for 15 s or more.
+- One match of a split compound had no highlight.
+- While the store fails, a small publish beside a patch takes over 20 s, as in 0.4.0.
 
 ## What 0.4.0 left stuck
 
