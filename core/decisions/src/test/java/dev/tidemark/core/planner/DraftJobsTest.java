@@ -9,6 +9,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.*;
 import dev.tidemark.model.status.Wait;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,22 @@ class DraftJobsTest {
     }
     assertThat(shown).contains("cannot be converted", "the last job failed", "a job has failed");
     assertThat(shown.toString().replace(Wait.REPORTED + "row ann", "")).doesNotContain("row ann");
+  }
+
+  /** A node shows the reason of a refusal for backlog among the cluster's problems. */
+  @Test
+  void soDoesAPublishThatIsRefusedForBacklog() {
+    start(1, MB, true);
+    var refusals = new ArrayList<TidemarkException>();
+    var publish = new Call.Publish("shop", "shop/new", null, 0.0, false, true);
+    rig.offer(new Call.Guarded<>(publish, "publish", rig.log.token()), _ -> {}, refusals::add);
+    for (int step = 0; step < 600 && refusals.isEmpty(); step++) {
+      worker.work(Timing.TICK_MS, Job.class);
+      List.copyOf(worker.running).forEach(work -> worker.end(work, "row ann"));
+    }
+    assertThat(refusals.getFirst())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BACKLOG)
+        .hasMessageEndingWith(Wait.REPORTED + "row ann");
   }
 
   @Test

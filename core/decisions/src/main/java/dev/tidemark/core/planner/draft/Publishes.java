@@ -12,6 +12,7 @@ import dev.tidemark.core.planner.status.Statuses;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.Wait;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +119,9 @@ final class Publishes {
       throw new TidemarkException(
           failure != null ? ErrorCode.BACKLOG : ErrorCode.UNAVAILABLE,
           "the draft is not ready to be published: "
-              + Objects.requireNonNullElse(failure, "its status says what it waits for"));
+              + (failure == null
+                  ? "its status says what it waits for"
+                  : "a job failed: " + Wait.REPORTED + failure));
     }
     if (Objects.requireNonNull(oldest.transfer()).kind() == Transfer.Kind.COPY) {
       throw new TidemarkException(ErrorCode.CONFLICT, "the draft cannot be published: " + failure);
