@@ -68,13 +68,8 @@ public final class ReplicaAdmission {
           replica.setActive(replica.active().stream().filter(replica::follows).toList());
         }
       }
-      long unbuilt = unbuiltOfDraft(replica);
-      if (unbuilt > 0 || isInTheWay(replica)) {
-        long patched = Math.max(unbuilt, Footprint.patched(replica));
-        if (collection.isDraft() && patched > 0) {
-          evicted.put(replica.node(), new Built(segmentsWithEdits(), patched));
-          newlyEvicted = Math.max(newlyEvicted, patched);
-        }
+      if (isInTheWay(replica)) {
+        rememberPatched(replica);
         replica.setActive(List.of());
       }
       anyInactive |= replica.hasInactiveCopy();
@@ -96,6 +91,14 @@ public final class ReplicaAdmission {
     return clear;
   }
 
+  private void rememberPatched(ReplicaState replica) {
+    long patched = Math.max(unbuiltOfDraft(replica), Footprint.patched(replica));
+    if (collection.isDraft() && patched > 0) {
+      evicted.put(replica.node(), new Built(segmentsWithEdits(), patched));
+      newlyEvicted = Math.max(newlyEvicted, patched);
+    }
+  }
+
   /**
    * The patched rows for which a node has found no room, if it cannot open a draft's current.
    * Patches become current there without a node, so {@link UnbuiltPatches} never sees them.
@@ -111,6 +114,9 @@ public final class ReplicaAdmission {
 
   /** A copy for heat stays while no other copy of its shards is in sync, as searches need it. */
   private boolean isInTheWay(ReplicaState replica) {
+    if (unbuiltOfDraft(replica) > 0) {
+      return true;
+    }
     if (replica.share().optional() == 0 || ledgers.of(replica.node()).spare() >= 0) {
       return false;
     }
