@@ -556,7 +556,7 @@ file was then reported after 35 s, which was a bug: [MEM-22](bugs/MEM-22.md).
 ### The changes after aa13e52b
 
 A model that wrote none of them read every change to an existing test, harness, guard, model or
-simulator from aa13e52b to 6e840e33, and four replacements of scripts. Verdicts come from reading
+simulator from aa13e52b to 722fdbfa, and four replacements of scripts. Verdicts come from reading
 unless a run is named.
 
 | looser | what no longer fails | since then |
