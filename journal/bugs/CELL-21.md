@@ -12,7 +12,7 @@ By reading, a cell that was restored into the copy would also have displaced its
 
 **Cause.** A copy listed every old first cell as replaced, even one that had answered the restore. Any cell that took its list passed that on.
 
-**Fix.** A first cell that answers the restore is not replaced. The copy records that it stands *beside* it, and its cells' lists say so. The original admits no cell with such a list. The copy admits one of the original's cells only if that cell finds none of the original's coordinators answering, and then records it as replaced. A cell that is refused says why in status, and changes nothing.
+**Fix.** A first cell that answers the restore is not replaced. The copy records that it stands *beside* it, and its cells' lists say so. The original admits no cell with such a list, [unless it has since taken the copy's place](CELL-23.md). The copy admits one of the original's cells only if that cell finds none of the original's coordinators answering, and then records it as replaced. A cell that is refused says why in status, and changes nothing.
 
 To refuse every move from a first cell that runs was weighed. One that was silent during the restore and has come back must be closed by the first cell that moves, so the restore has to say which it is. To refuse such cells for good would strand an operator who meant to replace the old cluster, and stopped it late.
 

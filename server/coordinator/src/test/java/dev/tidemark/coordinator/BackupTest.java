@@ -18,6 +18,7 @@ import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Counters;
+import dev.tidemark.core.catalog.Provenance;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.protocol.Call;
@@ -690,6 +691,16 @@ class BackupTest {
     Recovery.restore(heir, heir.store, backup, true, () -> NOON + 1, _ -> {});
 
     assertThat(hasBeenTold(heir, EAST)).isTrue();
+  }
+
+  @Test
+  void aClusterThatAnsweredAfterItsOwnRestoreHadFailedIsNoCopyOfItself() throws IOException {
+    Shop standby = cluster("standby");
+    var beside = Provenance.ofRestore(new Provenance.BackupId(1, 1, 1), List.of(standby.group()));
+    shop.catalog = new Catalog(shop.image().with(beside));
+    take(shop);
+
+    assertThat(restore(standby, NOON).catalog.provenance().beside()).isEmpty();
   }
 
   private Shop trialCopy(String name, long nowMs) throws IOException {

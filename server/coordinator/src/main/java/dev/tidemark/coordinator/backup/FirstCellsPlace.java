@@ -58,6 +58,8 @@ record FirstCellsPlace(
     }
     var beside = new LinkedHashSet<>(manifest.catalog().provenance().beside());
     beside.addAll(running);
+    // It may have answered an earlier restore while it was empty, after one into it had failed.
+    beside.remove(cluster);
     return manifest
         .catalog()
         .replacing(replaced)

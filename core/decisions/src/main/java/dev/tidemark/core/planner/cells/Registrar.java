@@ -139,7 +139,7 @@ public final class Registrar {
    */
   private void keepCopiesApart(CellReport report, Coordinators own) {
     CellReport.Following following = report.following();
-    if (following.beside().contains(own.group())) {
+    if (following.beside().contains(own.group()) && !cameAfter(following.group())) {
       throw new TidemarkException(
           ErrorCode.UNAVAILABLE,
           "this cell has joined a copy of that first cell, and cannot move to the original. Correct --join, or start a new cell on empty directories");
@@ -153,6 +153,12 @@ public final class Registrar {
             "--join names a copy of this cell's first cell, which still runs. Correct --join or, if the copy is to replace it for good, stop the old first cell");
       }
     }
+  }
+
+  /** Whether a restore has put this cluster in that one's place, so that it is no original. */
+  private boolean cameAfter(long group) {
+    Provenance.BackupId source = planner.catalog().provenance().restoredFrom();
+    return membership.cells().hasReplaced(group) || (source != null && source.cluster() == group);
   }
 
   private List<Long> beside() {

@@ -121,6 +121,23 @@ class RegistrarTest {
     assertThat(first.image()).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopysCellMovesToAnEmptyClusterBesideItThatHasSinceTakenItsPlace(boolean isInTheBackup) {
+    Group copy = copyBesideTheFirst();
+    CatalogImage backup = copy.image();
+    east.join(copy);
+    long source = copy.coordinators.group();
+    CatalogImage placed =
+        (isInTheBackup ? copy.image().replacing(List.of(source)) : backup)
+            .with(Provenance.ofRestore(new Provenance.BackupId(source, 1, 1)));
+    var heir =
+        new Group(Restore.into(first.image(), placed, 4 * BASE), 1 << 30, first.coordinators);
+
+    assertThat(east.join(heir).membership.cells().firstCoordinators())
+        .isEqualTo(first.coordinators);
+  }
+
   @Test
   void aClusterOnItsOwnKeepsNoDirectoryUntilACellJoins() {
     first.create("shop", null);
