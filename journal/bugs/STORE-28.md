@@ -8,6 +8,8 @@
 
 **Fix.** Once checkpoints take a quarter of their budget, a job *spills* each one's logged segments to a file, and a record has the checkpoint read them there. The file is named in the message that ends the job, which a planner takes once, and the sweep spares a running job's files. A checkpoint that has changed meanwhile, or that a rollback is loading, is left alone. So is a logged segment with an index that was swapped in.
 
+Spills were quick jobs at first. While the store hung they could fill that lane, which small publishes need, so they now run with the long ones. `HistoryTest.spillsThatHangOnTheStoreLeaveTheQuickLaneToPublishes` had found all 16 quick slots taken.
+
 | also weighed | why not |
 | --- | --- |
 | Compact what a publish brings, or never log a draft's rows. | The collection's own small writes would still be in each checkpoint. |
@@ -16,4 +18,4 @@
 
 **Test.** `HistoryTest.loggedRowsOfCheckpointsGoToTheStoreBeforeTheyFillTheRoom` got that 409 without the fix. `JobTest` reads a spilled file back. With it, the tester's case passed 24 rounds, and rollbacks to spilled checkpoints gave their rows, also after a restart and a restore. With every checkpoint spilled at once, for one run, the model-based tests passed in the simulator and on processes.
 
-**Cost.** One upload and one record for each such checkpoint, in format 4. A rollback to it then reads the store. While the store is down the limit is reached as before.
+**Cost.** One upload and one record for each such checkpoint, in format 4. A rollback to it then reads the store. While the store is down, or other long jobs keep every slot, the limit can be reached as before.

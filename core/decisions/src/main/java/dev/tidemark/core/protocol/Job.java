@@ -194,9 +194,10 @@ public sealed interface Job {
    * when it {@linkplain FromPeer.JobEnded ends}.
    */
   record Spill(BuildRules rules, String checkpoint, List<StoredObject> objects) implements Job {
+    /** While the store hangs, spills would fill the lane of publishes that need no store. */
     @Override
     public boolean quick() {
-      return true;
+      return false;
     }
   }
 

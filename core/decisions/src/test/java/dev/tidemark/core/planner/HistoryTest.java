@@ -215,6 +215,21 @@ class HistoryTest {
   }
 
   @Test
+  void spillsThatHangOnTheStoreLeaveTheQuickLaneToPublishes() {
+    for (int each = 0; each < 70; each++) {
+      String name = "small" + each;
+      rig.create(name, 1, 1);
+      rig.call(rig.submit(name, rig.loggedSeal(name, 0, (int) MB)));
+      checkpoint(name, "kept");
+      rig.rewrite(name);
+    }
+    var worker = new FakeWorker(rig);
+    worker.slots = 2;
+
+    assertThat(worker.work(2_000, Job.Spill.class)).hasSizeBetween(1, worker.slots);
+  }
+
+  @Test
   void checkpointsOfTheSameRowsAreChargedOnce() {
     for (String name : List.of("a", "b", "c")) {
       rig.create(name, 1, 1);
