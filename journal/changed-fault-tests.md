@@ -608,3 +608,22 @@ The second exits, and the first was never sent a signal. It also answered the la
 the member was "ready after 0.0 s". The replacement kills it first, so that check is of a real start:
 4.8 s. That run missed three times too, so it is the script's `damage` case and `OpeningTest` that show
 [LOG-4](bugs/LOG-4.md) to be fixed.
+
+### Two scripts that replace a paused cell
+
+`cells.py forgotten` and `restored` pause a cell, replace it, and wake it. Since
+[CELL-8](bugs/CELL-8.md) the replacement is refused, and they fail in their set-up. A model that did
+not write that change ran each once as it is, and once with `--assume-stopped` added and nothing else.
+
+| | as it is | with the option |
+| --- | --- | --- |
+| `forgotten` | `forget-cell` is refused: "not known to be stopped" | passes: the woken cell's search and write get 503 |
+| `restored` | `restore` is refused in the same words | passes in the same way |
+
+**The option is rightly needed.** A paused coordinator takes the connection and says nothing, as one
+behind a partition may. That one would go on acknowledging writes, and the first cell cannot tell them apart.
+
+**The copies are as strict** in their faults, waits and checks. A command that failed would still fail
+them, at the next write. The request to fence now waits in the paused socket, and may close the fence too.
+But the scripts look only 30 s after the waking, with the first cell up, so they never showed that sleep
+alone closes it. `GhostCellTest` does, and also requires the refusal first.
