@@ -16,4 +16,4 @@
 
 **Test.** `MisreadsTest.aJoinedHeaderIsKnownHoweverItIsSpelled` and `neitherEdgeOfTextThatIsSetApartJoinsNumbers`: six cases of each failed without the fix. `aRowMayHaveColumnsNamesAsValues` has the ordinary rows. 196 variants of three CSV files read as before.
 
-**Cost.** Checking 600,000 rows took 4.3 s against 3.5, as medians of three runs on a busy machine that ranged from 3.4 to 5.0. A row with the values `ID` and another column's name, and an id that starts with no digit, needs `--format csv`. A header that shares only the id's name in another place or case, or at most half of the other names, still cannot be told from a row.
+**Cost.** Checking 600,000 rows took 4.3 s against 3.5, as medians of three runs on a busy machine that ranged from 3.4 to 5.0. A row with the values `ID` and another column's name, and an id that starts with no digit, needs `--format csv`. A header that shares only the id's name in another place or case, or at most half of the other names, still cannot be told from a row. Such a file is also a valid table with that row, so no rule can be right for both: `aJoinedHeaderThatSharesFewNamesIsKnownToo` is expected to fail.

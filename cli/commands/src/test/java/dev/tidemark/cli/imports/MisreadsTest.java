@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
@@ -416,6 +417,13 @@ class MisreadsTest extends FilesTest {
       })
   void aRowMayHaveColumnsNamesAsValues(String file) throws IOException {
     assertThat(read(file, "--id=" + file.substring(0, file.indexOf(',')))).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(id = "CLI-29", fails = "Expecting code to raise a throwable")
+  void aJoinedHeaderThatSharesFewNamesIsKnownToo() {
+    assertThatThrownBy(() -> read("id,title,brand\na,Oak,Elm\nsku,maker,title\nb,Elm,Ash\n"))
+        .hasMessageContaining("another file");
   }
 
   @Test
