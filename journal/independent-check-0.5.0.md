@@ -74,6 +74,8 @@ No tester has seen the fixes for these six finds. These fixes were only read, or
 | the operator's tools | CLI-28, CLI-30 | Directories and backups of all three releases, stopped cleanly and killed, and a chain of upgrades: 864,000 lines, 124 publishes and 260 rollbacks against a model. Each release's clients went on working. |
 | the fixes of checkpoints, lone coordinators and restores | STORE-28, which a fix had caused | The finders' scripts of CELL-18 to 20, STORE-26, LOG-28 and LOG-29. 23 kills of a lone coordinator. |
 
+A soak of 30 minutes on `f0bb8237`, beside the whole test suite, passed its 26 guards. The coordinators' live heaps were 146 MiB in its first quarter and in its last.
+
 Two more, GUARD-12 and MEM-22, came from tracing scripts that had failed once or in their set-up.
 
 ## Of the fixes for those
@@ -86,7 +88,7 @@ Each tester had about 25 minutes.
 | fences, deletes by filter, engines and the importer | CLI-31 | | 1,311 confirmed writes behind abandoned calls, 12 publishes against a model, and 1,717 answers of an engine that refused files at random |
 | checkpoints and cells | CELL-23 | | 487 publishes, 249 rollbacks and over 560 spills under faults, and then a restore. A trial of two cells with a wrong `--join` each way. |
 
-These fixes were only read, or not reached: CALL-17, CELL-22, STORE-27, ROW-34, ROW-38, ROW-39, FIND-8, LOG-25, LOG-26, and MEM-9, 10, 15, 18 and 22.
+No tester has seen the fixes for these four finds. These fixes were only read, or not reached: CALL-17, CELL-22, STORE-27, ROW-34, ROW-38, ROW-39, FIND-8, LOG-25, LOG-26, and MEM-9, 10, 15, 18 and 22.
 
 ## Leads
 
@@ -174,7 +176,7 @@ These were seen once, and not traced:
 - A node that was restarted without its engine was not ready after 50 s, and no problem was listed.
 - A collection waited for memory for 20 s beside a draft that was stuck as in MEM-25. A draft beside a collection whose rows were all patched was blocked for 15 s or more.
 - One match of a split compound had no highlight.
-- While the store fails, a small publish beside a patch takes over 20 s, as in 0.4.0.
+- While the store fails, a small publish beside a patch takes over 20 s, as in 0.4.0. A script that was to try that with a hanging store did not get through its first publishes in 190 s, nor in 70 s before STORE-28's fix.
 
 ## What 0.4.0 left stuck
 
