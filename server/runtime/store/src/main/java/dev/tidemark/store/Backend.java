@@ -20,6 +20,9 @@ interface Backend extends Closeable {
    */
   void put(String key, Payload payload) throws IOException;
 
+  /** Throws if repeating a {@link #put} could harm what the first one saved. It may write. */
+  default void requireSafeRetries() throws IOException {}
+
   /**
    * Opens a range, or gives nothing if there is no such key. The stream ends early only if the file
    * does; a broken transfer throws. It may go on past the range.

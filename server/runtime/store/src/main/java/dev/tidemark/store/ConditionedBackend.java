@@ -51,6 +51,11 @@ final class ConditionedBackend implements Backend {
   }
 
   @Override
+  public void requireSafeRetries() throws IOException {
+    backend.requireSafeRetries();
+  }
+
+  @Override
   public Optional<InputStream> open(String key, long offset, long length) throws IOException {
     StoreConditions conditions = awaitFirstByte();
     failIf(happens(conditions.error()));

@@ -16,6 +16,7 @@ final class ConfinedBackend implements Backend {
   private final Backend marks;
   private final boolean mountable;
   private volatile StoreId.@Nullable Source source;
+  private volatile boolean retriesAreSafe;
   private volatile boolean proven;
   private volatile boolean wasProven;
 
@@ -64,6 +65,10 @@ final class ConfinedBackend implements Backend {
   public void put(String key, Payload payload) throws IOException {
     if (mountable || !proven) {
       prove();
+    }
+    if (source != null && !retriesAreSafe) {
+      backend.requireSafeRetries();
+      retriesAreSafe = true;
     }
     backend.put(key, payload);
     if (mountable) {

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Gives each kind of request to its {@link Hedger}. Every request is safe to repeat, since a key is
@@ -20,11 +22,10 @@ final class HedgedBackend implements Backend {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("store-request-", 1).factory());
-  private final Throttle throttle = new Throttle();
-  private final Hedger puts = new Hedger(threads, throttle);
-  private final Hedger reads = new Hedger(threads, throttle);
-  private final Hedger deletes = new Hedger(threads, throttle);
-  private final Hedger lists = new Hedger(threads, throttle);
+  private final Hedger puts = new Hedger(threads);
+  private final Hedger reads = new Hedger(threads);
+  private final Hedger deletes = new Hedger(threads);
+  private final Hedger lists = new Hedger(threads);
 
   HedgedBackend(Backend backend) {
     this.backend = backend;
@@ -38,6 +39,7 @@ final class HedgedBackend implements Backend {
   @Override
   public void put(String key, Payload payload) throws IOException {
     puts.run(
+        key,
         payload.length(),
         () -> {
           backend.put(key, payload);
@@ -47,12 +49,23 @@ final class HedgedBackend implements Backend {
   }
 
   @Override
+  public void requireSafeRetries() throws IOException {
+    puts.runPatiently(
+        "",
+        () -> {
+          backend.requireSafeRetries();
+          return true;
+        });
+  }
+
+  @Override
   public Optional<InputStream> open(String key, long offset, long length) throws IOException {
     return begin(key, offset, length).map(first -> new Resuming(first, key, offset, length));
   }
 
   private Optional<Begun> begin(String key, long offset, long length) throws IOException {
     return reads.run(
+        key,
         0,
         () -> {
           Optional<InputStream> range = backend.open(key, offset, length);
@@ -130,18 +143,28 @@ final class HedgedBackend implements Backend {
     }
   }
 
+  /** A retry names only the keys that the store has kept. */
   @Override
   public void delete(List<String> keys) throws IOException {
-    deletes.runPatiently(
-        () -> {
-          backend.delete(keys);
-          return keys;
-        });
+    if (!keys.isEmpty()) {
+      var left = new AtomicReference<>(keys);
+      deletes.runPatiently(
+          keys.getFirst(),
+          () -> {
+            try {
+              backend.delete(Objects.requireNonNull(left.get()));
+              return keys;
+            } catch (PartialDeleteException e) {
+              left.set(e.kept);
+              throw e.reason;
+            }
+          });
+    }
   }
 
   @Override
   public List<String> list(String folder, String after, int limit) throws IOException {
-    return lists.runPatiently(() -> backend.list(folder, after, limit));
+    return lists.runPatiently(folder, () -> backend.list(folder, after, limit));
   }
 
   @Override

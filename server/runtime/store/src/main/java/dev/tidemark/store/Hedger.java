@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gets one kind of store request done although some attempts fail, dawdle or hang. A failed attempt
  * is replaced at once. A slow one is joined by another, and the first to succeed wins. A store that
- * asks for fewer requests gets no hedges, and retries only from their budget. A request fails only
- * once each of its attempts has failed or hung.
+ * asks for fewer requests gets no hedges, and retries as the {@link Throttle} allows. A request
+ * fails once each of its attempts has failed or hung, or once it has been held back for too long.
  */
 final class Hedger {
   static final int MAX_ATTEMPTS = 6;
@@ -42,21 +42,23 @@ final class Hedger {
   private static final long SLOWEST_BYTES_PER_MS = 100;
   private static final long PAUSE_AFTER_FAILURE_MS = 10;
 
+  /** How long a request may be held back. Until then, refusals use up none of its attempts. */
+  private static final long THROTTLED_MS = 5_000;
+
   private final ExecutorService threads;
-  private final Throttle throttle;
+  private final Throttle throttle = new Throttle(Hedger::nowMs);
   private double medianMs = MIN_HEDGE_MS / HEDGE_AT_MEDIANS;
   private double savedHedges = MAX_SAVED_HEDGES;
 
-  private final Trouble trouble = new Trouble(() -> System.nanoTime() / 1_000_000);
+  private final Trouble trouble = new Trouble(Hedger::nowMs);
 
   /** One attempt at a request. It must end when its thread is interrupted. */
   interface Attempt<T> {
     T make() throws IOException;
   }
 
-  Hedger(ExecutorService threads, Throttle throttle) {
+  Hedger(ExecutorService threads) {
     this.threads = threads;
-    this.throttle = throttle;
   }
 
   Optional<String> trouble() {
@@ -64,24 +66,25 @@ final class Hedger {
   }
 
   /** For a listing or a batch of deletes, which may be long and which nobody waits for. */
-  <T> T runPatiently(Attempt<T> attempt) throws IOException {
-    return run(SMALL_BYTES + 1, attempt, _ -> {}, true);
+  <T> T runPatiently(String key, Attempt<T> attempt) throws IOException {
+    return run(key, SMALL_BYTES + 1, attempt, _ -> {}, true);
   }
 
   /**
    * Runs attempts until one succeeds, and interrupts the others.
    *
+   * @param key what the request is for, or the folder of that
    * @param discard gets the result of each attempt that succeeds too late
    */
-  <T> T run(long bytes, Attempt<T> attempt, Consumer<T> discard) throws IOException {
-    return run(bytes, attempt, discard, false);
+  <T> T run(String key, long bytes, Attempt<T> attempt, Consumer<T> discard) throws IOException {
+    return run(key, bytes, attempt, discard, false);
   }
 
-  private <T> T run(long bytes, Attempt<T> attempt, Consumer<T> discard, boolean recurs)
+  private <T> T run(String key, long bytes, Attempt<T> attempt, Consumer<T> discard, boolean recurs)
       throws IOException {
     try (var race = new Attempts<>(threads, attempt, discard);
         Trouble.Request _ = trouble.begin(hangMs(bytes))) {
-      T result = run(bytes, race);
+      T result = run(key.substring(0, key.indexOf('/') + 1), bytes, race);
       trouble.succeeded();
       return result;
     } catch (InterruptedException e) {
@@ -92,36 +95,43 @@ final class Hedger {
     }
   }
 
-  private <T> T run(long bytes, Attempts<T> race) throws IOException, InterruptedException {
+  private <T> T run(String folder, long bytes, Attempts<T> race)
+      throws IOException, InterruptedException {
     long start = System.nanoTime();
     IOException failure = new IOException("the store did not answer");
     boolean mayRetry = true;
-    for (int made = 1; mayRetry; made++) {
-      mayRetry = made < MAX_ATTEMPTS;
-      throttle.awaitTurn();
-      long sentNanos = System.nanoTime();
+    long giveUpAtMs = nowMs() + THROTTLED_MS;
+    int made = 0;
+    while (mayRetry) {
+      mayRetry = ++made < MAX_ATTEMPTS;
+      throttle.awaitTurn(folder, giveUpAtMs);
       race.add();
-      Future<T> done = await(race, bytes, made);
+      Future<T> done = await(race, bytes, made <= 2 && !throttle.isOn(folder));
       while (done != null) {
         try {
           T result = Interruptible.resultOf(done);
-          throttle.succeeded();
+          throttle.accepted(folder);
           succeeded(bytes, (System.nanoTime() - start) / 1e6);
           return result;
         } catch (SlowDownException e) {
-          throttle.refused(sentNanos);
-          mayRetry = mayRetry && takeHedge(0);
+          throttle.refused(folder);
+          made -= nowMs() < giveUpAtMs ? 1 : 0;
           failure = e;
         } catch (IOException e) {
           failure = e;
         }
         // S3 refuses a hedge while the upload that it doubles is under way, as it would every
         // retry. Giving up then would cancel an upload that was about to succeed (S3FailureTest).
-        if (race.anyOpen() && (!mayRetry || failure instanceof ConflictException)) {
+        boolean turnedAway =
+            failure instanceof ConflictException || failure instanceof SlowDownException;
+        if (race.anyOpen() && (!mayRetry || turnedAway)) {
           done = race.poll(hangMs(bytes));
         } else {
           done = null;
-          Thread.sleep(mayRetry ? PAUSE_AFTER_FAILURE_MS * (made - 1) * (made - 1) : 0);
+          Thread.sleep(
+              mayRetry && !(failure instanceof SlowDownException)
+                  ? PAUSE_AFTER_FAILURE_MS * (made - 1) * (made - 1)
+                  : 0);
         }
       }
     }
@@ -129,9 +139,9 @@ final class Hedger {
   }
 
   /** The next attempt to end, or null if it is time for another. */
-  private <T> @Nullable Future<T> await(Attempts<T> race, long bytes, int made)
+  private <T> @Nullable Future<T> await(Attempts<T> race, long bytes, boolean mayHedge)
       throws InterruptedException {
-    if (bytes <= SMALL_BYTES && made <= 2 && !throttle.isOn()) {
+    if (bytes <= SMALL_BYTES && mayHedge) {
       long slowMs = hedgeAfterMs(bytes);
       Future<T> done = race.poll(slowMs);
       if (done != null || takeHedge(KEPT_FOR_LATE)) {
@@ -143,6 +153,10 @@ final class Hedger {
       }
     }
     return race.poll(hangMs(bytes));
+  }
+
+  private static long nowMs() {
+    return System.nanoTime() / 1_000_000;
   }
 
   private static long hangMs(long bytes) {

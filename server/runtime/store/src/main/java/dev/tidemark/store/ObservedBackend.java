@@ -24,6 +24,11 @@ record ObservedBackend(Backend backend, StoreObserver observer) implements Backe
   }
 
   @Override
+  public void requireSafeRetries() throws IOException {
+    backend.requireSafeRetries();
+  }
+
+  @Override
   public Optional<InputStream> open(String key, long offset, long length) throws IOException {
     return timed(Request.GET, length, () -> backend.open(key, offset, length));
   }

@@ -5,7 +5,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -23,11 +26,14 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /** A prefix of an S3 bucket. */
 final class S3Backend implements Backend {
   /** The most keys that S3 lists or deletes in one request. */
   private static final int MAX_KEYS = 1_000;
+
+  private static final String OVERWRITE_PROBE = "probes/if-none-match";
 
   private static final int SERVICE_UNAVAILABLE = 503;
   private static final int BEING_WRITTEN = 409;
@@ -40,11 +46,15 @@ final class S3Backend implements Backend {
   private final S3Client s3;
   private final String bucket;
   private final String prefix;
+  private final @Nullable String kmsKey;
+  private final @Nullable ServerSideEncryption encryption;
 
   S3Backend(S3Location location) {
     s3 = S3Clients.create(location);
     bucket = location.bucket();
     prefix = location.prefix();
+    kmsKey = location.kmsKey();
+    encryption = kmsKey == null ? null : ServerSideEncryption.AWS_KMS;
   }
 
   /**
@@ -53,6 +63,24 @@ final class S3Backend implements Backend {
    */
   @Override
   public void put(String key, Payload payload) throws IOException {
+    var _ = create(key, payload);
+  }
+
+  @Override
+  public void requireSafeRetries() throws IOException {
+    Payload note =
+        Payload.of("This file must refuse to be overwritten.\n".getBytes(StandardCharsets.UTF_8));
+    for (int uploads = 0; uploads < 2; uploads++) {
+      if (!create(OVERWRITE_PROBE, note)) {
+        return;
+      }
+    }
+    throw new IOException(
+        "the S3 server ignores If-None-Match, so a repeated upload could destroy a saved file. Use a server that has conditional writes");
+  }
+
+  /** False if the key was there already. */
+  private boolean create(String key, Payload payload) throws IOException {
     String checksum = checksum(payload);
     var timeout = Duration.ofSeconds(30 + payload.length() / SLOWEST_BYTES_PER_SECOND);
     var opened = new CopyOnWriteArrayList<InputStream>();
@@ -74,14 +102,18 @@ final class S3Backend implements Backend {
                           .bucket(bucket)
                           .key(prefix + key)
                           .ifNoneMatch("*")
+                          .serverSideEncryption(encryption)
+                          .ssekmsKeyId(kmsKey)
                           .checksumCRC32C(checksum)
                           .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeout)),
                   RequestBody.fromContentProvider(
                       body, payload.length(), "application/octet-stream")));
+      return true;
     } catch (SdkException | UncheckedIOException e) {
       if (!(e instanceof S3Exception refusal && refusal.statusCode() == ALREADY_THERE)) {
         throw failure("write " + key, e);
       }
+      return false;
     } finally {
       for (InputStream stream : opened) {
         stream.close();
@@ -117,6 +149,7 @@ final class S3Backend implements Backend {
 
   @Override
   public void delete(List<String> keys) throws IOException {
+    var errors = new ArrayList<S3Error>();
     for (int from = 0; from < keys.size(); from += MAX_KEYS) {
       List<ObjectIdentifier> batch =
           keys.subList(from, Math.min(keys.size(), from + MAX_KEYS)).stream()
@@ -124,19 +157,24 @@ final class S3Backend implements Backend {
               .toList();
       try {
         // S3 answers 200 even when some of the deletes failed.
-        List<S3Error> errors =
+        errors.addAll(
             Interruptible.call(
                     () ->
                         s3.deleteObjects(
                             r -> r.bucket(bucket).delete(d -> d.objects(batch).quiet(true))))
-                .errors();
-        if (!errors.isEmpty()) {
-          S3Error first = errors.getFirst();
-          throw new IOException("S3 did not delete " + first.key() + ": " + first.message());
-        }
+                .errors());
       } catch (SdkException | UncheckedIOException e) {
         throw failure("delete files", e);
       }
+    }
+    if (!errors.isEmpty()) {
+      S3Error first = errors.getFirst();
+      String message = "S3 did not delete " + first.key() + ": " + first.message();
+      throw new PartialDeleteException(
+          errors.stream().map(error -> error.key().substring(prefix.length())).toList(),
+          errors.stream().anyMatch(error -> "SlowDown".equals(error.code()))
+              ? new SlowDownException(message, null)
+              : new IOException(message));
     }
   }
 

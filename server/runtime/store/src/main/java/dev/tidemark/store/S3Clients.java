@@ -130,15 +130,30 @@ final class S3Clients {
 
   private static AwsCredentialsProvider credentials(S3Location location) {
     return switch (location.credentials()) {
-      case LOCAL ->
-          AwsCredentialsProviderChain.of(
-              SystemPropertyCredentialsProvider.create(),
-              EnvironmentVariableCredentialsProvider.create(),
-              SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE.getStringValue().isPresent()
-                  ? webIdentity(location)
-                  : ProfileCredentialsProvider.create());
+      case LOCAL -> local(location);
       case INSTANCE -> InstanceProfileCredentialsProvider.create();
       case CONTAINER -> ContainerCredentialsProvider.create();
     };
+  }
+
+  /** Asks no service that the environment does not name. */
+  private static AwsCredentialsProvider local(S3Location location) {
+    var chain =
+        AwsCredentialsProviderChain.builder()
+            .addCredentialsProvider(SystemPropertyCredentialsProvider.create())
+            .addCredentialsProvider(EnvironmentVariableCredentialsProvider.create())
+            .addCredentialsProvider(
+                isSet(SdkSystemSetting.AWS_WEB_IDENTITY_TOKEN_FILE)
+                    ? webIdentity(location)
+                    : ProfileCredentialsProvider.create());
+    if (isSet(SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_FULL_URI)
+        || isSet(SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_RELATIVE_URI)) {
+      chain.addCredentialsProvider(ContainerCredentialsProvider.create());
+    }
+    return chain.build();
+  }
+
+  private static boolean isSet(SdkSystemSetting setting) {
+    return setting.getStringValue().isPresent();
   }
 }

@@ -4,18 +4,20 @@ import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code s3://bucket/prefix?endpoint=URL&region=NAME&credentials=SOURCE}.
+ * {@code s3://bucket/prefix?endpoint=URL&region=NAME&credentials=SOURCE&kms_key=KEY}.
  *
  * @param prefix empty, or ending in a slash
+ * @param kmsKey encrypts uploads by SSE-KMS, or null for the bucket's default
  */
 record S3Location(
     String bucket,
     String prefix,
     @Nullable URI endpoint,
     @Nullable String region,
-    Credentials credentials) {
+    Credentials credentials,
+    @Nullable String kmsKey) {
   enum Credentials {
-    /** The environment, then a web identity if the environment names one, or else a profile. */
+    /** The environment, a web identity or else a profile, and then a container's role. */
     LOCAL,
     /** The role of an EC2 instance, from its metadata service. */
     INSTANCE,
@@ -34,6 +36,7 @@ record S3Location(
     }
     URI endpoint = null;
     String region = null;
+    String kmsKey = null;
     Credentials credentials = Credentials.LOCAL;
     for (String option : uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
       int equals = option.indexOf('=');
@@ -41,15 +44,21 @@ record S3Location(
       switch (option.substring(0, Math.max(equals, 0))) {
         case "endpoint" -> endpoint = endpoint(value);
         case "region" -> region = value;
+        case "kms_key" -> kmsKey = kmsKey(value);
         case "credentials" -> credentials = credentials(value);
         default ->
             throw new IllegalArgumentException(
-                "the options of an S3 store are endpoint=, region= and credentials=");
+                "the options of an S3 store are endpoint=, region=, credentials= and kms_key=");
       }
     }
     String path = uri.getPath().replaceAll("^/+|/+$", "");
     return new S3Location(
-        uri.getAuthority(), path.isEmpty() ? "" : path + "/", endpoint, region, credentials);
+        uri.getAuthority(),
+        path.isEmpty() ? "" : path + "/",
+        endpoint,
+        region,
+        credentials,
+        kmsKey);
   }
 
   private static URI endpoint(String value) {
@@ -57,6 +66,13 @@ record S3Location(
       throw new IllegalArgumentException("an S3 endpoint starts with http:// or https://");
     }
     return URI.create(value);
+  }
+
+  private static String kmsKey(String value) {
+    if (value.isBlank()) {
+      throw new IllegalArgumentException("kms_key= is the id, ARN or alias of a KMS key");
+    }
+    return value;
   }
 
   private static Credentials credentials(String value) {

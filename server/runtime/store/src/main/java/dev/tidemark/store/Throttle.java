@@ -1,53 +1,98 @@
 package dev.tidemark.store;
 
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
- * Spaces all of a process's requests out while the store asks it to slow down. The gap doubles with
- * each refusal and shrinks with each success, so it settles near the rate that the store allows.
+ * Holds one kind of request back while the store asks for fewer, no wider and no deeper than it
+ * refuses them ({@code ThrottleTest}).
+ *
+ * <p>S3 limits each prefix by itself, so only a folder that was refused is held back. It may send
+ * two requests for each that the store accepts, so its rate never falls below what is allowed. If
+ * none is accepted, single requests probe the store at gaps that double.
  */
 final class Throttle {
-  private static final long FIRST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final double RECOVERY = 0.8;
+  private static final long FIRST_GAP_MS = 25;
+  private static final long MAX_GAP_MS = 1_000;
 
-  private volatile long gapNanos;
-  private long lastTurnNanos = System.nanoTime();
-  private long widenedNanos = lastTurnNanos;
+  /** A folder is free again once it has had no refusal for this long. */
+  private static final long CALM_MS = 2 * MAX_GAP_MS;
 
-  boolean isOn() {
-    return gapNanos > 0;
-  }
+  private static final int TURNS_PER_SUCCESS = 2;
+  private static final int MAX_SAVED_TURNS = 32;
 
-  /** Returns when a request may be sent, or throws if that is too far off. */
-  void awaitTurn() throws IOException, InterruptedException {
-    if (isOn()) {
-      takeTurn();
+  private static final class Folder {
+    int turns;
+    long acceptedAtMs;
+    long refusedAtMs;
+    long probeAtMs;
+
+    Folder(long nowMs) {
+      acceptedAtMs = nowMs;
+      probeAtMs = nowMs + FIRST_GAP_MS;
+    }
+
+    boolean isCalm(long nowMs) {
+      return nowMs - refusedAtMs >= CALM_MS;
     }
   }
 
-  private synchronized void takeTurn() throws IOException, InterruptedException {
-    long start = System.nanoTime();
-    for (long now = start; now - lastTurnNanos < gapNanos; now = System.nanoTime()) {
-      if (now - start > MAX_WAIT_NANOS) {
-        throw new IOException("the store has asked for fewer requests");
+  private final LongSupplier clockMs;
+  private final Map<String, Folder> refused = new HashMap<>();
+
+  Throttle(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
+
+  synchronized boolean isOn(String folder) {
+    Folder state = refused.get(folder);
+    return state != null && !state.isCalm(clockMs.getAsLong());
+  }
+
+  /** Returns when a request may be sent, or throws if that is not before the deadline. */
+  synchronized void awaitTurn(String folder, long deadlineMs)
+      throws IOException, InterruptedException {
+    for (long waitMs = tryTurn(folder); waitMs > 0; waitMs = tryTurn(folder)) {
+      long leftMs = deadlineMs - clockMs.getAsLong();
+      if (leftMs <= 0) {
+        throw new IOException("the store has asked for fewer requests to /" + folder);
       }
-      TimeUnit.NANOSECONDS.timedWait(this, gapNanos - (now - lastTurnNanos));
-    }
-    lastTurnNanos = System.nanoTime();
-  }
-
-  /** Of the requests that were in flight together, only the first to be refused counts. */
-  synchronized void refused(long sentNanos) {
-    if (sentNanos - widenedNanos >= 0) {
-      widenedNanos = System.nanoTime();
-      gapNanos = Math.clamp(2 * gapNanos, FIRST_GAP_NANOS, MAX_GAP_NANOS);
+      wait(Math.min(waitMs, leftMs));
     }
   }
 
-  synchronized void succeeded() {
-    gapNanos = gapNanos < FIRST_GAP_NANOS / 16 ? 0 : (long) (gapNanos * RECOVERY);
+  /** Takes a turn and returns 0, or else says how long it is until the next probe. */
+  synchronized long tryTurn(String folder) {
+    long nowMs = clockMs.getAsLong();
+    Folder state = refused.get(folder);
+    if (state == null || state.isCalm(nowMs)) {
+      return 0;
+    }
+    if (state.turns > 0) {
+      state.turns--;
+    } else if (nowMs < state.probeAtMs) {
+      return state.probeAtMs - nowMs;
+    }
+    state.probeAtMs = nowMs + Math.clamp(nowMs - state.acceptedAtMs, FIRST_GAP_MS, MAX_GAP_MS);
+    return 0;
+  }
+
+  synchronized void refused(String folder) {
+    long nowMs = clockMs.getAsLong();
+    if (!isOn(folder)) {
+      refused.values().removeIf(state -> state.isCalm(nowMs));
+    }
+    refused.computeIfAbsent(folder, _ -> new Folder(nowMs)).refusedAtMs = nowMs;
+  }
+
+  synchronized void accepted(String folder) {
+    Folder state = refused.get(folder);
+    if (state != null) {
+      state.acceptedAtMs = clockMs.getAsLong();
+      state.turns = Math.min(MAX_SAVED_TURNS, state.turns + TURNS_PER_SUCCESS);
+      notifyAll();
+    }
   }
 }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class HedgerTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final Hedger hedger = new Hedger(threads, new Throttle());
+  private final Hedger hedger = new Hedger(threads);
   private final AtomicInteger attempts = new AtomicInteger();
 
   @AfterEach
@@ -27,6 +27,7 @@ class HedgerTest {
     var interrupted = new CountDownLatch(1);
     String result =
         hedger.run(
+            "1/1-a",
             1,
             () -> {
               if (attempts.incrementAndGet() == 1) {
@@ -50,6 +51,7 @@ class HedgerTest {
     var othersFailed = new CountDownLatch(Hedger.MAX_ATTEMPTS - 1);
     String result =
         hedger.run(
+            "1/1-a",
             1,
             () -> {
               if (attempts.incrementAndGet() > 1) {
@@ -73,6 +75,7 @@ class HedgerTest {
     assertThatThrownBy(
             () ->
                 hedger.runPatiently(
+                    "1/",
                     () -> {
                       attempts.incrementAndGet();
                       throw new IOException("down");

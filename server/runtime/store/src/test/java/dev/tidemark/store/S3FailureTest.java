@@ -24,7 +24,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -321,6 +323,90 @@ class S3FailureTest {
   }
 
   @Test
+  void aRoleThatTheEnvironmentNamesForAContainerIsUsedByDefault(@TempDir Path dir)
+      throws IOException {
+    assumeTrue(
+        System.getenv().keySet().stream().noneMatch(name -> name.startsWith("AWS_")),
+        "what the environment names goes first");
+    String keys =
+        """
+        {"AccessKeyId": "POD", "SecretAccessKey": "s", "Token": "t", "Expiration": "2999-01-01T00:00:00Z"}
+        """;
+    String endpoint =
+        serve(exchange -> answer(exchange, 200, path(exchange).equals("/keys") ? keys : NO_KEYS));
+    set("aws.containerCredentialsFullUri", endpoint + "/keys");
+    set("aws.sharedCredentialsFile", dir.resolve("none").toString());
+    set("aws.configFile", dir.resolve("none").toString());
+    try (var store = ObjectStore.open(location(endpoint))) {
+      store.check();
+    }
+    assertThat(header(requests.getLast(), "Authorization")).contains("POD/");
+  }
+
+  private static String path(HttpExchange exchange) {
+    return exchange.getRequestURI().getPath();
+  }
+
+  @Test
+  void uploadsNameTheKmsKey() throws IOException {
+    try (ObjectStore store =
+        openAt(serve(exchange -> answer(exchange, 200, "")) + "&kms_key=alias/shop")) {
+      store.put("1/1-a", Payload.of(new byte[1]));
+    }
+    assertThat(header(requests.getFirst(), "x-amz-server-side-encryption")).isEqualTo("aws:kms");
+    assertThat(header(requests.getFirst(), "x-amz-server-side-encryption-aws-kms-key-id"))
+        .isEqualTo("alias/shop");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClusterUploadsOnlyToAServerThatHonoursIfNoneMatch(boolean honours) throws IOException {
+    var id = new StoreId(1, 1);
+    String mark =
+        NO_KEYS.replace("</List", "<Contents><Key>" + id.key() + "</Key></Contents></List");
+    Set<String> saved = ConcurrentHashMap.newKeySet();
+    HttpHandler handler =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            answer(exchange, 200, mark);
+          } else {
+            answer(exchange, saved.add(path(exchange)) || !honours ? 200 : 412, "");
+          }
+        };
+    try (ObjectStore store = openAt(serve(handler))) {
+      store.confineTo(() -> id);
+      if (honours) {
+        store.put("1/1-a", Payload.of(new byte[1]));
+      } else {
+        assertThatIOException()
+            .isThrownBy(() -> store.put("1/1-a", Payload.of(new byte[1])))
+            .withMessageContaining("If-None-Match");
+      }
+    }
+    assertThat(saved.contains("/bucket/1/1-a")).isEqualTo(honours);
+  }
+
+  @Test
+  void aBatchOfDeletesIsRepeatedOnlyForTheKeysThatWereKept() throws IOException {
+    var bodies = new CopyOnWriteArrayList<String>();
+    String kept = "<Error><Key>1/1-b</Key><Code>SlowDown</Code></Error>";
+    HttpHandler handler =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            answer(exchange, 200, NO_KEYS);
+          } else {
+            bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            boolean whole = bodies.getLast().contains("1/1-a");
+            answer(exchange, 200, "<DeleteResult>" + (whole ? kept : "") + "</DeleteResult>");
+          }
+        };
+    try (ObjectStore store = openAt(serve(handler))) {
+      store.delete(List.of("1/1-a", "1/1-b"));
+    }
+    assertThat(bodies.getLast()).contains("1/1-b").doesNotContain("1/1-a");
+  }
+
+  @Test
   void locationsAreParsedStrictly() {
     assertThat(S3Location.parse("s3://b/x/y/?endpoint=http://127.0.0.1:9&region=eu-west-1"))
         .isEqualTo(
@@ -329,7 +415,8 @@ class S3FailureTest {
                 "x/y/",
                 URI.create("http://127.0.0.1:9"),
                 "eu-west-1",
-                S3Location.Credentials.LOCAL));
+                S3Location.Credentials.LOCAL,
+                null));
     for (String bad :
         List.of("gs://b", "s3://", "s3://k:s@b", "s3://b?regoin=x", "s3://b?endpoint=localhost")) {
       assertThatThrownBy(() -> S3Location.parse(bad)).isInstanceOf(IllegalArgumentException.class);
