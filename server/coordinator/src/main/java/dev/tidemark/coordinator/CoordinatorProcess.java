@@ -19,6 +19,7 @@ import dev.tidemark.coordinator.log.files.Opening;
 import dev.tidemark.coordinator.trace.LastMinute;
 import dev.tidemark.coordinator.trace.Tracer;
 import dev.tidemark.core.catalog.Batch;
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.CatalogImage;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
@@ -81,6 +82,12 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final Roster roster;
   private final MarkFile mark;
   private final boolean restartedAlone;
+
+  /**
+   * Whether this is a lone member that has run before, and has yet to log its {@link Breaks#skip}.
+   */
+  private volatile boolean owesSkip;
+
   private final CompletableFuture<Witness> notes = new CompletableFuture<>();
   private final HealthReports health;
   private final ReplicatedLog log;
@@ -110,6 +117,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         // A copy from before the upgrade knows of no mark, though its store may have one by now.
         restartedAlone =
             roster.isAlone() && (mark.wasKnownAtStart() || !directory.tally().exists());
+        owesSkip = roster.isAlone() && roster.group() != Roster.NO_GROUP;
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
@@ -375,7 +383,7 @@ public final class CoordinatorProcess implements AutoCloseable {
   private final class Surroundings implements PlannerLoop.Surroundings {
     private final CoordinatorConfig.@Nullable Joining joining;
 
-    private CompletableFuture<Boolean> breaking = CompletableFuture.completedFuture(true);
+    private CompletableFuture<?> breaking = CompletableFuture.completedFuture(true);
 
     Surroundings(CoordinatorConfig.@Nullable Joining joining) {
       this.joining = joining;
@@ -387,19 +395,27 @@ public final class CoordinatorProcess implements AutoCloseable {
           .map(to -> new Call.Enrol(new CellId(to.cell(), roster.group(), 0)));
     }
 
-    /** A group that was forced, or is in a clash, plans nothing until its catalog has the break. */
+    /** Nothing is planned until the catalog has the break or the skip that it is owed. */
     @Override
     public long leadingTerm() {
       long term = log.leadingTerm();
-      long owed = term > 0 ? owedBreak() : 0;
-      if (owed == 0) {
+      if (term == 0 || !breaking.isDone()) {
+        return 0;
+      }
+      long owed = owedBreak();
+      if (owed == 0 && !owesSkip) {
         return term;
       }
-      if (breaking.isDone()) {
-        breaking = log.append(Format.encode(new LogEntry.Forced(owed)));
-        var _ = breaking.whenComplete((_, _) -> inbox.wake());
-      }
+      breaking = owed > 0 ? log.append(Format.encode(new LogEntry.Forced(owed))) : skip();
+      var _ = breaking.whenComplete((_, _) -> inbox.wake());
       return 0;
+    }
+
+    private CompletableFuture<?> skip() {
+      fence.withholdUntilRecognised();
+      Batch skip = Breaks.skip(committed(), System.currentTimeMillis());
+      return log.append(Format.encode(new LogEntry.Planned(skip)))
+          .thenAccept(accepted -> owesSkip = !accepted);
     }
 
     /** A forced start is known by its record. The numbers may be ahead of the clock without it. */

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator;
 
 import dev.tidemark.core.catalog.CatalogImage;
+import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ReplicaReport;
 import dev.tidemark.core.protocol.SliceId;
@@ -19,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  * other rows ({@code OldCopyTest}). But a node is told nothing by this process before its first
  * report. So up to that report it must know of nothing later than the catalog that this process
  * began with, but for one next: that goes out beside its log entry, which a kill may lose. Each
- * term leaves its number out ({@code OldDiskCheckTest}).
+ * term leaves its number out. A node serves a version only once the log has made it current ({@code
+ * OldDiskCheckTest}).
  */
 final class OldDiskCheck {
-  private record Start(long term, long floor, Map<String, Long> versions) {}
+  private record Start(long term, long floor, Map<String, Versions> versions) {}
+
+  /** A collection's current version, and the last number that it has given to any. */
+  private record Versions(long current, long last) {}
 
   private final Set<String> greeted = new HashSet<>();
   private final Set<String> reported = new HashSet<>();
@@ -31,8 +36,11 @@ final class OldDiskCheck {
   /** Is given the catalog of each planner, before that one speaks. */
   synchronized void planning(CatalogImage catalog) {
     if (start == null) {
-      var versions = new HashMap<String, Long>();
-      catalog.collections().forEach(it -> versions.put(it.spec().name(), it.counters().version()));
+      var versions = new HashMap<String, Versions>();
+      for (CollectionState it : catalog.collections()) {
+        versions.put(
+            it.spec().name(), new Versions(it.current().number(), it.counters().version()));
+      }
       start = new Start(catalog.term(), catalog.floor(), versions);
     }
   }
@@ -49,16 +57,20 @@ final class OldDiskCheck {
     }
     if (message instanceof FromPeer.Report report && reported.add(node)) {
       for (ReplicaReport held : report.holdings()) {
-        long known = start.versions().getOrDefault(held.collection(), start.floor());
+        Versions known =
+            start
+                .versions()
+                .getOrDefault(held.collection(), new Versions(start.floor(), start.floor()));
+        long served = held.admitting() == null ? 0 : held.admitting().version();
         long version =
             Stream.concat(held.ready().stream(), held.unready().stream())
                 .mapToLong(SliceId::viewVersion)
                 .max()
                 .orElse(0);
-        if (version > known + 1) {
+        if (served > known.current() || version > known.last() + 1) {
           return Optional.of(
               "node %s holds version %d of %s, which it does not know"
-                  .formatted(node, version, held.collection()));
+                  .formatted(node, Math.max(served, version), held.collection()));
         }
       }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.core.catalog.Breaks;
 import dev.tidemark.core.catalog.Catalog;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.protocol.FromPeer;
@@ -14,6 +15,7 @@ import dev.tidemark.model.status.Memory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class OldDiskCheckTest {
@@ -38,18 +40,32 @@ class OldDiskCheckTest {
     assertThat(lossShownByANodeWith(logged() + 2)).get().asString().contains("node n1");
   }
 
+  @Test
+  void soDoesAnyThatItServesPastCurrentEvenAfterAnEarlierStartHasSkippedNumbers() {
+    long current = logged();
+    assertThat(catalog.apply(Breaks.skip(catalog.image(), 1_800_000_000_000L))).isTrue();
+
+    assertThat(lossShownByANodeWith(current + 1, new ReplicaReport.Pin(1, current))).isEmpty();
+    assertThat(lossShownByANodeWith(current + 1, new ReplicaReport.Pin(1, current + 1)))
+        .isPresent();
+  }
+
   private long logged() {
     return catalog.collection("shop").orElseThrow().counters().version();
   }
 
   private Optional<String> lossShownByANodeWith(long version) {
+    return lossShownByANodeWith(version, null);
+  }
+
+  private Optional<String> lossShownByANodeWith(long version, ReplicaReport.@Nullable Pin served) {
     var check = new OldDiskCheck();
     check.planning(catalog.image());
     List<SliceId> ready = List.of(new SliceId(ShardSet.of(0), version));
     var holding =
         new ReplicaReport(
-            "shop", ready, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of(), null, List.of(),
-            List.of(), List.of());
+            "shop", ready, List.of(), List.of(), List.of(), 0, 0, 0, 0, List.of(), served,
+            List.of(), List.of(), List.of());
     return check.lossShownBy(
         "n1",
         new FromPeer.Report(

@@ -2,6 +2,7 @@ package dev.tidemark.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.api.CreateRequest;
 import dev.tidemark.api.Hit;
@@ -10,7 +11,6 @@ import dev.tidemark.api.SearchResponse;
 import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.coordinator.disk.TallyFile;
-import dev.tidemark.known.KnownBug;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
@@ -123,11 +123,32 @@ class OldCopyTest {
   }
 
   @Test
-  @KnownBug(id = "LOG-21", fails = "a number that was never given out")
   void numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore() throws IOException {
     loseWritesThatTheStoreNeverHeardOf();
 
     assertThat(writeWithANewNode()).as("a number that was never given out").isGreaterThan(lost);
+    assertThat(search(0).version()).isGreaterThan(lostVersion);
+    assertIsLost(lost);
+  }
+
+  @Test
+  void aRestartOnTheRightDirectoryKeepsEveryWriteAndTellsARunningNodeWhatItSkipped()
+      throws IOException {
+    long kept = write(1);
+    kill("coordinator");
+    startCoordinator("c1");
+
+    assertThat(search(write(2)).hits()).hasSize(3);
+    assertThat(search(kept).hits()).hasSize(3);
+    assertIsLost(kept + 1_000);
+  }
+
+  private SearchResponse search(long minChange) {
+    return client.search("shop", SearchRequest.builder().minChange(minChange).build());
+  }
+
+  private void assertIsLost(long change) {
+    assertThatThrownBy(() -> search(change)).hasMessageContaining("change " + change + " is lost");
   }
 
   private void assertRefusesUntilTheLossIsAccepted() throws IOException {

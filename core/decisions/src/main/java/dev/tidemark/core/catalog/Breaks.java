@@ -1,6 +1,7 @@
 package dev.tidemark.core.catalog;
 
 import dev.tidemark.model.CollectionSpec;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -27,14 +28,25 @@ public final class Breaks {
   }
 
   /**
+   * What a lone coordinator logs first at each restart. Its directory may be a copy from so late
+   * that nothing shows it, and must not give out the numbers of the changes that it lacks ({@code
+   * OldCopyTest}). Nearly always nothing was lost, so unlike {@link #forced} this leaves versions,
+   * tokens, upload epochs, the store's stamp and the sweep as they are.
+   */
+  public static Batch skip(CatalogImage live, long unixTimeMs) {
+    long base = above(Restore.highest(live), Restore.base(unixTimeMs));
+    return new Batch(live.position(), List.of(new CatalogRecord.NumbersSkipped(base)));
+  }
+
+  /**
    * A collection that is about to be created. Its name may have had changes that a break lost, and
-   * a search for one must not be met just because the new numbers are higher. See {@code
-   * BreaksTest}.
+   * a search for one must not be met just because the new numbers are higher. Nor may it get the id
+   * of a lost collection, for which a worker may still build. See {@code BreaksTest}.
    */
   public static CollectionSpec inherited(Catalog catalog, CollectionSpec spec) {
     return catalog.floor() < LOWEST_BASE
         ? spec
-        : spec.withLost(new CollectionSpec.Gap(0, catalog.floor()));
+        : spec.withId(catalog.floor()).withLost(new CollectionSpec.Gap(0, catalog.floor()));
   }
 
   /**

@@ -133,6 +133,7 @@ public final class Catalog {
       case CatalogRecord.TermStarted _ -> term++;
       case CatalogRecord.VersionsSkipped _ ->
           collections.replaceAll((_, state) -> new CollectionEdit(state).skipVersion().result());
+      case CatalogRecord.NumbersSkipped(long base) -> skipTo(base);
       case CatalogRecord.EpochsSkipped(long total) -> skippedEpochs = total;
       case CatalogRecord.EpochStarted _ -> {
         uploadEpoch++;
@@ -193,6 +194,16 @@ public final class Catalog {
               });
       case CatalogRecord.Retired r -> edit(r, edit -> edit.retire(r.versions()));
     }
+  }
+
+  private void skipTo(long base) {
+    floor = base;
+    if (lastCollectionId != provenance.lastIdWhileNew()) {
+      lastCollectionId = base; // A new cluster keeps its own, by which a restore knows it.
+    }
+    revision = base;
+    revisions.mark(List.of(), uploadEpoch, base);
+    collections.replaceAll((_, state) -> new CollectionEdit(state).skipTo(base).result());
   }
 
   private void draft(CatalogRecord.Drafted record, int format) {
@@ -258,9 +269,10 @@ public final class Catalog {
   private void create(CollectionSpec spec, long lastChange, @Nullable Draft draft) {
     Version first = Version.empty(floor + 1, spec.shards());
     var counters = new Counters(first.number(), lastChange, 0, 0, 0);
+    lastCollectionId = Math.max(lastCollectionId + 1, spec.id());
     add(
         new CollectionState(
-            spec.withId(++lastCollectionId),
+            spec.withId(lastCollectionId),
             Placement.NONE,
             ++revision,
             first,

@@ -23,6 +23,9 @@ public sealed interface CatalogRecord {
    */
   record VersionsSkipped() implements CatalogRecord {}
 
+  /** All numbers that are given out from now on are above {@code base}. See {@link Breaks#skip}. */
+  record NumbersSkipped(long base) implements CatalogRecord {}
+
   /** Begins an upload epoch, and so ends the oldest one that could still be committed. */
   record EpochStarted() implements CatalogRecord {}
 

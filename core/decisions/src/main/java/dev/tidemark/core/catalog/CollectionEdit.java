@@ -365,6 +365,14 @@ final class CollectionEdit {
     return this;
   }
 
+  CollectionEdit skipTo(long base) {
+    spec = spec.withLost(new CollectionSpec.Gap(lastChange, base));
+    lastVersion = base;
+    lastChange = base;
+    lastSegment = base;
+    return this;
+  }
+
   void abandonNext() {
     next = null;
   }

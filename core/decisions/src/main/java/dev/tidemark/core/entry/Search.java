@@ -231,7 +231,7 @@ final class Search<P> {
             ErrorCode.CONFLICT,
             "change "
                 + minChange
-                + " is lost: it is from before a restore or a forced restart, and this collection never had it");
+                + " is lost: it is from before a restore, a forced restart or a lone coordinator's restart, and this collection never had it");
       }
       boolean behind = at.version.number() < minVersion;
       behindSinceMs = behind ? Math.min(behindSinceMs, entry.nowMs()) : Long.MAX_VALUE;

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BreaksTest {
   private static final CollectionSpec SHOP =
       new CollectionSpec("shop", 0, 1, 1, List.of(), Map.of());
-  private static final long BASE = Restore.base(1_800_000_000_000L);
+  private static final long NOW_MS = 1_800_000_000_000L;
+  private static final long BASE = Restore.base(NOW_MS);
 
   @Test
   void aCollectionThatIsCreatedAfterARestoreHasNoneOfTheEarlierNumbers() {
@@ -156,6 +157,66 @@ class BreaksTest {
 
     assertThat(FileUse.unused(restored, List.of(file(7, 3), file(7, BASE))).get())
         .containsExactly(file(7, BASE));
+  }
+
+  @Test
+  void aCopyThatSkipsStaysAboveASecondOfChangesAtTheFullRate() {
+    Catalog original = skipped(withShop(), NOW_MS);
+    Catalog copy = skipped(original, NOW_MS + 1_000);
+
+    CollectionState shop = copy.collection("shop").orElseThrow();
+    long lastLost = BASE + 60_000;
+    Counters last = shop.counters();
+    assertThat(
+            List.of(
+                last.version(),
+                last.change(),
+                last.segment(),
+                copy.floor(),
+                copy.lastCollectionId(),
+                copy.token().revision()))
+        .allMatch(number -> number > lastLost);
+    assertThat(shop.spec().hasLost(lastLost)).isTrue();
+    assertThat(shop.spec().hasLost(last.change() + 1)).isFalse();
+  }
+
+  @Test
+  void aSkipLeapsIfTheClockIsBehind() {
+    assertThat(skipped(skipped(withShop(), NOW_MS), NOW_MS - 1).floor())
+        .isGreaterThan(BASE + 60_000);
+  }
+
+  @Test
+  void aSkipLeavesVersionsTokensTheStampAndTheSweepAlone() {
+    Catalog old = withShop();
+    old.replay(new CatalogRecord.StoreStamped(7));
+    while (old.uploadFloor() <= 0) {
+      old.replay(new CatalogRecord.EpochStarted());
+    }
+
+    Catalog skipped = skipped(old, NOW_MS);
+
+    CollectionState shop = skipped.collection("shop").orElseThrow();
+    assertThat(shop.current()).isEqualTo(old.collection("shop").orElseThrow().current());
+    assertThat(CallRules.earlier(skipped, shop.spec(), new Call.Write("key", 1, old.token())))
+        .isEmpty();
+    assertThat(skipped.provenance().stamp()).isEqualTo(7);
+    assertThat(FileUse.unused(skipped, List.of(file(1, 0))).get()).hasSize(1);
+  }
+
+  @Test
+  void aNewClusterThatSkipsTakesARestoreAndGivesNoLostCollectionsIdAgain() {
+    Catalog skipped = skipped(new Catalog(), NOW_MS);
+    assertThat(Restore.obstacle(skipped.image(), withShop().image(), BASE + 100)).isEmpty();
+
+    skipped.replay(new CatalogRecord.Created(Breaks.inherited(skipped, SHOP)));
+    assertThat(skipped.collection("shop").orElseThrow().spec().id()).isEqualTo(BASE);
+  }
+
+  private static Catalog skipped(Catalog catalog, long atMs) {
+    var copy = new Catalog(catalog.image());
+    assertThat(copy.apply(Breaks.skip(copy.image(), atMs))).isTrue();
+    return copy;
   }
 
   private static Catalog withShop() {

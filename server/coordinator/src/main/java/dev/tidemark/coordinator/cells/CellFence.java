@@ -52,6 +52,7 @@ public final class CellFence {
   private final Eviction eviction;
   private volatile @Nullable Cells cells;
   private volatile boolean retired;
+  private volatile boolean hasUnseenSkip;
   private long wakings;
   private boolean witness;
 
@@ -150,9 +151,13 @@ public final class CellFence {
     if (message instanceof ToPeer.Leading) {
       return true;
     }
-    Cells known = cells;
     return !eviction.isHeld()
-        && (known == null || !known.hasUnseenBreak() || isAlone() || isCleared());
+        && (!(hasUnseenSkip || cells().hasUnseenBreak()) || isAlone() || isCleared());
+  }
+
+  /** A lone coordinator's skip raises versions as a break does, so {@link #passes} hides it too. */
+  public void withholdUntilRecognised() {
+    hasUnseenSkip = !isAlone();
   }
 
   /** The catalog's list of cells. */
@@ -196,6 +201,7 @@ public final class CellFence {
     if (asked.equals(spell())) {
       refusal = null;
       dismissed = false;
+      hasUnseenSkip = false;
       witness = true;
       cleared = asked;
     }

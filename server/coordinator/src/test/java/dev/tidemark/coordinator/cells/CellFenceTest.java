@@ -190,6 +190,18 @@ class CellFenceTest {
   }
 
   @Test
+  void noNodeHearsOfASkipBeforeTheCellIsRecognised() {
+    var command = new ToPeer.Open(Session.NONE, 1);
+    steadyMs += CellFence.SLEEP_MS;
+    fence.withholdUntilRecognised();
+    assertThat(fence.passes(command)).isFalse();
+
+    fence.recognised(fence.spell());
+    steadyMs += CellFence.SLEEP_MS;
+    assertThat(fence.passes(command)).isTrue();
+  }
+
+  @Test
   void noNodeHearsOfABreakBeforeTheCellIsRecognised() {
     var command = new ToPeer.Open(Session.NONE, 1);
     steadyMs += CellFence.SLEEP_MS;
