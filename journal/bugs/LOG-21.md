@@ -1,6 +1,6 @@
 # LOG-21: a lone coordinator on an old copy of its directory used numbers twice
 
-**Partly open.** **Found by** a model that tested the operator's tools, on real processes.
+**Found by** a model that tested the operator's tools, on real processes.
 
 **How it showed.** A coordinator refused a damaged log, and said to put the files back. The copy that was put back lacked three writes. It started without a word, and two nodes then answered one version with different rows.
 
@@ -21,9 +21,9 @@ The first fix had only the nodes. We had reasoned that a small write leaves no t
 | Jump at every start. | It would hide the loss that it is there for. Each jump also ends the sweep of all older files, so a cluster that restarts would never free what it had abandoned. [Built, and left out](#the-last-second). |
 | Tell a copy by its files' inodes. | A machine or volume that is rolled back keeps them. Not built. |
 
-**Still open.** A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
+**What nothing shows.** [Skipping numbers](#the-lighter-skip) covers the rest. A copy passes if the store took no note after it was made, and no node that knows more has reported. So it was made in the coordinator's last second of changes, or in an outage of the store that lasted until then, or the store was rolled back with it. A copy that knows of no mark is caught only by a later look if it predates the first worker, or if its first look is at a bare mount point. A larger group keeps no tally: its gate covers a minority of old disks, and nothing is promised if all go back together.
 
-**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore` is the remainder, and is expected to fail. `TallyTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
+**Tests.** `OldCopyTest` sends writes throughout each start of the copy. Without the tally both of its first two cases got 200 for one, the first although its node was running. `TallyTest` has repeated starts, a damaged file, a full store, and one that deletes nothing, which is given no more once it has 500 notes. `CellFenceTest.noNodeHearsFromALoneCoordinatorThatHasYetToLookInTheStore` failed without its rule.
 
 **Cost.** While its catalog changes, a lone coordinator syncs one small file a second, and a node or worker puts, deletes and lists in the store for it. No change waits for that. Nodes load nothing from a restarted one until the store can be read, as with a group that has restarted. A copy that lacks nothing is refused too if the coordinator has run since.
 
@@ -52,4 +52,26 @@ It ends the promise that small writes go on while the store is down, for every l
 
 The third row could be mended by comparing before the break. The second could not, since a break means that lost changes may have named any older file. A break also forgets [the store's stamp](STORE-15.md), and adds to every collection's list of lost numbers.
 
-A lighter skip, of changes and versions alone and with the sweep left on, is not ruled out. It would be a second kind of break, which collection ids, drafts, the floor and the nodes' definitions would each have to be checked against, and it would run after every crash. We judged that a greater risk than the bug, and did not build it.
+## The lighter skip
+
+0.5.0 judged a skip that leaves the sweep on a greater risk than the bug. 0.6.0 has it. At every restart, before it plans anything, a lone coordinator logs `NumbersSkipped`. It does so after a clean stop too, since a machine that is rolled back with its store shows a clean stop.
+
+| what | at a skip | why |
+| --- | --- | --- |
+| New versions, changes and segment ids | They resume at the time of day. The changes in between count as lost. | A fixed distance would not do: a copy passes for as long as the store was down, and two starts from one copy would skip to the same number. The clock gives 100,000 numbers a second, which is above the 60,000 changes that one collection is meant to take. |
+| The floor, collection ids, and the revisions of tokens and of the directory | The same | A collection may have been created in the lost second, and a worker may still build for its id. A cluster that has had no collection keeps its last id, by which a restore knows that it is new. Its first collection takes the floor as its id. |
+| Current, next, retained versions, drafts, checkpoints and definitions | Unchanged | They are in the copy, so they mean what they meant. No node loads or opens anything. |
+| Tokens, upload epochs, the stamp and the sweep | Unchanged | These were the costs of the full break. |
+
+The skip needed two other changes.
+
+- *A node's evidence.* `OldDiskCheck` compared a node's versions with the last number given out, which one skip puts above them all. It now also compares the version that the node serves with current. A route is offered only once it is logged, so this also catches a copy that lacks a single version, which [LOG-29](LOG-29.md) had given up.
+- *A replaced cell.* Its skip would put its versions above its successor's, and its nodes answer versioned searches without asking. So no node hears from a lone coordinator of one cell among several until that cell is recognised.
+
+**Tests.** `OldCopyTest.numbersAreNotUsedTwiceThoughNeitherANodeNorTheStoreKnowsMore` was expected to fail, and now also requires a higher version and 409 for the lost change. `BreaksTest` has the table, and `OldDiskCheckTest` and `CellFenceTest` the two changes.
+
+As a trial, we made the simulator's planner skip in every term, and ran 120 seeds each of the plain, `--drafts`, `--patches` and `--calls` runs. Three of the 480 failed, each with a 409 for a `min_change` that had been saved. None did once a new collection inherited no lost numbers, so that is the last of the costs below.
+
+**Cost.** Numbers have 15 digits from a lone coordinator's first restart on. Each restart adds two numbers to each collection's definition. A cell's nodes that restart together with its lone coordinator serve nothing until another cell answers. A collection that is dropped and created again refuses its predecessor's `min_change` with 409, as it does after a restore.
+
+**What it rests on.** The writes that the copy lacks stay lost, and the sweep may take their files. The skip trusts the clock [as a restore does](STORE-7.md). If that is behind the catalog, numbers leap by 100 million, which is 28 minutes at the full rate.

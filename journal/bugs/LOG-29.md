@@ -10,4 +10,4 @@
 
 **Test.** `OldDiskCheckTest`. Without the fix: `Expecting an empty Optional but was containing value: "node n1 holds version 2 of shop, which it does not know"`.
 
-**Cost.** A node no longer shows a copy that lacks just one version. That version's number is not used again, but its changes' numbers are unless the tally shows the copy.
+**Cost.** A node no longer showed a copy that lacked just one version, until [the lighter skip](LOG-21.md#the-lighter-skip) brought that back.
