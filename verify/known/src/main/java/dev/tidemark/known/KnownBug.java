@@ -8,8 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that asserts the right behaviour, and fails because of one of the README's known
- * issues. It counts as skipped while it fails for that reason. It fails the build if it fails for
- * another, or passes.
+ * issues, or of a {@link #limit} that no rule can remove. It counts as skipped while it fails for
+ * that reason. It fails the build if it fails for another, or passes.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -20,6 +20,9 @@ public @interface KnownBug {
 
   /** A regular expression that is found in the message of the bug's failure. */
   String fails();
+
+  /** Where the manual states it, as {@code api.md#late-calls}, if no fix is possible. */
+  String limit() default "";
 
   /** Whether the bug shows only in some runs, so that a pass proves nothing. */
   boolean race() default false;

@@ -15,6 +15,9 @@ class ExpectedFailureTest {
 
     @KnownBug(id = "A-2", fails = "lost \\d+ rows", race = true)
     void race();
+
+    @KnownBug(id = "A-3", fails = "lost \\d+ rows", limit = "api.md#limits")
+    void limit();
   }
 
   private static void judge(String mark, Executable test) throws Throwable {
@@ -32,6 +35,11 @@ class ExpectedFailureTest {
     assertThatThrownBy(() -> judge("race", () -> fail("no leader")))
         .isInstanceOf(AssertionError.class)
         .hasMessage("no leader");
+  }
+
+  @Test
+  void aLimitThatNoLongerShowsNamesItsPage() {
+    assertThatThrownBy(() -> judge("limit", () -> {})).hasMessageEndingWith("docs/api.md#limits");
   }
 
   @Test
