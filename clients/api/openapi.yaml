@@ -1307,7 +1307,7 @@ components:
         order: {type: string, enum: [asc, desc], default: asc}
 
     VectorQuery:
-      description: The nearest matching rows by cosine similarity. Not with sort, cursor or pin.
+      description: The nearest matching rows by cosine similarity. Not with cursor or pin, and with sort only beside query or min_similarity.
       type: object
       additionalProperties: false
       required: [field, values]
@@ -1319,6 +1319,16 @@ components:
           type: integer
           minimum: 0
           maximum: 10000
+        min_similarity:
+          description: The least cosine at which a row matches by its vector.
+          type: number
+          minimum: -1
+          maximum: 1
+        nearest:
+          description: How many near rows a search with query adds to the matches of its words. 0 stands for 50.
+          type: integer
+          minimum: 0
+          maximum: 1000
 
     SearchResponse:
       type: object

@@ -2,6 +2,15 @@
 
 from .client import Tidemark
 from .errors import TidemarkError
-from .types import Answer, EngineAnswer, Hit, Json, Search
+from .types import Answer, EngineAnswer, Hit, Json, Search, VectorQuery
 
-__all__ = ["Answer", "EngineAnswer", "Hit", "Json", "Search", "Tidemark", "TidemarkError"]
+__all__ = [
+    "Answer",
+    "EngineAnswer",
+    "Hit",
+    "Json",
+    "Search",
+    "Tidemark",
+    "TidemarkError",
+    "VectorQuery",
+]

@@ -5,6 +5,14 @@ from typing import Any, NotRequired, TypedDict
 Json = dict[str, Any]
 
 
+class VectorQuery(TypedDict):
+    field: str
+    values: list[float]
+    candidates: NotRequired[int]
+    min_similarity: NotRequired[float]
+    nearest: NotRequired[int]
+
+
 class Search(TypedDict, total=False):
     text: str
     query: str
@@ -12,7 +20,7 @@ class Search(TypedDict, total=False):
     boost: Json
     filter: list[Json]
     ids: list[str]
-    vector: Json
+    vector: VectorQuery | Json
     sort: list[Json]
     facets: list[str]
     facet_size: int

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The rows of some shards that match at one <em>level</em>. A {@code query} has many levels, each
  * looser than the last, and no row is in two. Any other search has only the first.
  *
- * @param unfiltered how many live rows have this level's share of a query's words
- * @param passed how many of those pass the filters
+ * @param passed how many of its rows pass the filters and ids
  * @param total how many this adds to the answer's total. The facets and ranges are of those rows.
  * @param hits the best, in order
  * @param ranges one for each of {@link Query#stats}
@@ -23,14 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Matches(
     int level,
-    long unfiltered,
     long passed,
     long total,
     List<Ranked> hits,
     List<FacetCounts> facets,
     List<Range> ranges,
     @Nullable Groups groups) {
-  /** The vector's side of a hybrid search, which always counts. */
+  /** A hybrid search's near rows, which always count, and in no other level's total. */
   public static final int NEAREST = -1;
 
   public static final int ALL_WORDS = 0;
@@ -56,7 +54,6 @@ public record Matches(
 
   void write(DataOutput out) throws IOException {
     out.writeZInt(level);
-    out.writeVLong(unfiltered);
     out.writeVLong(passed);
     out.writeVLong(total);
     out.writeVInt(hits.size());
@@ -86,7 +83,6 @@ public record Matches(
 
   static Matches read(DataInput in) throws IOException {
     int level = in.readZInt();
-    long unfiltered = in.readVLong();
     long passed = in.readVLong();
     long total = in.readVLong();
     var hits = new ArrayList<Ranked>();
@@ -108,6 +104,6 @@ public record Matches(
       ranges.add(new Range(Partial.readOptional(in), Partial.readOptional(in)));
     }
     Groups groups = in.readByte() == 0 ? null : Groups.read(in);
-    return new Matches(level, unfiltered, passed, total, hits, facets, ranges, groups);
+    return new Matches(level, passed, total, hits, facets, ranges, groups);
   }
 }

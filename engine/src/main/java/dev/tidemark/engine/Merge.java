@@ -14,11 +14,9 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,13 +24,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Joins the parts of one search's answer. */
 final class Merge {
-  /** In a hybrid search a hit scores 1 / (this + its place) on each side. */
-  private static final int FUSION = 60;
-
   private final Query query;
   private final SearchRequest request;
   private final List<Matches> settled;
@@ -60,7 +54,11 @@ final class Merge {
       throw new IllegalStateException("no part covers shards " + query.shards().minus(covered));
     }
     views.sort(Comparator.comparingInt(ShardView::shard));
-    settle();
+    if (query.loosens()) {
+      Census all = Census.sum(partials.stream().map(Partial::census).toList(), query);
+      int last = all.settledLevel(query);
+      settled.removeIf(matches -> matches.level() > last);
+    }
   }
 
   /** What one search of the segments of both parts would have found. They have the same shards. */
@@ -75,7 +73,10 @@ final class Merge {
     List<Matches> levels =
         byLevel.values().stream().map(level -> new Merge(query, level, List.of()).sum()).toList();
     return new Partial(
-        some.shards(), some.census().plus(others.census()), levels, List.copyOf(views.values()));
+        some.shards(),
+        Census.sum(List.of(some.census(), others.census()), query),
+        levels,
+        List.copyOf(views.values()));
   }
 
   /** Like a search, it stops after the hit that passes the limit on a page. */
@@ -90,7 +91,6 @@ final class Merge {
     }
     return new Matches(
         settled.getFirst().level(),
-        settled.stream().mapToLong(Matches::unfiltered).sum(),
         settled.stream().mapToLong(Matches::passed).sum(),
         settled.stream().mapToLong(Matches::total).sum(),
         hits,
@@ -139,21 +139,6 @@ final class Merge {
     return all;
   }
 
-  /** Drops the levels after the first that has enough rows with those before it. */
-  private void settle() {
-    settled.sort(Comparator.comparingInt(Matches::level));
-    long unfiltered = 0;
-    for (Matches matches : settled) {
-      if (matches.level() != Matches.NEAREST) {
-        unfiltered += matches.unfiltered();
-      }
-      if (query.settles(matches.level(), unfiltered)) {
-        settled.removeIf(later -> later.level() > matches.level());
-        return;
-      }
-    }
-  }
-
   private Matched matched() {
     int loosest = Matches.ALL_WORDS;
     for (Matches matches : settled) {
@@ -188,28 +173,12 @@ final class Merge {
     return ranked.subList(0, Math.min(ranked.size(), query.wanted()));
   }
 
-  /** Reciprocal rank fusion, which needs no scale that words and cosines share. */
   private List<Ranked> fuse() {
-    var fused = new HashMap<String, Ranked>();
-    for (boolean nearest : List.of(false, true)) {
-      List<Ranked> side = best(matches -> (matches.level() == Matches.NEAREST) == nearest);
-      for (int place = 0; place < side.size(); place++) {
-        Ranked earlier = fused.get(side.get(place).hit().id());
-        float score = 1f / (FUSION + 1 + place) + (earlier == null ? 0 : earlier.hit().score());
-        fused.put(side.get(place).hit().id(), scored(side.get(place), score));
-      }
-    }
-    return top(new ArrayList<>(fused.values()));
-  }
-
-  private Ranked scored(Ranked ranked, float score) {
-    Hit hit = ranked.hit();
-    List<byte @Nullable []> values = List.of(SortableBytes.of((double) score));
-    byte[] id = hit.id().getBytes(StandardCharsets.UTF_8);
-    return new Ranked(
-        query.ordering().position(new Ordering.Parts(values, id)),
-        new Hit(hit.id(), score, hit.row(), hit.highlight()),
-        ranked.group());
+    return top(
+        Fusion.of(
+            query,
+            best(matches -> matches.level() != Matches.NEAREST),
+            best(matches -> matches.level() == Matches.NEAREST)));
   }
 
   private static void checkBytes(List<Ranked> hits) {

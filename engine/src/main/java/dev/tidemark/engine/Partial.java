@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Partial(
     ShardSet shards, Census census, List<Matches> levels, List<ShardView> explain) {
-  private static final byte FORMAT = 4;
+  private static final byte FORMAT = 5;
 
   /**
    * A hit with its position in the {@link Ordering}.
@@ -59,7 +59,7 @@ public record Partial(
     this(
         shards,
         Census.NONE,
-        List.of(new Matches(Matches.ALL_WORDS, total, total, total, hits, facets, List.of(), null)),
+        List.of(new Matches(Matches.ALL_WORDS, total, total, hits, facets, List.of(), null)),
         explain);
   }
 

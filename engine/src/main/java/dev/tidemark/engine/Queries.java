@@ -38,10 +38,7 @@ public record Queries(CollectionSpec spec, List<Query> each) {
   public List<Loosening> nextRound(List<List<Census>> found) {
     var next = new ArrayList<Loosening>(each.size());
     for (Query query : each) {
-      next.add(
-          query
-              .loosening()
-              .next(found.stream().map(ofShards -> ofShards.get(next.size())).toList()));
+      next.add(query.nextRound(found.stream().map(ofShards -> ofShards.get(next.size())).toList()));
     }
     return next.equals(each.stream().map(Query::loosening).toList()) ? List.of() : next;
   }

@@ -1,16 +1,19 @@
 package dev.tidemark.engine;
 
 import dev.tidemark.api.Checks;
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.Limits;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
+import dev.tidemark.api.VectorQuery;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +22,10 @@ import org.jspecify.annotations.Nullable;
  * entry and each node that serves a part compile the same request.
  */
 public final class Query {
-  /** A hybrid search fuses at least this many hits of each side, so that its first pages agree. */
-  private static final int FUSED_HITS = 50;
+  private static final int USUAL_FUSED_ROWS = 50;
+
+  /** {@link Loosening.Round#NEAREST_PASSING} rounds a similarity down to one part in this many. */
+  private static final double SIMILARITY_STEPS = 10;
 
   private final CollectionSpec spec;
   private final SearchRequest request;
@@ -32,8 +37,7 @@ public final class Query {
   private final ShardSet shards;
   private final Loosening loosening;
 
-  private Query(CollectionSpec spec, SearchRequest request, Loosening loosening) {
-    this.loosening = loosening;
+  private Query(CollectionSpec spec, SearchRequest request, @Nullable Loosening later) {
     this.spec = spec;
     this.request = request;
     words = words(request.query() != null ? request.query() : request.text());
@@ -57,6 +61,13 @@ public final class Query {
     facets = fields("facets", request.facets());
     stats = fields("stats", request.stats());
     shards = loosens() ? spec.allShards() : shardsOf(spec, request.ids());
+    loosening = later != null ? later : firstRound();
+  }
+
+  private Loosening firstRound() {
+    return isHybrid()
+        ? Loosening.startingAt(Loosening.Round.NEIGHBOURS, Neighbours.NONE)
+        : Loosening.NONE;
   }
 
   /**
@@ -65,7 +76,7 @@ public final class Query {
    * @throws TidemarkException a {@code bad_request} that names the key and field at fault
    */
   public static Query compile(CollectionSpec spec, SearchRequest request) {
-    return new Query(spec, request.check(spec), Loosening.NONE);
+    return new Query(spec, request.check(spec), null);
   }
 
   /** The same search in a later round. */
@@ -106,23 +117,60 @@ public final class Query {
     return request.vector() != null && loosens();
   }
 
+  /**
+   * How many near rows a hybrid search has, and how many of the best by words it fuses them with.
+   */
+  int fusedRows() {
+    return vector().nearest() == 0 ? USUAL_FUSED_ROWS : vector().nearest();
+  }
+
+  /** It is rounded as scores are, so that a hit's own score lets that hit through. */
+  public float minSimilarity() {
+    Double least = vector().minSimilarity();
+    return least == null || least == -1 ? Float.NEGATIVE_INFINITY : least.floatValue();
+  }
+
+  /** The search by vector alone that finds one list of a hybrid search's {@link Neighbours}. */
+  public Query forNeighbours(List<Filter> filters) {
+    SearchRequest.Builder nearest =
+        SearchRequest.builder().vector(vector().withMinSimilarity(null)).filter(filters);
+    return new Query(spec, nearest.select(List.of()).limit(fusedRows()).build(), null);
+  }
+
+  /** The search by vector alone that is a hybrid one's {@link Loosening.Round#NEAREST_PASSING}. */
+  public Query forNearestPassing() {
+    double nearest = loosening.neighbours().passing().getFirst().similarity();
+    double step = Math.min(Math.floor(nearest * SIMILARITY_STEPS), SIMILARITY_STEPS - 1);
+    double least = Math.max(Math.max(-1, step / SIMILARITY_STEPS), minSimilarity());
+    SearchRequest.Builder near =
+        request.toBuilder().query(null).boost(null).vector(vector().withMinSimilarity(least));
+    return new Query(spec, near.offset(wanted() - request.limit()).build(), null);
+  }
+
+  private VectorQuery vector() {
+    return Objects.requireNonNull(request.vector());
+  }
+
   /** How many hits each part must bring, of each level. */
   public int wanted() {
     int end = request.limit() == 0 ? 0 : request.offset() + request.limit();
-    return isHybrid() && end > 0 ? Math.max(end, FUSED_HITS) : end;
+    return isHybrid() && request.sort().isEmpty() && end > 0 ? Math.max(end, fusedRows()) : end;
   }
 
   /**
    * Whether a query stops at a level, given the sums up to it. What holds for some shards holds for
    * all, so a part may leave out the levels after the one that settles it alone.
    *
-   * <p>Filters and ids have no say. Otherwise a shopper who chose a brand with 3 matches would be
-   * shown 10, and the searches of one page could count different rows ({@code QuerySearchTest}).
+   * <p>Ids have no say, and filters none while they leave a row. Otherwise a shopper who chose a
+   * brand with 3 matches would be shown 10 ({@code QuerySearchTest}).
    *
    * <p>The more words there are, the less it says that a row lacks some. So a long query that gives
    * up words takes in more rows, and leaves the choice to their scores.
    */
-  public boolean settles(int level, long unfiltered) {
+  public boolean settles(int level, long unfiltered, boolean anyPasses) {
+    if (loosening.seeksPassingRow()) {
+      return anyPasses;
+    }
     int pages = level <= Matches.WITH_TYPOS ? 1 : Math.max(1, words.size() - 2);
     return unfiltered >= (long) Matches.ENOUGH_ROWS * pages;
   }
@@ -168,7 +216,12 @@ public final class Query {
   }
 
   private Loosening next(List<Partial> partials) {
-    return loosening.next(partials.stream().map(Partial::census).toList());
+    return nextRound(partials.stream().map(Partial::census).toList());
+  }
+
+  /** What the next round goes by, which is its own {@link #loosening} if this one is the last. */
+  Loosening nextRound(List<Census> parts) {
+    return loosens() ? loosening.next(this, Census.sum(parts, this)) : loosening;
   }
 
   private List<Field> fields(String key, List<String> names) {

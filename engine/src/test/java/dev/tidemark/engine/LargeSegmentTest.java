@@ -10,8 +10,10 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.Sort;
 import dev.tidemark.api.VectorQuery;
+import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +120,27 @@ class LargeSegmentTest extends ShelfTest {
       found += (int) answer.hits().stream().filter(all.subList(0, 10)::contains).count();
     }
     assertThat(found).isGreaterThanOrEqualTo(190);
+  }
+
+  @Test
+  void pagesOfAGraphsHitsShowWhatOneLongPageDoes() throws IOException {
+    shelf.rules = Samples.rules(1);
+    seal(16_000, _ -> Map.of("look", vector()));
+    shelf.want("look", new IndexSettings.Vector(2, 4)); // So poor that its walks miss rows.
+    shelf.swap(0, "look");
+    Slice slice = shelf.slice();
+    for (int i = 0; i < 20; i++) {
+      var request = SearchRequest.builder().vector(new VectorQuery("look", vector(), 16));
+      var walked = new ArrayList<Hit>();
+      for (int offset = 0; offset < 63; offset += 7) {
+        walked.addAll(shelf.search(slice, request.offset(offset).limit(7).build()).hits());
+      }
+      assertThat(walked)
+          .hasSize(63)
+          .isSortedAccordingTo(Comparator.comparing(Hit::score).reversed())
+          .doesNotHaveDuplicates()
+          .isEqualTo(shelf.search(slice, request.offset(0).limit(63).build()).hits());
+    }
   }
 
   private void seal(int count, Function<Integer, Map<String, Object>> values) {

@@ -92,9 +92,15 @@ final class Model {
 
   private static boolean matches(Row row, SearchRequest request) {
     return (request.ids() == null || request.ids().contains(row.id()))
-        && (request.vector() == null || row.values().containsKey(request.vector().field()))
+        && (request.vector() == null || isNear(row, request))
         && words(request.text()).stream().allMatch(word -> weight(row, word) > 0)
         && request.filter().stream().allMatch(f -> passes(row, f));
+  }
+
+  private static boolean isNear(Row row, SearchRequest request) {
+    Double least = request.vector().minSimilarity();
+    return row.values().containsKey(request.vector().field())
+        && (least == null || score(row, request) >= least.floatValue());
   }
 
   static boolean passes(Row row, Filter filter) {
@@ -141,7 +147,7 @@ final class Model {
     return bound == null || (value != null && test.test(compare(value, bound)));
   }
 
-  private static float score(Row row, SearchRequest request) {
+  static float score(Row row, SearchRequest request) {
     if (request.vector() != null) {
       float[] a = unit(request.vector().values());
       float[] b = unit((float[]) row.values().get(request.vector().field()));

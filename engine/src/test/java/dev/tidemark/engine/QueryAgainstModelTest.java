@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Row;
 import dev.tidemark.api.SearchRequest;
@@ -80,6 +81,7 @@ class QueryAgainstModelTest {
                           Partial.fromBytes(
                               far.search(round, some, Shelf.noDeadline()).toBytes())));
           assertThat(answer).as("%s", request).isEqualTo(shelf.search(fresh, request));
+          checkFacetsHold(request, answer, fresh);
           if (step < 12) {
             checkAgainstModel(request, answer, fresh);
           }
@@ -111,21 +113,34 @@ class QueryAgainstModelTest {
   }
 
   private void checkAgainstModel(SearchRequest request, SearchResponse answer, Slice fresh) {
-    var model = new QueryModel(request, rows.values());
+    HybridModel hybrid = request.vector() == null ? null : new HybridModel(request, rows);
+    List<String> near = hybrid == null ? List.of() : hybrid.near();
+    QueryModel model = QueryModel.of(request, rows.values(), !near.isEmpty());
     Map<String, Integer> ranks = model.ranks();
-    SearchRequest unpaged = request.toBuilder().offset(0).limit(1000).groupBy(null).build();
-    List<Hit> byWords = shelf.search(fresh, unpaged.toBuilder().vector(null).build()).hits();
+    SearchRequest.Builder unpaged = request.toBuilder().offset(0).limit(1000).groupBy(null);
+    // Near rows keep a query from loosening, as it would if it were asked without its vector.
+    List<Hit> byWords =
+        ranks.isEmpty() && !near.isEmpty()
+            ? List.of()
+            : shelf.search(fresh, unpaged.vector(null).build()).hits();
     assertThat(byWords.stream().collect(toMap(Hit::id, hit -> (int) hit.score())))
         .as("%s", request)
         .isEqualTo(ranks);
 
     List<String> order = leaders(request, byWords.stream().map(Hit::id));
     var counted = new HashSet<>(ranks.keySet());
-    if (request.vector() != null) {
-      SearchRequest alone = unpaged.toBuilder().query(null).boost(null).build();
-      List<Hit> byVector = shelf.search(fresh, alone).hits();
-      byVector.forEach(hit -> counted.add(hit.id()));
-      order = leaders(request, fused(order, leaders(request, byVector.stream().map(Hit::id))));
+    boolean noneLeft = near.isEmpty() && ranks.isEmpty() && model.passing().isEmpty();
+    if (hybrid != null) {
+      List<String> byVector =
+          (noneLeft ? hybrid.lastResort() : near)
+              .stream().filter(id -> request.ids() == null || request.ids().contains(id)).toList();
+      counted.addAll(byVector);
+      byVector = leaders(request, byVector.stream());
+      order = noneLeft ? byVector : leaders(request, hybrid.fused(order, byVector));
+      if (!request.sort().isEmpty()) {
+        SearchRequest sorted = unpaged.vector(null).query(null).ids(List.copyOf(counted)).build();
+        order = leaders(request, shelf.search(fresh, sorted).hits().stream().map(Hit::id));
+      }
     }
     assertThat(answer.hits().stream().map(Hit::id).toList())
         .as("%s", request)
@@ -134,7 +149,17 @@ class QueryAgainstModelTest {
         .isEqualTo(
             request.groupBy() == null ? null : (long) leaders(request, counted.stream()).size());
     checkCounts(request, answer, counted.stream().map(rows::get).toList());
-    answer.hits().forEach(hit -> checkHit(model, hit));
+    answer.hits().forEach(hit -> checkHit(model, hit, !noneLeft));
+  }
+
+  private void checkFacetsHold(SearchRequest request, SearchResponse answer, Slice fresh) {
+    for (FacetCount shown : answer.facets().getOrDefault("brand", List.of())) {
+      Filter chosen = Filter.eq("brand", shown.value());
+      List<Filter> filters = Stream.concat(request.filter().stream(), Stream.of(chosen)).toList();
+      assertThat(shelf.search(fresh, request.toBuilder().filter(filters).build()).total())
+          .as("%s of %s", shown, request)
+          .isEqualTo(shown.count());
+    }
   }
 
   private List<String> leaders(SearchRequest request, Stream<String> ids) {
@@ -187,14 +212,16 @@ class QueryAgainstModelTest {
     }
   }
 
-  private void checkHit(QueryModel model, Hit hit) {
+  private void checkHit(QueryModel model, Hit hit, boolean wordsCount) {
     Row row = rows.get(hit.id());
     var fields = new HashSet<>(row.values().keySet());
     if (model.request().select() != null) {
       fields.retainAll(model.request().select());
     }
     assertThat(hit.row().tree().propertyNames()).containsExactlyInAnyOrderElementsOf(fields);
-    if (model.request().highlight() != null && row.values().get("title") instanceof String title) {
+    if (wordsCount
+        && model.request().highlight() != null
+        && row.values().get("title") instanceof String title) {
       String marked =
           Stream.of(title.split(" "))
               .map(

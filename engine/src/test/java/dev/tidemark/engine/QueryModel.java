@@ -24,6 +24,7 @@ final class QueryModel {
 
   private final SearchRequest request;
   private final Collection<Row> rows;
+  private final Map<List<Object>, Integer> known = new HashMap<>();
 
   /** By word: the rows that have it without typos, or all rows if enough have every word. */
   private final long[] spelt;
@@ -31,12 +32,26 @@ final class QueryModel {
   /** By word, with the typos that it may have. */
   private final float[] rarities;
 
-  QueryModel(SearchRequest request, Collection<Row> rows) {
+  /** Whether it guesses at every word, and stops at the first level with a row that passes. */
+  private final boolean further;
+
+  /** {@code nearRowPasses} if a hybrid search has a match without its words. */
+  static QueryModel of(SearchRequest request, Collection<Row> rows, boolean nearRowPasses) {
+    var usual = new QueryModel(request, rows, false);
+    return request.filter().isEmpty() || nearRowPasses || !usual.passing().isEmpty()
+        ? usual
+        : new QueryModel(request, rows, true);
+  }
+
+  private QueryModel(SearchRequest request, Collection<Row> rows, boolean further) {
+    this.further = further;
     this.request = request;
     this.rows = rows;
     spelt = new long[words().size()];
-    Arrays.fill(spelt, Long.MAX_VALUE);
-    if (rows.stream().filter(row -> IntStream.of(closest(row)).allMatch(c -> c > 0)).count() < 10) {
+    Arrays.fill(spelt, further ? 0 : Long.MAX_VALUE);
+    if (!further
+        && rows.stream().filter(row -> IntStream.of(closest(row)).allMatch(c -> c > 0)).count()
+            < 10) {
       Arrays.setAll(spelt, this::rowsWith);
     }
     rarities = new float[spelt.length];
@@ -56,6 +71,13 @@ final class QueryModel {
 
   /** The matches, each with the whole part of its score. */
   Map<String, Integer> ranks() {
+    Map<String, Integer> ranks = passing();
+    ranks.keySet().removeIf(id -> request.ids() != null && !request.ids().contains(id));
+    return ranks;
+  }
+
+  /** The same, whatever the ids. */
+  Map<String, Integer> passing() {
     List<Graded> all =
         rows.stream()
             .map(this::grade)
@@ -67,11 +89,10 @@ final class QueryModel {
       Graded each = all.get(i);
       int before = i == 0 ? 0 : all.get(i - 1).level;
       int enough = before < 2 ? 10 : 10 * Math.max(1, words().size() - 2);
-      if (i >= enough && each.level > before) {
+      if ((further ? !settled.isEmpty() : i >= enough) && each.level > before) {
         break;
       }
-      if ((request.ids() == null || request.ids().contains(each.row.id()))
-          && request.filter().stream().allMatch(filter -> passes(each.row, filter))) {
+      if (request.filter().stream().allMatch(filter -> passes(each.row, filter))) {
         settled.put(each.row.id(), each.rank);
       }
     }
@@ -80,6 +101,10 @@ final class QueryModel {
 
   /** 3 as typed, 2 in another form or finished, 1 with typos, and 0 not at all. */
   int closeness(int place, String term) {
+    return known.computeIfAbsent(List.of(place, spelt[place], term), _ -> compare(place, term));
+  }
+
+  private int compare(int place, String term) {
     String word = words().get(place);
     boolean unfinished = place == words().size() - 1 && !request.query().endsWith(" ");
     if (term.equals(word)) {

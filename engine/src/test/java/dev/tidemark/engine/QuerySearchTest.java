@@ -171,7 +171,31 @@ class QuerySearchTest extends ShelfTest {
     seal(5, "'title':'oak chair','brand':'c'");
     String request = "{'query':'oak table','filter':[{'field':'brand','eq':'%s'}]}";
     assertThat(search(request.formatted("b")).total()).isEqualTo(3);
-    assertThat(search(request.formatted("c")).total()).as("as the facet said").isZero();
+    assertThat(search(request.formatted("c")))
+        .as("a value that the facet did not offer")
+        .returns(5L, SearchResponse::total)
+        .returns(Matched.SOME_WORDS, SearchResponse::matched);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "grey wool blanket, gray wool blanket, WITH_TYPOS",
+    "green linen napkin, linen napkin, SOME_WORDS",
+    "doormat, door mat, ALL_WORDS"
+  })
+  void anotherBrandsCloserRowsDoNotEmptyASearch(String typed, String title, Matched matched) {
+    seal(3, "'title':'%s','brand':'north','rev':1".formatted(title));
+    seal(12, "'title':'%s','brand':'north','rev':2".formatted(title));
+    seal(20, "'title':'blanket or napkin','brand':'north','rev':1");
+    String request = "{'query':'" + typed + "','filter':[{'field':'brand','eq':'north'}%s]%s}";
+    assertThat(search(request.formatted("", "")).total()).isEqualTo(15);
+
+    seal(10, "'title':'%s','brand':'south'".formatted(typed));
+    assertThat(search(request.formatted("", "")))
+        .returns(15L, SearchResponse::total)
+        .returns(matched, SearchResponse::matched);
+    assertThat(search(request.formatted(",{'field':'rev','eq':1}", "")).total()).isEqualTo(3);
+    assertThat(ids(request.formatted("", ",'ids':['2-0']"))).isEmpty();
   }
 
   @Test

@@ -145,7 +145,9 @@ final class Samples {
       search.ids(some(20, this::id));
     }
     if (random.nextInt(6) == 0) {
-      return search.vector(new VectorQuery("look", vector(), 1000)).build();
+      float[] target = vector();
+      Double least = target[1] > 0 ? null : Math.tanh(target[2]) / 2;
+      return search.vector(new VectorQuery("look", target, 1000, least, 0)).build();
     }
     return search
         .sort(some(3, () -> new Sort(pick(COLUMNS), pick(List.of(Sort.Order.values())))))

@@ -61,7 +61,7 @@ final class ShopSamples {
             .weights(
                 sometimes(pick(List.of(Map.of("title", 3.0, "brand", 2.0), Map.of("notes", 1.0)))))
             .boost(sometimes(Boost.of("rev")))
-            .filter(Stream.generate(() -> filter(3)).limit(random.nextInt(3) / 2).toList())
+            .filter(filters())
             .ids(random.nextInt(8) == 0 ? Stream.generate(this::id).limit(60).toList() : null)
             .facets(sometimes(List.of("brand")))
             .stats(sometimes(List.of("rev")))
@@ -70,9 +70,20 @@ final class ShopSamples {
             .limit(pick(List.of(0, 1, 3, 10, 40)))
             .select(sometimes(List.of("rev", "title")))
             .highlight(sometimes(List.of("title")));
-    return random.nextInt(6) == 0
-        ? search.vector(new VectorQuery("look", vector(), 0)).build()
-        : search.sort(sometimes(List.of(Sort.desc("rev")))).build();
+    if (random.nextInt(4) == 0) {
+      Double least = sometimes(random.nextDouble(-1, 1));
+      search.vector(new VectorQuery("look", vector(), 0, least, pick(List.of(0, 1, 5))));
+    }
+    return search.sort(sometimes(List.of(Sort.desc("rev")))).build();
+  }
+
+  /** One in four is so narrow that it seldom leaves a match. */
+  private List<Filter> filters() {
+    return switch (random.nextInt(4)) {
+      case 0 -> List.of(filter(3));
+      case 1 -> List.of(Filter.gt("rev", random.nextLong(175, 200)));
+      default -> List.of();
+    };
   }
 
   private Filter filter(int depth) {

@@ -3,6 +3,7 @@ package dev.tidemark.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.Boost;
+import dev.tidemark.api.Checks;
 import dev.tidemark.api.FacetCount;
 import dev.tidemark.api.Hit;
 import dev.tidemark.api.Json;
@@ -11,6 +12,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.SearchResponse;
 import dev.tidemark.api.SearchResponse.Matched;
 import dev.tidemark.api.Sort;
+import dev.tidemark.api.VectorQuery;
 import dev.tidemark.client.Admin;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.Field;
@@ -53,6 +55,18 @@ final class SearchCommand extends ClientCommand {
 
   @Option(names = "--boost", paramLabel = "FIELD", description = "Blend this number into the rank.")
   @Nullable String boost;
+
+  @Option(
+      names = "--min-similarity",
+      paramLabel = "COSINE",
+      description = "For the vector in --request: how near a row must be, from -1 to 1.")
+  @Nullable Double minSimilarity;
+
+  @Option(
+      names = "--nearest",
+      paramLabel = "N",
+      description = "For that vector with a query: how many near rows match. Default: 50.")
+  @Nullable Integer nearest;
 
   @Option(
       names = "--filter",
@@ -122,6 +136,7 @@ final class SearchCommand extends ClientCommand {
         .query(query == null ? base.query() : query)
         .weights(weights == null ? base.weights() : weights)
         .boost(boost == null ? base.boost() : Boost.of(boost))
+        .vector(vector(base.vector()))
         .stats(concat(base.stats(), stats.stream()))
         .groupBy(groupBy == null ? base.groupBy() : groupBy)
         .select(select == null ? base.select() : select)
@@ -132,6 +147,18 @@ final class SearchCommand extends ClientCommand {
         .minChange(Objects.requireNonNullElse(minChange, base.minChange()))
         .pin(all || base.pin())
         .build();
+  }
+
+  private @Nullable VectorQuery vector(@Nullable VectorQuery given) {
+    if (given == null) {
+      if (minSimilarity != null || nearest != null) {
+        throw Checks.bad("--min-similarity and --nearest need a vector in --request");
+      }
+      return null;
+    }
+    return given
+        .withMinSimilarity(minSimilarity == null ? given.minSimilarity() : minSimilarity)
+        .withNearest(Objects.requireNonNullElse(nearest, given.nearest()));
   }
 
   private static <T> List<T> concat(List<T> first, Stream<T> more) {

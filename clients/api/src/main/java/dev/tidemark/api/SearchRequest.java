@@ -79,8 +79,11 @@ public record SearchRequest(
     if (cursor != null) {
       Checks.atMost("cursor", cursor.length(), Limits.MAX_CURSOR_CHARS);
     }
-    if (vector != null && (!sort.isEmpty() || cursor != null || pin)) {
-      throw Checks.bad("vector returns the nearest rows, and cannot go with sort, cursor or pin");
+    if (vector != null && (cursor != null || pin)) {
+      throw Checks.bad("vector is paged with offset, and cannot go with cursor or pin");
+    }
+    if (vector != null && !sort.isEmpty() && query == null && vector.minSimilarity() == null) {
+      throw Checks.bad("vector cannot go with sort, unless query or min_similarity picks the rows");
     }
     if (offset != 0 && cursor != null) {
       throw Checks.bad("offset cannot go with cursor, which already says where the page starts");

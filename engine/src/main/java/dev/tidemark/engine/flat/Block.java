@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -49,6 +50,17 @@ final class Block {
       int live = dead.get(rows[i]) ? 0 : 1;
       move(i, kept);
       kept += live;
+    }
+    size = kept;
+  }
+
+  /** Keeps the rows that are among {@code sorted}, or else those that are not. */
+  void keep(int[] sorted, boolean among) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if ((Arrays.binarySearch(sorted, rows[i]) >= 0) == among) {
+        move(i, kept++);
+      }
     }
     size = kept;
   }

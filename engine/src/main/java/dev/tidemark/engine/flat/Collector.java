@@ -33,9 +33,6 @@ final class Collector {
   private final List<RowFilter.OnField> plain = new ArrayList<>();
   private final List<RowFilter> joined = new ArrayList<>(0);
 
-  /** The words' side of a hybrid search counts only the rows that the vector's side does not. */
-  private final @Nullable RowFilter counted;
-
   private final List<FacetCounter> facets = new ArrayList<>();
   private final List<FacetCounts> counts;
   private final List<RangeFinder> ranges = new ArrayList<>(0);
@@ -44,6 +41,7 @@ final class Collector {
   private final IdMerge byId;
   private final @Nullable NearestRows nearest;
   private FixedBitSet marks = new FixedBitSet(1);
+  private boolean anyPasses;
   private long passed;
   private long total;
   private @Nullable Pass pass;
@@ -65,15 +63,10 @@ final class Collector {
     top = new TopHits(context);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
-    if (vector == null) {
+    if (vector == null || query.isHybrid()) {
       nearest = null;
-      counted = null;
-    } else if (query.isHybrid() && level != Matches.NEAREST) {
-      nearest = null;
-      counted = RowFilter.of(Filter.exists(vector.field(), false), query.spec());
     } else {
-      nearest = new NearestRows(context, vector, top);
-      counted = null;
+      nearest = query.request().sort().isEmpty() ? new NearestRows(context, vector, top) : null;
       require(RowFilter.of(Filter.exists(vector.field(), true), query.spec()));
     }
   }
@@ -99,8 +92,18 @@ final class Collector {
 
   /** Starts on a segment, unless it has already. */
   void enter(OpenSegment segment, BitSet dead) {
+    enter(segment, dead, null, null);
+  }
+
+  /**
+   * The same for a query.
+   *
+   * @param named if given, the other rows only bear on {@link #anyPasses}
+   * @param counted rows that another level counts, and this one only ranks
+   */
+  void enter(OpenSegment segment, BitSet dead, int @Nullable [] named, int @Nullable [] counted) {
     if (pass == null) {
-      pass = new Pass(segment, dead);
+      pass = new Pass(segment, dead, named, counted);
     }
   }
 
@@ -146,17 +149,17 @@ final class Collector {
     pass = null;
   }
 
-  long passed() {
-    return passed;
+  /** Whether a live candidate that has been flushed passed the filters. */
+  boolean anyPasses() {
+    return anyPasses;
   }
 
-  Matches finish(long unfiltered) {
+  Matches finish() {
     byId.offerPage(block);
     List<Range> found =
         ranges.isEmpty() ? List.of() : ranges.stream().map(RangeFinder::range).toList();
     return new Matches(
         level,
-        unfiltered,
         passed,
         total,
         top.fetch(),
@@ -184,8 +187,13 @@ final class Collector {
     private @Nullable List<ColumnFilter> filters;
     private List<Consumer<Block>> joinedFilters = List.of();
     private TopHits.@Nullable InSegment ranking;
+    private final int @Nullable [] named;
+    private final int @Nullable [] counted;
+    private @Nullable SimilarityFilter nearEnough;
 
-    Pass(OpenSegment segment, BitSet dead) {
+    Pass(OpenSegment segment, BitSet dead, int @Nullable [] named, int @Nullable [] counted) {
+      this.named = named;
+      this.counted = counted;
       this.segment = segment;
       this.dead = dead;
     }
@@ -199,17 +207,31 @@ final class Collector {
       for (Consumer<Block> filter : joinedFilters) {
         filter.accept(block);
       }
+      anyPasses |= block.size > 0;
+      if (named != null) {
+        block.keep(named, true);
+      }
+      if (block.size > 0) {
+        dropFarRows();
+      }
       if (block.size == 0) {
         return;
       }
       passed += block.size;
       if (counted != null) {
         rank();
-        counted.in(segment.rows).accept(block);
+        block.keep(counted, false);
         count();
       } else {
         count();
         rank();
+      }
+    }
+
+    private void dropFarRows() throws IOException {
+      nearEnough = nearEnough == null ? SimilarityFilter.of(query, segment) : nearEnough;
+      if (nearEnough != null) {
+        nearEnough.apply(block);
       }
     }
 

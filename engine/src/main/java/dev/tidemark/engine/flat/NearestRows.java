@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.VectorQuery;
 import java.io.IOException;
 import java.util.Arrays;
@@ -9,7 +10,14 @@ import org.apache.lucene.search.knn.KnnSearchStrategy;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Ranks each segment's matches by cosine similarity. A graph narrows them down if that pays. */
+/**
+ * Ranks each segment's matches by cosine similarity. A graph narrows them down if that pays.
+ *
+ * <p>A segment gives its rows in one order, however many the page needs. Each walk of its graph
+ * settles the rows down to some cosine, and a wider walk only adds rows from there on. It may also
+ * find a nearer row that the last one missed, but that would shift rows between pages, and is left
+ * out ({@code LargeSegmentTest}).
+ */
 final class NearestRows {
   /** By default the shards share this many candidates, as each holds only a part of the nearest. */
   private static final int SHARED_CANDIDATES = 128;
@@ -29,8 +37,11 @@ final class NearestRows {
   private static final int ERRORS_APART = 5;
   private static final int MORE_IN_DOUBT = 3;
 
+  /** Each walk has this many times the candidates of the last. */
+  private static final int WIDER = 4;
+
   /** More than a SIMD dot product of unit vectors can be off by. */
-  private static final float ROUNDING = 1e-4f;
+  static final float ROUNDING = 1e-4f;
 
   private final SearchContext context;
   private final String field;
@@ -40,6 +51,9 @@ final class NearestRows {
 
   /** The nearest groups can lie any number of rows deep, so a grouped search scans every match. */
   private final boolean grouped;
+
+  /** So does one with {@code min_similarity}, which has had to compare them all to count them. */
+  private final boolean scansAll;
 
   private final TopHits top;
   private FixedBitSet matches = new FixedBitSet(1);
@@ -53,13 +67,12 @@ final class NearestRows {
     target = VectorIndex.unit(query.values());
     limit = context.query.wanted();
     grouped = context.query.request().groupBy() != null;
+    scansAll = grouped || query.minSimilarity() != null;
     int shards = context.query.spec().shards();
     int least = target.length >= VectorIndex.LONG_VECTOR ? LEAST_OF_LONG_VECTORS : LEAST_CANDIDATES;
     int usual = Math.max(least, SHARED_CANDIDATES / shards);
     candidates =
-        Math.max(
-            Math.max(limit, LEAST_OF_LONG_VECTORS),
-            query.candidates() == 0 ? usual : query.candidates());
+        Math.max(LEAST_OF_LONG_VECTORS, query.candidates() == 0 ? usual : query.candidates());
   }
 
   /** Takes matches of the present segment. It may overwrite the block. */
@@ -68,8 +81,8 @@ final class NearestRows {
       return;
     }
     scan = scan == null ? new Scan(segment) : scan;
-    if (grouped || !scan.index.hasGraph()) {
-      scan.offer(block);
+    if (scansAll || !scan.index.hasGraph()) {
+      scan.offer(block, Float.POSITIVE_INFINITY);
       return;
     }
     matches = FixedBitSet.ensureCapacity(matches, segment.rows.size());
@@ -82,81 +95,144 @@ final class NearestRows {
   /** Ends a segment. If it has a graph, its matches are ranked only now, through an empty block. */
   void leave(Block block) throws IOException {
     if (scan != null && count > 0) {
-      int rows = scan.index.label().rowCount();
-      int scans = Math.clamp(FLOATS_PER_CANDIDATE / target.length, FEWEST_SCANS, MOST_SCANS);
-      // The fewer rows match, the further the graph must be walked to find some.
-      if ((long) candidates * scans * rows / count < count) {
-        narrow(scan.scorer);
-      }
-      RowSource source = RowSource.of(matches);
-      for (int row = 0; row < rows; block.size = 0) {
-        row = source.fill(block, row, rows);
-        scan.offer(block);
-        context.checkDeadline();
-      }
+      rank(scan, block);
       matches.clear();
       count = 0;
     }
     scan = null;
   }
 
+  private void rank(Scan first, Block block) throws IOException {
+    int rows = first.index.label().rowCount();
+    int scans = Math.clamp(FLOATS_PER_CANDIDATE / target.length, FEWEST_SCANS, MOST_SCANS);
+    Scan next = first;
+    float ceiling = Float.POSITIVE_INFINITY;
+    // The fewer rows match, the further the graph must be walked to find some.
+    for (int width = candidates; (long) width * scans * rows / count < count; width *= WIDER) {
+      // A walk is least sure of its last candidates, so it settles only the first half.
+      int settles = Math.max(SearchRequest.DEFAULT_LIMIT, width / 2);
+      int[] found = walk(next.scorer, width);
+      if (found.length <= settles) {
+        break;
+      }
+      ceiling = next.offerBest(found, settles, ceiling, block);
+      if (ceiling < top.scoreToBeat()) {
+        return;
+      }
+      context.checkDeadline();
+      next = new Scan(first.segment);
+    }
+    RowSource source = RowSource.of(matches);
+    for (int row = 0; row < rows; block.size = 0) {
+      row = source.fill(block, row, rows);
+      next.offer(block, ceiling);
+      context.checkDeadline();
+    }
+  }
+
   /**
-   * Keeps only the graph's candidates, unless it finds too few or visits as many as match.
+   * The graph's candidates in order of row, or none if it visits as many rows as match.
    *
    * <p>In a tight cluster the candidates differ by little more than their sketches are off, and the
    * nearest row is often not among them. It then walks again for more ({@code LongVectorsTest}).
    *
    * <p>Rows with one vector take many candidates' places and lead nowhere. A walk that is still
-   * mostly of such rows may have ended anywhere, so all matches are kept ({@code
+   * mostly of such rows may have ended anywhere, so it gives none either ({@code
    * RepeatedVectorsTest}).
    */
-  private void narrow(VectorIndex.Scorer scorer) throws IOException {
+  private int[] walk(VectorIndex.Scorer scorer, int width) throws IOException {
     ScoreDoc[] found = {};
     boolean varied = false;
-    for (int wanted : new int[] {candidates, MORE_IN_DOUBT * candidates}) {
+    for (int wanted : new int[] {width, MORE_IN_DOUBT * width}) {
       var collector = new TopKnnCollector(wanted, count, KnnSearchStrategy.Hnsw.DEFAULT);
       float error = scorer.searchGraph(collector, matches);
-      if (collector.earlyTerminated() || collector.numCollected() < limit) {
-        return;
+      if (collector.earlyTerminated() || collector.numCollected() == 0) {
+        return new int[0];
       }
       found = collector.topDocs().scoreDocs;
-      varied = 2 * Arrays.stream(found).map(each -> each.score).distinct().count() > candidates;
+      varied = 2 * Arrays.stream(found).map(each -> each.score).distinct().count() > width;
       if (varied && found[0].score - found[found.length - 1].score >= ERRORS_APART * error) {
         break;
       }
     }
-    if (!varied) {
-      return;
-    }
-    matches.clear();
-    for (ScoreDoc each : found) {
-      matches.set(each.doc);
-    }
+    return varied ? Arrays.stream(found).mapToInt(each -> each.doc).sorted().toArray() : new int[0];
   }
 
   /** Scores one segment's rows, which must come in order. */
   private final class Scan {
+    final OpenSegment segment;
     final VectorIndex index;
     private final TopHits.InSegment ranking;
     final VectorIndex.Scorer scorer;
 
     Scan(OpenSegment segment) throws IOException {
+      this.segment = segment;
       index = segment.vectors(field);
       ranking = top.enter(segment);
       scorer = index.scorer(target, segment.rows, RowsObject.placeOf(context.query.spec(), field));
     }
 
-    /** Scores the whole block roughly, and then exactly those rows that could be hits. */
-    void offer(Block block) throws IOException {
+    /** Offers the rows of a block whose cosines are at most {@code ceiling}. */
+    void offer(Block block, float ceiling) throws IOException {
+      boolean allCompete = !grouped && ceiling == Float.POSITIVE_INFINITY;
+      score(block, allCompete ? limit : Block.CAPACITY);
+      offerBetween(Float.NEGATIVE_INFINITY, ceiling, block);
+    }
+
+    /**
+     * The same for the {@code best} of some rows, less any that tie with the next. Returns the
+     * ceiling for the rest of the segment.
+     */
+    float offerBest(int[] found, int best, float ceiling, Block block) throws IOException {
+      var cosines = new float[found.length];
+      int kept = 0;
+      for (int at = 0; at < found.length; at += Block.CAPACITY) {
+        block.size = Math.min(Block.CAPACITY, found.length - at);
+        System.arraycopy(found, at, block.rows, 0, block.size);
+        score(block, best + 1);
+        System.arraycopy(block.rows, 0, found, kept, block.size);
+        System.arraycopy(block.scores, 0, cosines, kept, block.size);
+        kept += block.size;
+      }
+      float[] sorted = Arrays.copyOf(cosines, kept);
+      Arrays.sort(sorted);
+      float floor = kept > best ? sorted[kept - best - 1] : Float.NEGATIVE_INFINITY;
+      for (int at = 0; at < kept; at += Block.CAPACITY) {
+        block.size = Math.min(Block.CAPACITY, kept - at);
+        System.arraycopy(found, at, block.rows, 0, block.size);
+        System.arraycopy(cosines, at, block.scores, 0, block.size);
+        offerBetween(floor, ceiling, block);
+      }
+      block.size = 0;
+      return Math.min(floor, ceiling);
+    }
+
+    private void offerBetween(float floor, float ceiling, Block block) {
+      int kept = 0;
+      for (int i = 0; i < block.size; i++) {
+        if (block.scores[i] > floor && block.scores[i] <= ceiling) {
+          block.move(i, kept++);
+        }
+      }
+      block.size = kept;
+      ranking.offer(block);
+    }
+
+    /**
+     * Scores the whole block roughly, and keeps, with exact scores, the rows that could be both
+     * hits and among its {@code most} nearest.
+     */
+    private void score(Block block, int most) throws IOException {
       float best = scorer.roughly(block);
       float least = roughly(top.scoreToBeat());
       if (best < least) {
+        block.size = 0;
         return;
       }
-      if (top.scoreToBeat() == Float.NEGATIVE_INFINITY && block.size > limit && !grouped) {
+      if (top.scoreToBeat() == Float.NEGATIVE_INFINITY && block.size > most) {
         float[] sorted = Arrays.copyOf(block.scores, block.size);
         Arrays.sort(sorted);
-        least = sorted[block.size - limit] - ROUNDING;
+        least = sorted[block.size - most] - ROUNDING;
       }
       int kept = 0;
       for (int i = 0; i < block.size; i++) {
@@ -166,7 +242,6 @@ final class NearestRows {
         }
       }
       block.size = kept;
-      ranking.offer(block);
     }
 
     /** The least rough score that a row of this cosine can have. */

@@ -3,6 +3,7 @@ package dev.tidemark.engine.flat;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
+import dev.tidemark.engine.Neighbours;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.flat.QueryPlan.Clause;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
@@ -52,11 +53,17 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
   /** Its rows that have the search's ids. The others only count towards a level's being enough. */
   private int @Nullable [] named;
 
+  /** For a hybrid search: its near rows, and those of the present segment. */
+  private final @Nullable NearMatches near;
+
+  private int @Nullable [] nearRows;
+
   RankedSearch(SearchContext context) {
     this.context = context;
     words = context.words();
     fields = SearchedFields.of(context.query);
     booster = Booster.of(context.query);
+    near = context.query.isHybrid() ? new NearMatches(context) : null;
     String typed = context.query.request().text();
     text = typed == null ? null : new TextPlans(typed, context.query.words());
     Loosening loosening = words.loosening();
@@ -74,6 +81,7 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     if (found != null && found.length == 0) {
       return;
     }
+    nearRows = near == null ? null : near.visit(visited, shards, deadRows, named);
     if (withWord != null) {
       liveRows += visited.liveRows(shards, deadRows);
     }
@@ -121,12 +129,7 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
   private void scan(QueryPlan plan, List<Clause> clauses, int from, int to) {
     for (int row = from; row < to; row += Window.ROWS) {
       window.grade(plan, clauses, matching, row, Math.min(to, row + Window.ROWS), lastLevel, this);
-      if (lastLevel > Matches.ALL_WORDS) {
-        settle();
-      }
-      if (withAllWords() >= Matches.ENOUGH_ROWS) {
-        withWord = null;
-      }
+      settle();
       context.checkDeadline();
     }
   }
@@ -138,10 +141,10 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     }
     unfiltered[level]++;
     Collector collector = collector(level);
-    if (named != null && Arrays.binarySearch(named, row) < 0) {
+    if (named != null && context.filters.isEmpty() && Arrays.binarySearch(named, row) < 0) {
       return;
     }
-    collector.enter(segment, dead);
+    collector.enter(segment, dead, named, nearRows);
     float boosted = booster == null ? relevance : relevance * booster.factor(row);
     // No relevance lifts a row past one with a closer match of all the words.
     collector.block.add(row, rank + boosted / (1 + boosted));
@@ -165,13 +168,25 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
 
   @Override
   public Census census() {
-    return withWord == null
-        ? Census.NONE
-        : new Census(liveRows, withAllWords(), Arrays.stream(withWord).boxed().toList());
+    return new Census(
+        liveRows,
+        withWord == null ? List.of() : Arrays.stream(withWord).boxed().toList(),
+        Arrays.stream(unfiltered, 0, lastLevel + 1).boxed().toList(),
+        firstPassing(),
+        Neighbours.NONE);
   }
 
-  private long withAllWords() {
-    return unfiltered[Matches.ALL_WORDS] + unfiltered[Matches.WITH_TYPOS];
+  private int firstPassing() {
+    if (near != null && near.collector.anyPasses()) {
+      return Matches.NEAREST;
+    }
+    for (int level = 0; level <= lastLevel; level++) {
+      Collector collector = collectors[level];
+      if (collector != null && collector.anyPasses()) {
+        return level;
+      }
+    }
+    return Census.NO_LEVEL;
   }
 
   private Collector collector(int level) {
@@ -191,7 +206,10 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
         collectors[level] = null;
       } else if (collector != null) {
         rows += unfiltered[level];
-        lastLevel = context.query.settles(level, rows) ? level : lastLevel;
+        if (context.query.settles(level, rows, collector.anyPasses())) {
+          lastLevel = level;
+          withWord = null;
+        }
       }
     }
   }
@@ -199,10 +217,13 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
   @Override
   public List<Matches> finish() {
     var levels = new ArrayList<Matches>();
+    if (near != null) {
+      levels.add(near.collector.finish());
+    }
     for (int level = 0; level <= lastLevel; level++) {
       Collector collector = collectors[level];
       if (collector != null) {
-        levels.add(collector.finish(unfiltered[level]));
+        levels.add(collector.finish());
       }
     }
     return levels;

@@ -18,14 +18,15 @@ final class Search implements SegmentSearch {
   private final @Nullable Booster booster;
   private final Collector collector;
 
-  Search(SearchContext context, List<String> words, int level) {
+  Search(SearchContext context) {
     this.context = context;
+    List<String> words = context.query.words();
     text =
         words.isEmpty()
             ? null
             : new TextPlans(Objects.requireNonNull(context.query.request().text()), words);
     booster = context.query.request().vector() == null ? Booster.of(context.query) : null;
-    collector = new Collector(context, level);
+    collector = new Collector(context, Matches.ALL_WORDS);
   }
 
   @Override
@@ -72,7 +73,7 @@ final class Search implements SegmentSearch {
 
   @Override
   public List<Matches> finish() {
-    return List.of(collector.finish(collector.passed()));
+    return List.of(collector.finish());
   }
 
   private void scan(RowSource source, int from, int to) throws IOException {

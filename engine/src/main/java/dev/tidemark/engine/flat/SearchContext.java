@@ -4,7 +4,6 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.IndexLabel;
-import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.Query;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.model.ErrorCode;
@@ -54,17 +53,10 @@ final class SearchContext {
     ids = given == null ? null : given.stream().distinct().map(this::locate).toList();
   }
 
-  /** The one search that answers it, or both sides of a hybrid one. */
-  List<SegmentSearch> searches() {
+  SegmentSearch search() {
     SearchRequest request = query.request();
-    if (query.isHybrid()) {
-      return List.of(new Search(this, List.of(), Matches.NEAREST), new RankedSearch(this));
-    }
     boolean ranked = request.query() != null || !request.weights().isEmpty();
-    return List.of(
-        ranked && !query.words().isEmpty()
-            ? new RankedSearch(this)
-            : new Search(this, query.words(), Matches.ALL_WORDS));
+    return ranked && !query.words().isEmpty() ? new RankedSearch(this) : new Search(this);
   }
 
   QueryWords words() {

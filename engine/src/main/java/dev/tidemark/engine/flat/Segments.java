@@ -1,9 +1,11 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Filter;
 import dev.tidemark.api.ShardView;
+import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Deadline;
 import dev.tidemark.engine.HeapAllowance;
-import dev.tidemark.engine.Matches;
+import dev.tidemark.engine.Neighbours;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.engine.Partial;
 import dev.tidemark.engine.PatchedSegment;
@@ -76,22 +78,33 @@ final class Segments implements Searchable {
       throw new TidemarkException(
           ErrorCode.VIEW_NOT_HELD, "this slice lacks shards " + asked.minus(shards));
     }
+    return switch (query.loosening().round()) {
+      case NEIGHBOURS -> {
+        List<Filter> filters = query.request().filter();
+        Partial ofAll = visit(query.forNeighbours(List.of()), asked, deadline, heap);
+        Partial passing =
+            filters.isEmpty() ? ofAll : visit(query.forNeighbours(filters), asked, deadline, heap);
+        yield new Partial(asked, Census.of(Neighbours.of(ofAll, passing)), List.of(), List.of());
+      }
+      case NEAREST_PASSING -> visit(query.forNearestPassing(), asked, deadline, heap);
+      default -> visit(query, asked, deadline, heap);
+    };
+  }
+
+  private Partial visit(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
     ShardSet wanted = asked.intersection(query.shards());
     var keywords = new KeywordWords(this, vocabulary.cache, heap);
-    List<SegmentSearch> searches =
-        new SearchContext(query, vocabulary, keywords, deadline, heap).searches();
-    if (searches.getLast() instanceof RankedSearch) {
+    SegmentSearch search = new SearchContext(query, vocabulary, keywords, deadline, heap).search();
+    if (search instanceof RankedSearch) {
       keywords.checkLimit(query);
     }
-    searches.forEach(search -> search.prefetch(segments));
+    search.prefetch(segments);
     var read = new ArrayList<Piece>();
     try {
       for (int s = 0; s < dead.length; s++) {
         OpenSegment segment = segments.get(s);
         if (segment.piece.shards().intersects(wanted)) {
-          for (SegmentSearch search : searches) {
-            search.visit(segment, segment.piece.shards().intersection(wanted), dead[s]);
-          }
+          search.visit(segment, segment.piece.shards().intersection(wanted), dead[s]);
           if (!PatchedSegment.is(segment.piece)) {
             read.add(segment.piece);
           }
@@ -100,12 +113,10 @@ final class Segments implements Searchable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    var levels = new ArrayList<Matches>();
-    searches.forEach(search -> levels.addAll(search.finish()));
     return new Partial(
         asked,
-        searches.getLast().census(),
-        levels,
+        search.census(),
+        search.finish(),
         query.request().explain() ? ShardView.of(wanted, null, read) : List.of());
   }
 }

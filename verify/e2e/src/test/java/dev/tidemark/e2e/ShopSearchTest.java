@@ -76,6 +76,28 @@ class ShopSearchTest {
   }
 
   @Test
+  void aHybridSearchMatchesItsWordsAndTheRowsThatAreNearEnough() {
+    String fields =
+        """
+        {"copies": 1, "fields": {"title": "text", "look": {"type": "vector", "dimensions": 2}}}""";
+    nodes.getFirst().put("/v1/collections/hybrid", fields).ok();
+    String row = "{\"id\":\"p%d\",\"title\":\"%s\",\"look\":[10,%d]}";
+    String lines =
+        IntStream.range(0, 200)
+            .mapToObj(n -> row.formatted(n, n < 197 ? "kettle" : "tent", n))
+            .collect(Collectors.joining("\n"));
+    long change = client.write("hybrid", lines.getBytes(UTF_8), UUID.randomUUID().toString());
+
+    String request =
+        """
+        --request={"query": "tent", "vector": {"field": "look", "values": [1, 0]}, "min_change": %d}"""
+            .formatted(change);
+    assertThat(cli.ok("search", "hybrid", request)).startsWith("53 found");
+    assertThat(cli.ok("search", "hybrid", request, "--nearest=20")).startsWith("23 found");
+    assertThat(cli.ok("search", "hybrid", request, "--min-similarity=0.7")).startsWith("14 found");
+  }
+
+  @Test
   void aPinnedQueryLoosensByTheLiveRowsOfItsOwnVersion() {
     create("loose");
     save("loose", 0, 30, "oak table");

@@ -11,8 +11,8 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.core.entry.Part;
 import dev.tidemark.core.protocol.Lease;
 import dev.tidemark.core.protocol.SliceId;
-import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Loosening;
+import dev.tidemark.engine.Neighbours;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.wire.Codec;
 import java.util.List;
@@ -38,7 +38,7 @@ class ShardServerTest {
          "filter": [{"field": "a", "in": ["x", 1, 9007199254740993, 0.1, true]},
                     {"field": "b", "gt": 99999999999999999999, "eq": [1, {"c": null}]},
                     {"not": {"any": [{"field": "c", "exists": false}]}}]}""",
-        "{\"vector\": {\"field\": \"v\", \"values\": [0.1, -2], \"candidates\": 50}}"
+        "{\"vector\": {\"field\": \"v\", \"values\": [0.1, -2], \"candidates\": 50, \"min_similarity\": 0.3, \"nearest\": 7}}"
       })
   void aSearchSurvives(String json) {
     SearchRequest search = Json.read(json.getBytes(UTF_8), SearchRequest.class);
@@ -59,7 +59,13 @@ class ShardServerTest {
             new Lease.Id("n1", 2),
             call,
             List.of(
-                Loosening.NONE, new Loosening(List.of(new Census(9, 1, List.of(2L, 1L << 40))))),
+                Loosening.NONE,
+                new Loosening(
+                    Loosening.Round.SOME_WORDS,
+                    List.of(0L, 3L),
+                    List.of(2L, 1L << 40),
+                    9,
+                    new Neighbours(List.of(new Neighbours.Neighbour("é", 0.3f)), List.of()))),
             900);
     Codec<ShardServer.Request> codec = ShardServer.SEARCH.request();
     assertThat(codec.fromBytes(codec.toBytes(sent))).isEqualTo(sent);

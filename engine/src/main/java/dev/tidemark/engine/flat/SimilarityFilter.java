@@ -1,0 +1,36 @@
+package dev.tidemark.engine.flat;
+
+import dev.tidemark.api.VectorQuery;
+import dev.tidemark.engine.Query;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Drops the rows of one segment that are under {@code min_similarity}. All must have a vector. */
+record SimilarityFilter(VectorIndex.Scorer scorer, float least) {
+  /** Null if the search has no such bound on all its matches. */
+  static @Nullable SimilarityFilter of(Query query, OpenSegment segment) throws IOException {
+    VectorQuery vector = query.request().vector();
+    if (vector == null || vector.minSimilarity() == null || query.isHybrid()) {
+      return null;
+    }
+    float[] target = VectorIndex.unit(vector.values());
+    int place = RowsObject.placeOf(query.spec(), vector.field());
+    return new SimilarityFilter(
+        segment.vectors(vector.field()).scorer(target, segment.rows, place), query.minSimilarity());
+  }
+
+  /** Rough scores differ between machines, so the exact cosine decides where it is close. */
+  void apply(Block block) throws IOException {
+    scorer.roughly(block);
+    int kept = 0;
+    for (int i = 0; i < block.size; i++) {
+      float over = 2 * block.scores[i] - 1 - least;
+      if (Math.abs(over) > NearestRows.ROUNDING ? over > 0 : scorer.exactly(block, i) >= least) {
+        block.rows[kept++] = block.rows[i];
+      }
+    }
+    block.size = kept;
+    Arrays.fill(block.scores, 0);
+  }
+}

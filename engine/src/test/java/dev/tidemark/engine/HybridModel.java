@@ -1,0 +1,71 @@
+package dev.tidemark.engine;
+
+import dev.tidemark.api.Row;
+import dev.tidemark.api.SearchRequest;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The vector's side of a hybrid search, the slow and obvious way. */
+final class HybridModel {
+  private final SearchRequest request;
+  private final Map<String, Row> rows;
+  private final int most;
+
+  /** All the rows that are near enough, the nearest first. */
+  private final List<String> all;
+
+  HybridModel(SearchRequest request, Map<String, Row> rows) {
+    this.request = request;
+    this.rows = rows;
+    most = request.vector().nearest() == 0 ? 50 : request.vector().nearest();
+    Double least = request.vector().minSimilarity();
+    all =
+        rows.keySet().stream()
+            .filter(id -> rows.get(id).values().containsKey("look"))
+            .filter(id -> least == null || cosine(id) >= least.floatValue())
+            .sorted()
+            .sorted(Comparator.comparingDouble(id -> -cosine(id)))
+            .toList();
+  }
+
+  /** The rows that match by their vectors and pass the filters. */
+  List<String> near() {
+    return all.stream().limit(most).filter(this::passes).toList();
+  }
+
+  /** The rows that match if the filters leave no other. */
+  List<String> lastResort() {
+    List<String> passing = all.stream().filter(this::passes).toList();
+    if (passing.isEmpty()) {
+      return passing;
+    }
+    float least = (float) (Math.min(9, Math.floor(10.0 * cosine(passing.getFirst()))) / 10);
+    return passing.stream().filter(id -> cosine(id) >= least).toList();
+  }
+
+  Stream<String> fused(List<String> byWords, List<String> near) {
+    List<String> byVector = all.stream().filter(this::passes).limit(most).toList();
+    List<String> best = byWords.stream().limit(most).toList();
+    var scores = new HashMap<String, Float>();
+    Stream.concat(best.stream(), near.stream())
+        .forEach(id -> scores.put(id, scoreIn(best, id) + scoreIn(byVector, id)));
+    Stream<String> first =
+        scores.keySet().stream().sorted().sorted(Comparator.comparingDouble(id -> -scores.get(id)));
+    return Stream.concat(first, byWords.stream()).distinct();
+  }
+
+  private static float scoreIn(List<String> side, String id) {
+    return side.contains(id) ? 1f / (61 + side.indexOf(id)) : 0;
+  }
+
+  private boolean passes(String id) {
+    return request.filter().stream().allMatch(filter -> QueryModel.passes(rows.get(id), filter));
+  }
+
+  private float cosine(String id) {
+    return Model.score(rows.get(id), request);
+  }
+}

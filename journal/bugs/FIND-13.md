@@ -1,0 +1,15 @@
+# FIND-13: one seller's rows emptied another's search
+
+**Found by** a model that tried other systems' public bug reports on Tidemark.
+
+**How it showed.** `grey wool blanket`, filtered to a seller of 15 gray ones, found none once another seller had added ten grey ones.
+
+**Cause.** How far to loosen, and which words to guess at, was decided before the filters, so that facets' counts would hold.
+
+**Fix.** If the filters leave no match, two more rounds guess at every word and give up words, and stop at the first level with a passing row. A hybrid search at last takes the passing rows in the same tenth of similarity as the nearest.
+
+**Why it stops at one row.** The first idea was to run the query again as if only the passing rows existed. That loosens until 10 pass, so choosing a value that the facet showed with 3 would bring 7 more. Counts hold under every filter only if all rows stand in one order of tiers that no filter changes, and a search takes the first tier with a passing row. The same argument rules out "the 50 nearest that pass" for a hybrid search.
+
+**What is left.** A seller with one exact row and 14 near ones goes from 15 hits to 1 when another adds ten exact rows. No rule for `filter` can mend that and keep the counts.
+
+**Tests.** `anotherBrandsCloserRowsDoNotEmptyASearch` in `QuerySearchTest`, and its like in `HybridSearchTest`. `QueryAgainstModelTest` chooses every value of every facet that it is shown.
