@@ -79,6 +79,11 @@ record NodeService(
   }
 
   @Override
+  public CompletableFuture<Call.Fenced> afterFences(String collection) {
+    return shell.tokens.afterFences(collection);
+  }
+
+  @Override
   public WriteToken writeToken(String collection) {
     return shell.tokens.latest();
   }

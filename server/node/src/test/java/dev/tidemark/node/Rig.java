@@ -116,7 +116,7 @@ final class Rig implements PeerServer.Events, AutoCloseable {
         null,
         id,
         "zone",
-        2,
+        4,
         new WireOptions(null, false, dir.resolve(id + ".faults")),
         dir.resolve(id + ".events"),
         List.of());

@@ -25,8 +25,18 @@ public record Arrival(
     long connectedMs,
     long readMs,
     Caller caller) {
+  /** A thread that reads many connections. Those of one thread have equal pollers. */
+  public interface Poller {
+    /** Runs {@code task} once it has dealt with every hang-up that has reached its sockets. */
+    void afterPoll(Runnable task);
+  }
+
   /** The client's connection. */
   public interface Caller {
+    default Poller poller() {
+      return Runnable::run;
+    }
+
     /** Reads what the connection holds, and then says whether the client has hung up. */
     void hasHungUp(Consumer<Boolean> answer);
 

@@ -1,6 +1,7 @@
 package dev.tidemark.core.write;
 
 import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.DraftName;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import java.util.ArrayDeque;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A fence that was lost with the coordinators left its request in a slow worker, to be saved
  * over a later write. So it is repeated, and no later call of that collection overtakes it: a call
  * waits for a fence's first attempt, and is refused once that has failed. That also keeps an outage
- * from piling fences up. See {@code OwedFencesTest}.
+ * from piling fences up. A draft counts as its collection, since a publish or a following draft
+ * carries changes from one to the other. See {@code OwedFencesTest}.
  */
 public final class OwedFences {
   static final long PAUSE_MS = 200;
@@ -52,7 +54,8 @@ public final class OwedFences {
   }
 
   /** Runs {@code call} once the collection's fences so far have arrived, or refuses it. */
-  public void admit(String collection, Runnable call, Consumer<TidemarkException> refused) {
+  public void admit(String name, Runnable call, Consumer<TidemarkException> refused) {
+    String collection = DraftName.owner(name);
     Runnable decide =
         () -> Optional.ofNullable(obstacleTo(collection)).ifPresentOrElse(refused, call);
     if (!queues(collection, decide)) {
@@ -70,7 +73,8 @@ public final class OwedFences {
     return counts.containsKey(collection) || failed.size() >= MAX_OWED ? lastFailure : null;
   }
 
-  public void fence(String collection, Consumer<Outcome<Call.Fenced>> send) {
+  public void fence(String name, Consumer<Outcome<Call.Fenced>> send) {
+    String collection = DraftName.owner(name);
     Sent sent = begin(collection);
     send.accept(
         new Outcome<>(

@@ -6,8 +6,10 @@ import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A changing call on its way through a node.
@@ -24,13 +26,33 @@ import java.util.function.Consumer;
  *       but never past a fence that may have been meant for this request.
  * </ol>
  */
-record Passage<R>(
-    Arrival arrival,
-    Hindsight known,
-    BiConsumer<WriteToken, Outcome<R>> attempt,
-    BiConsumer<String, Outcome<Call.Fenced>> fence,
-    Consumer<String> stop,
-    Outcome<R> outcome) {
+final class Passage<R> {
+  private final Arrival arrival;
+  private final Hindsight known;
+  private final BiConsumer<WriteToken, Outcome<R>> attempt;
+  private final BiConsumer<String, Outcome<Call.Fenced>> fence;
+  private final Consumer<String> stop;
+  private final Outcome<R> outcome;
+
+  /** Ends the watch for a hang-up, which lasts from the first attempt to the outcome. */
+  private volatile @Nullable Runnable endWatch;
+
+  private volatile boolean stopped;
+
+  Passage(
+      Arrival arrival,
+      Hindsight known,
+      BiConsumer<WriteToken, Outcome<R>> attempt,
+      BiConsumer<String, Outcome<Call.Fenced>> fence,
+      Consumer<String> stop,
+      Outcome<R> outcome) {
+    this.arrival = arrival;
+    this.known = known;
+    this.attempt = attempt;
+    this.fence = fence;
+    this.stop = stop;
+    this.outcome = new Outcome<>(unwatched(outcome.done()), unwatched(outcome.refused()));
+  }
 
   void send(WriteToken token) {
     arrival
@@ -40,6 +62,7 @@ record Passage<R>(
               if (gone) {
                 giveUp("the client has hung up");
               } else {
+                watch();
                 attempt.accept(
                     arrival.token() == null
                         ? token.lentTo(arrival.id())
@@ -49,15 +72,43 @@ record Passage<R>(
             });
   }
 
+  private void watch() {
+    if (endWatch == null) {
+      endWatch = arrival.caller().onHangUp(this::stopRequest);
+    }
+  }
+
+  private <T> Consumer<T> unwatched(Consumer<T> end) {
+    return result -> {
+      Optional.ofNullable(endWatch).ifPresent(Runnable::run);
+      end.accept(result);
+    };
+  }
+
+  /**
+   * The fence is owed by the time this returns. A hang-up and a timeout on two threads may each
+   * send one, which is harmless. To leave it to the other thread would let the next call slip by.
+   */
+  private void stopRequest() {
+    if (!stopped && !WriteToken.NONE.equals(arrival.token())) {
+      stop.accept(Fences.ofPassage(arrival.key(), arrival.id()));
+      stopped = true;
+    }
+  }
+
+  private void endWithoutVerdict(TidemarkException why) {
+    if (why.code().leavesDoubt()) {
+      stopRequest();
+    }
+    outcome.refused().accept(why);
+  }
+
   private void refused(WriteToken token, TidemarkException why) {
     WriteToken fresh = why.freshToken();
     if (why.code().judgesTheCall()) {
       fenceThen(() -> confirm(token, why));
     } else if (fresh == null) {
-      if (why.code().leavesDoubt() && !token.equals(WriteToken.NONE)) {
-        stop.accept(Fences.ofPassage(arrival.key(), arrival.id()));
-      }
-      outcome.refused().accept(why);
+      endWithoutVerdict(why);
     } else if (arrival.token() == null) {
       standIn(why, fresh);
     } else {
@@ -112,7 +163,7 @@ record Passage<R>(
               if (why.code() == ErrorCode.NOT_FOUND) {
                 fenced.run();
               } else {
-                outcome.refused().accept(why);
+                endWithoutVerdict(why);
               }
             }));
   }

@@ -25,6 +25,8 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
   private ErrorCode fenceRefusal;
   private boolean hungUp;
   private boolean leftUnread;
+  private boolean hangsUpOnAttempt;
+  private final List<Runnable> watchers = new ArrayList<>();
 
   @Test
   void aRefusalIsGivenOnlyOnceTheCallIsFenced() {
@@ -48,7 +50,19 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
   void aRefusalThatCannotBeFencedIsNotFinal() {
     fenceRefusal = ErrorCode.UNAVAILABLE;
 
-    assertThat(run(OLD, ErrorCode.CONFLICT)).containsExactly("send 1.1", "fence", "UNAVAILABLE");
+    assertThat(run(OLD, ErrorCode.CONFLICT))
+        .containsExactly("send 1.1", "fence", "fence this request", "UNAVAILABLE");
+  }
+
+  @Test
+  void aHangUpIsFencedAtOnceWhateverBecomesOfTheAttempt() {
+    hangsUpOnAttempt = true;
+
+    assertThat(run(null, ErrorCode.TIMEOUT))
+        .containsExactly("send 1.1", "fence this request", "TIMEOUT");
+    assertThat(run(null, ErrorCode.BAD_REQUEST, ErrorCode.FENCED))
+        .startsWith("send 1.1", "fence this request");
+    assertThat(watchers).isEmpty();
   }
 
   @Test
@@ -107,6 +121,9 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
             known,
             (token, ended) -> {
               events.add("send " + token);
+              if (hangsUpOnAttempt) {
+                watchers.forEach(Runnable::run);
+              }
               ErrorCode code = script.remove();
               if (code == SAVED) {
                 ended.done().accept("saved");
@@ -132,6 +149,12 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
   @Override
   public void hasHungUp(Consumer<Boolean> answer) {
     answer.accept(hungUp);
+  }
+
+  @Override
+  public Runnable onHangUp(Runnable task) {
+    watchers.add(task);
+    return () -> watchers.remove(task);
   }
 
   @Override

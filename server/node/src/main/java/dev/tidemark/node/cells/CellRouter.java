@@ -123,6 +123,14 @@ public final class CellRouter implements HttpService {
   }
 
   @Override
+  public CompletableFuture<Call.Fenced> afterFences(String collection) {
+    return route(
+        collection,
+        () -> local.afterFences(collection),
+        home -> others.greeter.tokens(home.cell()).afterFences(collection));
+  }
+
+  @Override
   public WriteToken writeToken(String collection) {
     Home home = homes.remembered(link.cells(), collection);
     return home == null || home.cell().equals(ownName())

@@ -4,6 +4,7 @@ import dev.tidemark.core.write.Arrival;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,23 +18,30 @@ record ChannelCaller(Channel channel, long readNanos, Runnable closing) implemen
   /** A node that runs reads its sockets sooner than this. */
   private static final long UNREAD_MS = 250;
 
+  /** A task that a loop itself schedules runs only after it has polled its sockets again. */
+  private record Loop(EventLoop loop) implements Arrival.Poller {
+    @Override
+    public void afterPoll(Runnable task) {
+      loop.execute(
+          () -> {
+            var _ = loop.schedule(task, 1, TimeUnit.NANOSECONDS);
+          });
+    }
+  }
+
   ChannelCaller(Channel channel, Runnable closing) {
     this(channel, System.nanoTime(), closing);
   }
 
-  /**
-   * The end of the stream may lie unread right behind the request. A task that the loop itself
-   * schedules runs only after the loop has polled its sockets again.
-   */
+  @Override
+  public Arrival.Poller poller() {
+    return new Loop(channel.eventLoop());
+  }
+
+  /** The end of the stream may lie unread right behind the request. */
   @Override
   public void hasHungUp(Consumer<Boolean> answer) {
-    Runnable look = () -> answer.accept(isClosed());
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              var _ = channel.eventLoop().schedule(look, 1, TimeUnit.NANOSECONDS);
-            });
+    poller().afterPoll(() -> answer.accept(isClosed()));
   }
 
   @Override

@@ -57,6 +57,9 @@ final class FilteredDeletes {
     SourcePosition source = request.source();
     return CompletableFuture.supplyAsync(
         () -> {
+          // A write that was hung up on could otherwise be saved after the search, and outlive
+          // this.
+          Failures.await(service.afterFences(request.collection()));
           var lines = new ByteArrayOutputStream();
           try {
             Call.Matched matched;

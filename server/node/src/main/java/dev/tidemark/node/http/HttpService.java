@@ -40,6 +40,12 @@ public interface HttpService {
   /** Has a pipeline's objects verified and its change saved, and gives the change's number. */
   CompletableFuture<Long> submit(String collection, Submission change, Arrival arrival);
 
+  /**
+   * Waits for the fences of the collection's requests that have been given up. Every change does so
+   * by itself. This is for one that first reads what is saved.
+   */
+  CompletableFuture<Call.Fenced> afterFences(String collection);
+
   /** The latest token that this node has heard for a collection's cell, or NONE. */
   WriteToken writeToken(String collection);
 

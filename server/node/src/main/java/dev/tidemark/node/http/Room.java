@@ -61,12 +61,9 @@ final class Room {
 
     /** One that is alone always fits, so that a small heap slows large writes and forbids none. */
     void growTo(long bytes) {
-      long own = held.get();
-      long more = bytes - own;
-      used.addAndGet(more);
-      while (used.get() > Math.max(limit, bytes)) {
+      long more = bytes - held.get();
+      while (!tryTake(more, Math.max(limit, bytes))) {
         if (!evictFor(this, bytes)) {
-          used.addAndGet(-more);
           throw new TidemarkException(
               ErrorCode.OVERLOADED, "this node has too many requests under way");
         }
@@ -100,6 +97,13 @@ final class Room {
       keep();
       used.addAndGet(-held.getAndSet(0));
     }
+  }
+
+  /**
+   * What does not fit is never counted, or it would get other loops' requests refused (RoomTest).
+   */
+  private boolean tryTake(long bytes, long most) {
+    return used.getAndUpdate(now -> now + bytes <= most ? now + bytes : now) + bytes <= most;
   }
 
   /** Takes the room of the client that is latest, or closest to being late. */

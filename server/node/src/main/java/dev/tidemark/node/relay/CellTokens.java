@@ -6,6 +6,7 @@ import dev.tidemark.core.write.Arrival;
 import dev.tidemark.core.write.Hindsight;
 import dev.tidemark.core.write.Outcome;
 import dev.tidemark.core.write.OwedFences;
+import dev.tidemark.core.write.UnansweredCalls;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
@@ -23,6 +24,7 @@ import java.util.function.Function;
 public final class CellTokens {
   private final Hindsight known;
   private final OwedFences owed;
+  private final UnansweredCalls unanswered = new UnansweredCalls();
 
   public CellTokens(Wire wire) {
     var clock =
@@ -55,6 +57,18 @@ public final class CellTokens {
     return known.isReady();
   }
 
+  /**
+   * Ends once every request of the collection that has been given up so far is fenced, and fails if
+   * one cannot be.
+   */
+  public CompletableFuture<Call.Fenced> afterFences(String collection) {
+    var fenced = new CompletableFuture<Call.Fenced>();
+    Runnable admitted = () -> fenced.complete(new Call.Fenced());
+    unanswered.afterPolling(
+        collection, () -> owed.admit(collection, admitted, fenced::completeExceptionally));
+    return fenced;
+  }
+
   /** As {@link Arrival#send}. An attempt's future is failed as soon as its caller hangs up. */
   public <R> CompletableFuture<R> send(
       String collection,
@@ -72,8 +86,12 @@ public final class CellTokens {
                 sendFence,
                 key -> owed.fence(collection, sent -> sendFence.accept(key, sent)),
                 outcome);
-    return Outcomes.future(
-        outcome -> owed.admit(collection, () -> pass.accept(outcome), outcome.refused()));
+    return afterFences(collection)
+        .thenCompose(
+            _ -> {
+              Runnable answered = unanswered.add(collection, arrival.caller().poller());
+              return Outcomes.future(pass).whenComplete((_, _) -> answered.run());
+            });
   }
 
   private static <R> CompletableFuture<R> whileAwaited(

@@ -8,12 +8,12 @@ import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,17 +54,17 @@ public final class Race<T> {
   private final Rules<T> rules;
   private final List<String> candidates;
   private final Outcome<T> outcome = new Outcome<>();
-  private final AtomicInteger started = new AtomicInteger();
-
-  /** Attempts under way. The race is lost only when the last one fails. */
-  private final AtomicInteger running = new AtomicInteger();
-
   private final Queue<CompletableFuture<T>> attempts = new ConcurrentLinkedQueue<>();
 
   /** Only a call that changes something has one. */
   private final @Nullable Probe probe;
 
-  private volatile boolean inDoubt;
+  // Guarded by this. A hedge may start on one event loop just as a refusal arrives on another. If
+  // both went ahead, a write would be saved after its caller was told that it was not (RaceTest).
+  private int started;
+  private int running;
+  private boolean inDoubt;
+  private boolean lost;
 
   private Race(
       Wire wire, Peers peers, List<String> candidates, Rules<T> rules, @Nullable Probe probe) {
@@ -116,18 +116,28 @@ public final class Race<T> {
     }
   }
 
+  private synchronized @Nullable String takeNext() {
+    if (lost || outcome.isGiven() || started == candidates.size()) {
+      return null;
+    }
+    running++;
+    return candidates.get(started++);
+  }
+
   private void tryNext() {
-    int attempt = started.getAndIncrement();
-    if (attempt >= candidates.size() || outcome.isGiven()) {
+    String candidate = takeNext();
+    if (candidate == null) {
       return;
     }
-    running.incrementAndGet();
-    Peers.Peer peer = peers.get(candidates.get(attempt));
+    Peers.Peer peer = peers.get(candidate);
     long sentAtMs = wire.nowMs();
     peer.asked(sentAtMs);
-    CompletableFuture<T> call = rules.call().apply(candidates.get(attempt));
+    CompletableFuture<T> call = rules.call().apply(candidate);
     attempts.add(call);
-    hedgeLater(call.handle((_, _) -> false), candidates.get(attempt), sentAtMs);
+    if (outcome.isGiven()) {
+      callOff();
+    }
+    hedgeLater(call.handle((_, _) -> false), candidate, sentAtMs);
     var _ =
         call.whenComplete(
             (answer, failure) -> {
@@ -185,15 +195,22 @@ public final class Race<T> {
 
   private void failed(Peers.Peer peer, TidemarkException refusal) {
     peer.failed(refusal.code(), wire.nowMs());
-    if (probe != null && refusal.code().leavesDoubt()) {
-      inDoubt = true;
-    }
     if (rules.elsewhere().test(refusal.code())) {
       tryNext();
     }
-    if (running.decrementAndGet() == 0 || refusal.code().httpStatus() < 429) {
-      boolean saysTooMuch = inDoubt && refusal.code().retryable() && !refusal.code().leavesDoubt();
-      outcome.give(null, saysTooMuch ? refusal.inDoubt() : refusal);
+    verdictAfter(refusal).ifPresent(verdict -> outcome.give(null, verdict));
+  }
+
+  /**
+   * The race is lost when its last attempt fails, or by a refusal that any candidate would give.
+   */
+  private synchronized Optional<TidemarkException> verdictAfter(TidemarkException refusal) {
+    inDoubt |= probe != null && refusal.code().leavesDoubt();
+    if (--running > 0 && refusal.code().httpStatus() >= 429) {
+      return Optional.empty();
     }
+    lost = true;
+    boolean saysTooMuch = inDoubt && refusal.code().retryable() && !refusal.code().leavesDoubt();
+    return Optional.of(saysTooMuch ? refusal.inDoubt() : refusal);
   }
 }

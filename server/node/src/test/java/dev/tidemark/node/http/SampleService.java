@@ -231,6 +231,11 @@ class SampleService implements HttpService {
   }
 
   @Override
+  public CompletableFuture<Call.Fenced> afterFences(String collection) {
+    return CompletableFuture.completedFuture(new Call.Fenced());
+  }
+
+  @Override
   public WriteToken writeToken(String collection) {
     return new WriteToken(5, 7);
   }

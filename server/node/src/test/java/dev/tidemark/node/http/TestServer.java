@@ -38,7 +38,7 @@ final class TestServer implements AutoCloseable {
   }
 
   TestServer(HttpService service, Path tokens, WireOptions options) {
-    wire = new Wire("n1", 1, options);
+    wire = new Wire("n1", 4, options);
     server = HttpServer.start(new HttpConfig("127.0.0.1", 0, tokens), wire, service);
   }
 

@@ -16,8 +16,10 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -126,6 +128,70 @@ class RaceTest {
     assertThat(List.of(asked.take(), asked.take())).containsExactly("a", "b");
     replies.get("b").complete("from b");
     assertThat(result.join()).isEqualTo("from b");
+  }
+
+  @Test
+  void anAttemptThatStartsJustAsTheCallerHangsUpIsCalledOffToo() {
+    var race = new CompletableFuture<CompletableFuture<String>>();
+    Function<String, CompletableFuture<String>> call =
+        id -> {
+          if (id.equals("b")) {
+            race.join().cancel(false);
+          }
+          return replies.get(id);
+        };
+    var rules = new Race.Rules<>(call, new Patience(NEVER_MS, NEVER_MS), ErrorCode::leavesDoubt);
+    race.complete(
+        Race.change(wire, new Peers(), List.of("a", "b"), rules, _ -> new CompletableFuture<>()));
+    refuse("a", ErrorCode.TIMEOUT);
+
+    assertThat(replies.get("b")).isCompletedExceptionally();
+  }
+
+  /** A large write's reply comes on the bulk loop, while its hedge starts on another. */
+  @Test
+  void noHedgeStartsBesideARefusalThatSaysThatNothingWasSaved() {
+    List<Contest> contests = Stream.generate(Contest::new).limit(20_000).toList();
+    contests.forEach(each -> each.probed.join());
+    var turns = new Phaser(2);
+    var silence = new TidemarkException(ErrorCode.TIMEOUT, "no answer");
+    var full = new TidemarkException(ErrorCode.OVERLOADED, "full");
+    var hedging =
+        CompletableFuture.runAsync(
+            () -> contests.forEach(each -> failTogether(turns, each.probe, silence)));
+    contests.forEach(each -> failTogether(turns, each.reply, full));
+    hedging.join();
+
+    assertThat(contests.stream().filter(each -> each.hedged && each.result.isDone()).count())
+        .isZero();
+  }
+
+  private static void failTogether(Phaser turns, CompletableFuture<?> call, Throwable why) {
+    turns.arriveAndAwaitAdvance();
+    call.completeExceptionally(why);
+  }
+
+  /** A change whose first attempt and whose probe are both under way. */
+  private final class Contest {
+    final CompletableFuture<String> reply = new CompletableFuture<>();
+    final CompletableFuture<Boolean> probe = new CompletableFuture<>();
+    final CompletableFuture<Boolean> probed = new CompletableFuture<>();
+    volatile boolean hedged;
+    final CompletableFuture<String> result =
+        Race.change(
+            wire,
+            new Peers(),
+            List.of("a", "b"),
+            new Race.Rules<>(this::call, new Patience(NEVER_MS, NEVER_MS), ErrorCode::leavesDoubt),
+            _ -> {
+              probed.complete(true);
+              return probe;
+            });
+
+    private CompletableFuture<String> call(String id) {
+      hedged = id.equals("b");
+      return hedged ? new CompletableFuture<>() : reply;
+    }
   }
 
   @Test

@@ -67,6 +67,8 @@ public record Chaos(
       options.jvmFlags(
           role, "-ea", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-Xmx1g");
     }
+    // Two event loops, since one hides races.
+    options.arguments(Role.NODE, "--cores=4");
     if (local.engine() != null) {
       options.arguments(Role.NODE, "--engine=" + Samples.ENGINE + "=" + local.engine());
     }
