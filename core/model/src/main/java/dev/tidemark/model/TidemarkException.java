@@ -9,6 +9,7 @@ public final class TidemarkException extends RuntimeException {
 
   private final ErrorCode code;
   private final transient @Nullable WriteToken freshToken;
+  private final boolean ofOnlyAttempt;
 
   public TidemarkException(ErrorCode code, String message) {
     this(code, message, null);
@@ -16,20 +17,37 @@ public final class TidemarkException extends RuntimeException {
 
   /** Retryable refusals come in floods and are expected, so they take no stack trace. */
   public TidemarkException(ErrorCode code, String message, @Nullable Throwable cause) {
-    this(code, message, cause, null);
+    this(code, message, cause, null, false);
   }
 
   private TidemarkException(
-      ErrorCode code, String message, @Nullable Throwable cause, @Nullable WriteToken freshToken) {
+      ErrorCode code,
+      String message,
+      @Nullable Throwable cause,
+      @Nullable WriteToken freshToken,
+      boolean ofOnlyAttempt) {
     super(message, cause, true, !code.retryable() && freshToken == null);
     this.code = code;
     this.freshToken = freshToken;
+    this.ofOnlyAttempt = ofOnlyAttempt;
   }
 
   /** A refusal that may bring a token to send in place of the call's own. */
   public static TidemarkException withToken(
       ErrorCode code, String message, @Nullable WriteToken freshToken) {
-    return new TidemarkException(code, message, null, freshToken);
+    return new TidemarkException(code, message, null, freshToken, false);
+  }
+
+  /** The same refusal, saying whether the refused attempt is the only one that was passed on. */
+  public TidemarkException ofOnlyAttempt(boolean only) {
+    return only == ofOnlyAttempt
+        ? this
+        : new TidemarkException(code, getMessage(), getCause(), freshToken, only);
+  }
+
+  /** False unless this process knows it to be so. It is not sent to others. */
+  public boolean isOfOnlyAttempt() {
+    return ofOnlyAttempt;
   }
 
   /** This refusal of one attempt, for a call of which another attempt may yet take effect. */

@@ -6,6 +6,7 @@ import dev.tidemark.api.Headers;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
 import dev.tidemark.local.Role;
+import dev.tidemark.model.WriteToken;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -71,6 +72,33 @@ class FinalRepliesTest {
       write(healthy, path, "{\"id\": \"b\"}");
       assertThat(valueIn(path)).isZero();
     }
+  }
+
+  /** Each fence raises the cell's revision, which a fresh token shows. */
+  @Test
+  void badWritesWithoutKeysAreNotFencedThroughTheLog() {
+    String path = create("bad-writes");
+    int writes = 40;
+    long before = revision(path);
+    for (int write = 0; write < writes; write++) {
+      assertThat(healthy.post(path + "/rows", "{\"id\": \"a\", \"n\": \"x\"}").status())
+          .isEqualTo(400);
+    }
+
+    // One that is slow enough to be hedged does need its fence.
+    assertThat(revision(path) - before).isLessThan(writes / 2);
+  }
+
+  private static long revision(String path) {
+    Http.Reply stale =
+        healthy.post(
+            path + "/rows",
+            "{\"id\": \"a\"}",
+            Headers.IDEMPOTENCY_KEY,
+            "k",
+            Headers.WRITE_TOKEN,
+            "none");
+    return WriteToken.parse(stale.json().at("/error/write_token").asString()).revision();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param token the client's own, if it sent one
  * @param connectedMs when its connection was accepted
  * @param readMs when the node read its head
+ * @param keyIsPrivate whether the node made the key up, so that no other request can bear it
  */
 public record Arrival(
     long id,
@@ -24,7 +25,20 @@ public record Arrival(
     @Nullable WriteToken token,
     long connectedMs,
     long readMs,
-    Caller caller) {
+    Caller caller,
+    boolean keyIsPrivate) {
+  /** A call whose key others may bear too. */
+  public Arrival(
+      long id,
+      String key,
+      long digest,
+      @Nullable WriteToken token,
+      long connectedMs,
+      long readMs,
+      Caller caller) {
+    this(id, key, digest, token, connectedMs, readMs, caller, false);
+  }
+
   /** A thread that reads many connections. Those of one thread have equal pollers. */
   public interface Poller {
     /** Runs {@code task} once it has dealt with every hang-up that has reached its sockets. */
@@ -56,7 +70,7 @@ public record Arrival(
 
   /** The same call with a token that can only fetch the answer to an earlier attempt. */
   public Arrival asQuestion() {
-    return new Arrival(id, key, digest, WriteToken.NONE, connectedMs, readMs, caller);
+    return new Arrival(id, key, digest, WriteToken.NONE, connectedMs, readMs, caller, keyIsPrivate);
   }
 
   /**

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It is not passed on if its caller has hung up.
  *   <li>A refusal is final only once no attempt can overturn it. A twin may wait in a paused worker
  *       or on another node, and be valid by the time that it is read. So the node fences the call
- *       and asks once more, which finds a twin that came before the fence. See {@code PassageTest}.
+ *       and asks once more, which finds a twin that came before the fence. A request without a key
+ *       that was sent only once has no twin, and costs the log nothing. See {@code PassageTest}.
  *   <li>If the node stops waiting for an attempt, as when the caller hangs up, it fences this one
  *       request. A client hangs up on its hedges, and to fence the whole call then would stop its
  *       slow first attempt each time.
@@ -105,7 +106,8 @@ final class Passage<R> {
 
   private void refused(WriteToken token, TidemarkException why) {
     WriteToken fresh = why.freshToken();
-    if (why.code().judgesTheCall()) {
+    boolean mayHaveTwin = !arrival.keyIsPrivate() || !why.isOfOnlyAttempt();
+    if (why.code().judgesTheCall() && mayHaveTwin) {
       fenceThen(() -> confirm(token, why));
     } else if (fresh == null) {
       endWithoutVerdict(why);

@@ -25,6 +25,8 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
   private ErrorCode fenceRefusal;
   private boolean hungUp;
   private boolean leftUnread;
+  private boolean keyIsPrivate;
+  private boolean sentOnce;
   private boolean hangsUpOnAttempt;
   private final List<Runnable> watchers = new ArrayList<>();
 
@@ -32,6 +34,18 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
   void aRefusalIsGivenOnlyOnceTheCallIsFenced() {
     assertThat(run(OLD, ErrorCode.BAD_REQUEST, ErrorCode.STALE_TOKEN))
         .containsExactly("send 1.1", "fence", "send 1.1", "BAD_REQUEST");
+  }
+
+  @Test
+  void onlyARefusalThatCanHaveNoTwinNeedsNoFence() {
+    sentOnce = true;
+    assertThat(run(null, ErrorCode.BAD_REQUEST, ErrorCode.FENCED)).contains("fence");
+
+    keyIsPrivate = true;
+    assertThat(run(null, ErrorCode.BAD_REQUEST)).containsExactly("send 1.1", "BAD_REQUEST");
+
+    sentOnce = false;
+    assertThat(run(null, ErrorCode.BAD_REQUEST, ErrorCode.FENCED)).contains("fence");
   }
 
   @Test
@@ -117,7 +131,7 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
     var script = new ArrayDeque<>(List.of(answers));
     var events = new ArrayList<String>();
     new Passage<String>(
-            new Arrival(1, "k", 0, own, 0, nowMs, this),
+            new Arrival(1, "k", 0, own, 0, nowMs, this, keyIsPrivate),
             known,
             (token, ended) -> {
               events.add("send " + token);
@@ -129,7 +143,9 @@ class PassageTest implements Arrival.Caller, Hindsight.Clock {
                 ended.done().accept("saved");
               } else {
                 WriteToken fresh = code.httpStatus() == 412 ? FRESH : null;
-                ended.refused().accept(TidemarkException.withToken(code, "no", fresh));
+                ended
+                    .refused()
+                    .accept(TidemarkException.withToken(code, "no", fresh).ofOnlyAttempt(sentOnce));
               }
             },
             (key, ended) -> {

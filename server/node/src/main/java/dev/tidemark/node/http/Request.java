@@ -107,7 +107,8 @@ record Request(
         token,
         origin.connectedMs(),
         origin.readMs(),
-        origin.caller());
+        origin.caller(),
+        key == null);
   }
 
   @Nullable String idempotencyKey() {

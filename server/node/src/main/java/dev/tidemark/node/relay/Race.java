@@ -211,6 +211,9 @@ public final class Race<T> {
     }
     lost = true;
     boolean saysTooMuch = inDoubt && refusal.code().retryable() && !refusal.code().leavesDoubt();
-    return Optional.of(saysTooMuch ? refusal.inDoubt() : refusal);
+    return Optional.of(
+        saysTooMuch
+            ? refusal.inDoubt()
+            : refusal.ofOnlyAttempt(refusal.isOfOnlyAttempt() && started == 1));
   }
 }

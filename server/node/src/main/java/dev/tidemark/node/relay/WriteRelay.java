@@ -93,10 +93,16 @@ public final class WriteRelay {
                 ? -directory.workers().indexOf(rows.ahead().worker())
                 : ThreadLocalRandom.current().nextInt();
     return save(
-        worker -> send(worker, seal),
+        worker -> Outcomes.mapRefusal(send(worker, seal), WriteRelay::passedNoFurther),
         new Received(collection, rows.body().length, rows.receiveMicros()),
         turn,
         HEDGE_MS + rows.body().length / BYTES_PER_MS);
+  }
+
+  /** A worker that finds fault with a body has submitted nothing of it. */
+  private static TidemarkException passedNoFurther(TidemarkException refusal) {
+    return refusal.ofOnlyAttempt(
+        refusal.code() == ErrorCode.BAD_REQUEST || refusal.code() == ErrorCode.TOO_LARGE);
   }
 
   private CompletableFuture<WorkerProtocol.Sealed> send(String worker, WorkerProtocol.Seal seal) {

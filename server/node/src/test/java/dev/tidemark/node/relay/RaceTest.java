@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RaceTest {
@@ -192,6 +194,18 @@ class RaceTest {
       hedged = id.equals("b");
       return hedged ? new CompletableFuture<>() : reply;
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aRefusalIsOfTheOnlyAttemptUnlessAnotherWasMade(String refuser) {
+    var result = change(NEVER_MS, _ -> new CompletableFuture<>());
+    var bad = new TidemarkException(ErrorCode.BAD_REQUEST, "no such field");
+    replies.get(refuser).completeExceptionally(bad.ofOnlyAttempt(true));
+    refuse("a", ErrorCode.TIMEOUT);
+
+    assertThat(Failures.refusal(result.exceptionNow()).isOfOnlyAttempt())
+        .isEqualTo(refuser.equals("a"));
   }
 
   @Test

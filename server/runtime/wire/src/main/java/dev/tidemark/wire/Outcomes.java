@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Joins the futures of the processes to the callbacks of the core, which has no futures. */
 public final class Outcomes {
@@ -23,6 +24,16 @@ public final class Outcomes {
   public static <T, R> CompletableFuture<R> map(CompletableFuture<T> call, Function<T, R> mapping) {
     CompletableFuture<R> result = call.thenApply(mapping);
     var _ = failTogether(result, call);
+    return result;
+  }
+
+  /** Like {@link #map}, for a refusal. */
+  public static <T> CompletableFuture<T> mapRefusal(
+      CompletableFuture<T> call, UnaryOperator<TidemarkException> mapping) {
+    var result = new CompletableFuture<T>();
+    report(
+        () -> failTogether(result, call),
+        new Outcome<>(result::complete, why -> result.completeExceptionally(mapping.apply(why))));
     return result;
   }
 
