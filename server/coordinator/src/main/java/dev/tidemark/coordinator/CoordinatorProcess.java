@@ -121,7 +121,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         int threads =
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
-        wire.requireTrustedAt(roster.self().address());
+        wire.advertise(roster.self().address());
         health = new HealthReports(wire, peers, roster::others);
         log =
             parts.own(

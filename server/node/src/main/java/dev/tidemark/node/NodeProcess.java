@@ -118,7 +118,7 @@ public final class NodeProcess implements AutoCloseable {
                 .serve(ShardServer.LEASE, (_, lease) -> shards.take(lease))
                 .serve(Forwarder.FORWARD, (_, request) -> searches.serve(request)));
     String address = Objects.requireNonNullElse(config.advertise(), bound);
-    wire.requireTrustedAt(address);
+    wire.advertise(address);
     var service = new CellRouter(local, wire, shell.link, directory);
     HttpServer http = parts.own(HttpServer.start(config.http(), wire, service));
     String scheme = wire.tls().isPresent() ? "https://" : "http://";

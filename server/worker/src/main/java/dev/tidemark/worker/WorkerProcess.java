@@ -102,7 +102,7 @@ public final class WorkerProcess implements AutoCloseable {
     writes = parts.own(new WriteService(wire, catalog, courier, builder, metrics, heap / 2));
     String bound = wire.listen(config.listen(), writes.handlers());
     address = Objects.requireNonNullElse(config.advertise(), bound);
-    wire.requireTrustedAt(address);
+    wire.advertise(address);
     if (config.admin() != null) {
       parts.own(new AdminServer(wire, config.admin(), link::isConnected, metrics.registry));
     }

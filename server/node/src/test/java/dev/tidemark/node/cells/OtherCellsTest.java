@@ -18,6 +18,7 @@ import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Wire;
 import dev.tidemark.wire.WireOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -34,6 +35,7 @@ class OtherCellsTest implements Arrival.Caller {
   private static final long CREATED = 7;
 
   private final Wire wire = new Wire("n1", 1, WireOptions.DEFAULT);
+  private final List<Wire> listeners = new ArrayList<>();
   private final CoordinatorLink link = new CoordinatorLink(wire, List.of(), _ -> {});
   private final List<WriteToken> tokens = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> awake = new CompletableFuture<>();
@@ -55,6 +57,7 @@ class OtherCellsTest implements Arrival.Caller {
   void stop() {
     link.close();
     wire.close();
+    listeners.forEach(Wire::close);
   }
 
   @Test
@@ -137,11 +140,14 @@ class OtherCellsTest implements Arrival.Caller {
   private String listen() {
     Supplier<CellProtocol.Greeting> greeting =
         () -> new CellProtocol.Greeting(cells, new ToPeer.Leading(1, new WriteToken(epoch, 0), 1));
-    return wire.listen(
-        "127.0.0.1:0",
-        new Handlers()
-            .serve(CellProtocol.GREET, (_, _) -> awake.thenApply(_ -> greeting.get()))
-            .serve(CellProtocol.WRITE, (_, write) -> save(write)));
+    listeners.add(new Wire("east-" + listeners.size(), 1, WireOptions.DEFAULT));
+    return listeners
+        .getLast()
+        .listen(
+            "127.0.0.1:0",
+            new Handlers()
+                .serve(CellProtocol.GREET, (_, _) -> awake.thenApply(_ -> greeting.get()))
+                .serve(CellProtocol.WRITE, (_, write) -> save(write)));
   }
 
   /** The sender is paused for many epochs during the first copy, and hears of them on waking. */

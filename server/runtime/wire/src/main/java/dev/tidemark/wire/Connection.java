@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class Connection {
 
   private final Identity self;
   private final long serial;
+  private final Supplier<@Nullable String> meant;
   private volatile String peer;
   private volatile Frame.@Nullable Hello hello;
   private volatile long heardNanos = System.nanoTime();
@@ -42,7 +44,15 @@ public final class Connection {
   private final Liveness liveness = new Liveness();
   private long saidCluster;
 
-  Connection(Channel channel, String address, Identity self, Handlers handlers, Faults faults) {
+  /** {@code meant} gives the address that the other process must advertise, once that is known. */
+  Connection(
+      Channel channel,
+      String address,
+      Supplier<@Nullable String> meant,
+      Identity self,
+      Handlers handlers,
+      Faults faults) {
+    this.meant = meant;
     this.self = self;
     this.serial = self.nextConnection();
     this.channel = channel;
@@ -164,7 +174,7 @@ public final class Connection {
     onLoop(
         () -> {
           if (channel.isActive()) {
-            Frame.Hello own = self.hello(serial, handlers.topics.keySet());
+            Frame.Hello own = self.hello(serial, handlers.topics.keySet(), meant.get());
             saidCluster = own.cluster();
             liveness.sent(false);
             var _ =
@@ -174,7 +184,24 @@ public final class Connection {
         });
   }
 
+  /**
+   * While DNS lags, a name leads to whichever process has taken over its last IP address. Such a
+   * connection carries nothing and ends, so that the name is looked up again (WrongAnswererTest).
+   */
+  private boolean endIfMisdialled(Frame.Hello said) {
+    String wanted = meant.get();
+    if (wanted != null && !wanted.equals(said.address())) {
+      end("%s answered there, whose address is %s".formatted(said.id(), said.address()));
+    } else if (said.meant() != null && !said.meant().equals(self.address())) {
+      end("it meant to dial " + said.meant());
+    }
+    return isClosed();
+  }
+
   void greetedBy(Frame.Hello said) {
+    if (endIfMisdialled(said)) {
+      return;
+    }
     peer = said.id();
     hello = said;
     if (saidCluster != self.cluster()) {
@@ -211,6 +238,9 @@ public final class Connection {
   }
 
   void pulse() {
+    if (greeted() && endIfMisdialled(hello())) {
+      return;
+    }
     switch (liveness.pulse(handlers.watching || isCalling() || !greeted())) {
       case END -> end("it has been silent for " + Liveness.DEAD_AFTER_PULSES + " s");
       case KEEP_ALIVE -> postEmpty(Frame.KEEP_ALIVE);

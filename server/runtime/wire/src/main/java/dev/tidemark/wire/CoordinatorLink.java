@@ -173,6 +173,9 @@ public final class CoordinatorLink implements AutoCloseable {
   private void tick() {
     dialers.forEach(
         (address, dialer) -> {
+          if (isSpare(address)) {
+            return;
+          }
           Connection connection = dialer.connection();
           if (connection.greeted()) {
             names.put(address, connection.peer());
@@ -191,6 +194,11 @@ public final class CoordinatorLink implements AutoCloseable {
     }
   }
 
+  /** Two names for one coordinator would take the seat from each other, without end. */
+  private boolean isSpare(String address) {
+    return isConnected() && !members.isEmpty() && !members.contains(address);
+  }
+
   private void review() {
     if (belonging.join()) {
       askForSeats();
@@ -200,10 +208,24 @@ public final class CoordinatorLink implements AutoCloseable {
 
   private void askForSeats() {
     askedMs = wire.nowMs();
-    dialers.values().stream()
-        .map(Dialer::connection)
-        .filter(Connection::greeted)
-        .forEach(Connection::introduce);
+    dialers.forEach(
+        (address, dialer) -> {
+          Connection connection = dialer.connection();
+          if (connection.greeted() && leadsAstray(address, connection)) {
+            connection.close();
+          } else if (connection.greeted()) {
+            connection.introduce();
+          }
+        });
+  }
+
+  /**
+   * An address that was given may be another name for one of our coordinators. If anything else
+   * answers, under an address of its own, then DNS may be lagging.
+   */
+  private static boolean leadsAstray(String address, Connection connection) {
+    return !address.equals(connection.hello().address())
+        && !(connection.isOwnCluster() && connection.receives(CoordinatorProtocol.FROM_PEER));
   }
 
   /** Sends to the leader. The message is lost if none is connected. */
@@ -263,7 +285,8 @@ public final class CoordinatorLink implements AutoCloseable {
                   members = heard.addresses();
                   members.forEach(this::dial);
                 });
-    dialers.computeIfAbsent(address, _ -> wire.dialer(address, loop, handlers));
+    dialers.computeIfAbsent(
+        address, _ -> wire.dialer(address, () -> members.contains(address), loop, handlers));
   }
 
   /** From now on, keeps the {@link GroupNotes} for any coordinator that asks. */

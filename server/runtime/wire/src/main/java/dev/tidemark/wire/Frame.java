@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Frame {
   /** Rises when a release can no longer talk to the one before. */
-  static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 5;
 
   static final int MAX_BYTES = 128 << 20;
   static final int LENGTH_BYTES = 4;
@@ -42,6 +42,8 @@ final class Frame {
    * @param incarnation differs for every start of the process
    * @param connection rises with each connection that the process makes
    * @param topics those that its sender receives
+   * @param address the one that its sender advertises, if it listens
+   * @param meant the address that the receiver must advertise, or null if any process will do
    */
   record Hello(
       int protocol,
@@ -49,7 +51,9 @@ final class Frame {
       long cluster,
       long incarnation,
       long connection,
-      Set<Integer> topics) {}
+      Set<Integer> topics,
+      @Nullable String address,
+      @Nullable String meant) {}
 
   /** A {@link TidemarkException} in transit. */
   record Refusal(ErrorCode code, String message, @Nullable WriteToken freshToken) {

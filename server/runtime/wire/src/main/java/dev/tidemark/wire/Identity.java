@@ -3,6 +3,7 @@ package dev.tidemark.wire;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process says of itself on every connection. An address can pass to another cluster and an
@@ -13,6 +14,7 @@ final class Identity {
   private final long incarnation = new SecureRandom().nextLong();
   private final AtomicLong connections = new AtomicLong();
   private final AtomicLong cluster = new AtomicLong(Wire.NO_CLUSTER);
+  private volatile @Nullable String address;
 
   Identity(String id) {
     this.id = id;
@@ -20,6 +22,15 @@ final class Identity {
 
   String id() {
     return id;
+  }
+
+  /** Where others are told to find it, or null for a process that does not listen. */
+  @Nullable String address() {
+    return address;
+  }
+
+  void advertise(String advertised) {
+    address = advertised;
   }
 
   long cluster() {
@@ -37,7 +48,8 @@ final class Identity {
     return connections.incrementAndGet();
   }
 
-  Frame.Hello hello(long connection, Set<Integer> topics) {
-    return new Frame.Hello(Frame.PROTOCOL_VERSION, id, cluster(), incarnation, connection, topics);
+  Frame.Hello hello(long connection, Set<Integer> topics, @Nullable String meant) {
+    return new Frame.Hello(
+        Frame.PROTOCOL_VERSION, id, cluster(), incarnation, connection, topics, address, meant);
   }
 }

@@ -35,6 +35,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process's end of the network: its event loops, its pooled connections and its clock. */
@@ -110,11 +112,20 @@ public final class Wire implements AutoCloseable {
   }
 
   private Pool newPool(EventLoop loop, int maxIdleSweeps) {
-    var pool = new Pool(maxIdleSweeps, address -> dialer(address, loop, NO_HANDLERS));
+    var pool =
+        new Pool(maxIdleSweeps, address -> dialer(address, this::listens, loop, NO_HANDLERS));
     var _ =
         Periodic.schedule(
             loop, pool::sweep, Pool.SWEEP_SECONDS, Pool.SWEEP_SECONDS, TimeUnit.SECONDS);
     return pool;
+  }
+
+  /**
+   * A server calls only addresses that others have advertised. A command calls what its user typed,
+   * which may be another name for the same process.
+   */
+  private boolean listens() {
+    return self.address() != null;
   }
 
   private static EventLoopGroup newLoops(int threads, String name) {
@@ -155,8 +166,12 @@ public final class Wire implements AutoCloseable {
     return health;
   }
 
-  /** Throws if, with TLS, other processes would not trust this one at that {@code host:port}. */
-  public void requireTrustedAt(String address) {
+  /**
+   * Sets the {@code host:port} by which others know this process, if that is not the one that it
+   * listens on. Throws if, with TLS, they would not trust it there.
+   */
+  public void advertise(String address) {
+    self.advertise(address);
     if (certificate != null) {
       certificate.requireTrustedAt(
           Addresses.parse(address).getHostString().replaceAll("[\\[\\]]", ""));
@@ -203,7 +218,7 @@ public final class Wire implements AutoCloseable {
                   protected void initChannel(Channel channel) {
                     serverTls.ifPresent(
                         tls -> channel.pipeline().addLast(tls.newHandler(channel.alloc())));
-                    attach(channel, String.valueOf(channel.remoteAddress()), handlers);
+                    attach(channel, String.valueOf(channel.remoteAddress()), () -> null, handlers);
                   }
                 })
             .bind(local)
@@ -214,7 +229,11 @@ public final class Wire implements AutoCloseable {
           new IOException(bound.cause()));
     }
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
-    return Addresses.format(local.getHostString(), port);
+    String taken = Addresses.format(local.getHostString(), port);
+    if (!listens()) {
+      self.advertise(taken);
+    }
+    return taken;
   }
 
   /**
@@ -259,7 +278,8 @@ public final class Wire implements AutoCloseable {
     return List.copyOf(pools.keySet()).get(Math.floorMod(address.hashCode(), pools.size()));
   }
 
-  Dialer dialer(String address, EventLoop loop, Handlers handlers) {
+  /** While {@code advertised} holds, only the process that advertises this address may answer. */
+  Dialer dialer(String address, BooleanSupplier advertised, EventLoop loop, Handlers handlers) {
     InetSocketAddress remote = Addresses.parse(address);
     return new Dialer(
         () -> {
@@ -271,7 +291,8 @@ public final class Wire implements AutoCloseable {
                     clientTls.newHandler(
                         channel.alloc(), remote.getHostString(), remote.getPort()));
           }
-          Connection connection = attach(channel, address, handlers);
+          Connection connection =
+              attach(channel, address, () -> advertised.getAsBoolean() ? address : null, handlers);
           new Bootstrap()
               .group(loop)
               .resolver(resolvers)
@@ -290,8 +311,9 @@ public final class Wire implements AutoCloseable {
         });
   }
 
-  private Connection attach(Channel channel, String address, Handlers handlers) {
-    var connection = new Connection(channel, address, self, handlers, faults);
+  private Connection attach(
+      Channel channel, String address, Supplier<@Nullable String> meant, Handlers handlers) {
+    var connection = new Connection(channel, address, meant, self, handlers, faults);
     if (channel instanceof EpollSocketChannel socket) {
       socket.config().setTcpUserTimeout(UNACKNOWLEDGED_MS);
     }

@@ -41,7 +41,7 @@ final class OverheadBenchmark {
     var client = new Wire("client", 1, WireOptions.DEFAULT);
     for (int i = 0; i < CONNECTIONS; i++) {
       client
-          .dialer(address, client.eventLoop(), new Handlers())
+          .dialer(address, () -> true, client.eventLoop(), new Handlers())
           .connection()
           .call(ECHO, new byte[1], 10_000)
           .join();

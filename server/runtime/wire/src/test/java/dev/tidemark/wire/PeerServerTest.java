@@ -118,8 +118,10 @@ class PeerServerTest {
         new Handlers().receive(CoordinatorProtocol.TO_PEER, (_, message) -> heard.add(message));
     var release = new CompletableFuture<Void>();
     wire.eventLoop().execute(release::join);
-    Connection older = wire.dialer(coordinator.address, wire.eventLoop(), handlers).connection();
-    Connection live = wire.dialer(coordinator.address, wire.linkLoop(), handlers).connection();
+    Connection older =
+        wire.dialer(coordinator.address, () -> true, wire.eventLoop(), handlers).connection();
+    Connection live =
+        wire.dialer(coordinator.address, () -> true, wire.linkLoop(), handlers).connection();
     next(heard);
 
     release.complete(null);

@@ -16,7 +16,9 @@ class PoolTest {
   @RegisterExtension final Processes processes = new Processes();
   private final Wire client = processes.start("client");
   private final Pool pool =
-      new Pool(Pool.IDLE_SWEEPS, to -> client.dialer(to, client.eventLoop(), new Handlers()));
+      new Pool(
+          Pool.IDLE_SWEEPS,
+          to -> client.dialer(to, () -> true, client.eventLoop(), new Handlers()));
   private final CompletableFuture<String> answer = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final String address =

@@ -83,8 +83,8 @@ class TlsTest {
   void aProcessFindsOutByItselfThatItWouldNotBeTrusted() throws Exception {
     Tls tls = ours.issue(dir.resolve("a"), "a.example");
     Wire wire = processes.start("a", options(tls));
-    wire.requireTrustedAt("a.example:1");
-    assertThatThrownBy(() -> wire.requireTrustedAt("b.example:1"))
+    wire.advertise("a.example:1");
+    assertThatThrownBy(() -> wire.advertise("b.example:1"))
         .hasMessageContaining("would refuse")
         .hasMessageContaining("b.example");
 
@@ -93,7 +93,7 @@ class TlsTest {
       Tls mixed = ours.issue(dir.resolve("mixed"), "a.example");
       Files.copy(
           wrong, mixed.dir().resolve(wrong.getFileName()), StandardCopyOption.REPLACE_EXISTING);
-      assertThatThrownBy(() -> processes.start("m", options(mixed)).requireTrustedAt("a.example:1"))
+      assertThatThrownBy(() -> processes.start("m", options(mixed)).advertise("a.example:1"))
           .hasMessageContaining("would refuse");
     }
   }

@@ -163,7 +163,7 @@ class WireTest {
               0,
               0,
               Frame.HELLO_CODEC,
-              new Frame.Hello(99, "later", 0, 0, 0, Set.of()));
+              new Frame.Hello(99, "later", 0, 0, 0, Set.of(), null, null));
       try (Socket socket = later.accept()) {
         socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
         hello.release();
