@@ -19,7 +19,7 @@ import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.Memory;
-import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.Codec;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -102,7 +102,7 @@ final class Rehearsal implements Planner.Io {
 
   @Override
   public void send(String node, ToPeer message) {
-    var _ = Cbor.write(message);
+    var _ = Codec.of(ToPeer.class).toBytes(message);
     switch (message) {
       case ToPeer.Open open -> report(node, open.session(), -1, List.of());
       case ToPeer.Command it -> report(node, it.session(), it.sequence(), it.assignments());

@@ -4,18 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.disk.Format;
 import dev.tidemark.core.catalog.Receipts;
-import dev.tidemark.wire.Cbor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FormatTest {
   record Mixed(String before, List<Receipts.Packed> receipts, String after) {}
+
+  @Test
+  void whatARecordHasGainedSinceFormat4IsEmpty() {
+    record Then(long a) {}
+    record Now(
+        long a, long b, List<String> list, Map<String, Long> map, @Nullable List<String> maybe) {}
+    assertThat(Format.decode(EarlierFormat.encode(4, new Then(1)), Now.class))
+        .isEqualTo(new Now(1, 0, List.of(), Map.of(), null));
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9_999, 10_002, 65_535, 900_000})
@@ -34,6 +44,6 @@ class FormatTest {
     assertThat(Format.unpack(packed, Mixed.class)).isEqualTo(value);
     assertThat(packed.length).isLessThan(19 * hashes + 100_000);
     byte[] plain = new GZIPInputStream(new ByteArrayInputStream(packed)).readAllBytes();
-    assertThat(Arrays.copyOfRange(plain, 1, plain.length)).isEqualTo(Cbor.write(value));
+    assertThat(plain).isEqualTo(Format.encode(value));
   }
 }

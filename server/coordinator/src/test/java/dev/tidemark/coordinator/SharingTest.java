@@ -68,7 +68,7 @@ class SharingTest {
 
   @Test
   void evenIfTheyWereWrittenApartAsFormat2Did() {
-    byte[] plain = Format.encode(image);
+    byte[] plain = EarlierFormat.encode(2, image);
     assertThat(plain.length).isGreaterThan(100 * BYTES);
     assertShared(Format.decode(plain, CatalogImage.class));
   }

@@ -42,7 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Opens the data directories and backups of earlier formats. Never change those samples: a change
  * of format adds a folder of its own. Format 1's were written by running this with {@code
- * -Dsamples=FOLDER}, and format 2's by a cluster of 0.3.0, as {@code UpgradeTest} describes.
+ * -Dsamples=FOLDER}, and the others by clusters of their releases, as {@code UpgradeTest}
+ * describes.
  */
 class StoredFormatsTest implements ReplicatedLog.Listener {
   private static final Path SAMPLES = Path.of("src/test/samples/format-1");
@@ -126,6 +127,23 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
     }
   }
 
+  @Test
+  void replaysFormat4AsItsOwnReleaseDid() throws IOException {
+    Path samples = SAMPLES.resolveSibling("format-4");
+    CatalogImage replayed = imageIn(samples.resolve("coordinator"));
+    CatalogImage backedUp =
+        Format.unpack(Files.readAllBytes(samples.resolve("backup/manifest")), Manifest.class)
+            .catalog();
+
+    assertThat(replayed.collections().stream().map(StoredFormatsTest::rowsOf))
+        .hasSize(6)
+        .containsExactlyInAnyOrderElementsOf(
+            backedUp.collections().stream().map(StoredFormatsTest::rowsOf).toList());
+    assertThat(Format.unpack(Format.pack(replayed), CatalogImage.class))
+        .usingRecursiveComparison()
+        .isEqualTo(replayed);
+  }
+
   private static List<Object> rowsOf(CollectionState state) {
     return List.of(
         state.spec().name(),
@@ -172,7 +190,8 @@ class StoredFormatsTest implements ReplicatedLog.Listener {
   void refusesALaterFormat() {
     byte[] entry = Format.encode(new LogEntry.Planned(shop.batches.getFirst()));
     entry[0]++;
-    assertThatThrownBy(() -> replica.apply(entry)).hasMessageContaining("found format 5");
+    assertThatThrownBy(() -> replica.apply(entry))
+        .hasMessageContaining("found format " + (Catalog.FORMAT + 1));
   }
 
   @Test

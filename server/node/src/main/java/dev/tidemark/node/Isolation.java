@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class Isolation {
   /** Takes any value, and answers whether the node hears a leader. */
   private static final Method<Boolean, Boolean> HEARS_LEADER =
-      Method.cbor(49, Boolean.class, Boolean.class);
+      Method.of(49, Boolean.class, Boolean.class);
 
   private static final long PERIOD_MS = 1_000;
   private static final int NODES_ASKED = 3;

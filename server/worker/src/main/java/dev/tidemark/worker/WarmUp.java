@@ -60,7 +60,7 @@ final class WarmUp {
   }
 
   private static <T> T sent(T value, Class<? super T> type) {
-    Codec<T> codec = Codec.positional(type);
+    Codec<T> codec = Codec.of(type);
     return codec.fromBytes(codec.toBytes(value));
   }
 }

@@ -108,6 +108,7 @@ class ArchitectureTest {
     "org.apache.lucene, engine bench.engine",
     "org.apache.ratis,  coordinator",
     "software.amazon,   store",
+    "com.google,        wire",
     "picocli,           cli tools",
   })
   void eachLibraryStaysInsideItsModule(String library, String homes) {

@@ -204,7 +204,7 @@ class FirstCellTest {
       join("east", first);
     }
 
-    Method<Boolean, String> testify = Method.cbor(13, Boolean.class, String.class);
+    Method<Boolean, String> testify = Method.of(13, Boolean.class, String.class);
     try (var wire = new Wire("member", 1, WireOptions.DEFAULT)) {
       wire.joinCluster(operate("g1", RemoteCatalog::coordinators).group());
       Eventually.holds(

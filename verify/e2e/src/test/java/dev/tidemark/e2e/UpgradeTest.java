@@ -10,11 +10,14 @@ import dev.tidemark.client.Batch;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.Ports;
 import dev.tidemark.local.Trees;
 import dev.tidemark.model.status.CheckpointList;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 class UpgradeTest {
   private static final Path BACKUP =
       Path.of("../../server/coordinator/src/test/samples/format-2/backup");
+
+  private static final Path FORMAT_4 = BACKUP.getParent().resolveSibling("format-4");
 
   private record Row(long w) {}
 
@@ -65,6 +70,69 @@ class UpgradeTest {
       Eventually.holds(
           () -> assertThat(rows(client, "shop", 0)).isEqualTo(Map.of("a", 10L, "c", 3L, "d", 4L)));
       assertThat(rows(client, "shop", client.admin().rollback("shop", "plain"))).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aBackupOfFormat4IsServedWhole(@TempDir Path temp) {
+    Trees.copy(FORMAT_4.resolve("backup"), temp.resolve("backup"));
+    try (LocalCluster cluster = Clusters.named("upgraded-4").nodes(1).start();
+        TidemarkClient client = Clusters.client(cluster)) {
+      restore(cluster, temp.resolve("backup"));
+      checkFormat4(client);
+    }
+  }
+
+  @Test
+  void aClusterOfFormat4StartsOnItsOwnDiskAndStore() throws IOException {
+    Path dir = Clusters.emptyDir("upgraded-in-place");
+    Trees.copy(FORMAT_4, dir);
+    String address = "127.0.0.1:" + Ports.next(Set.of());
+    String group = "--coordinators=" + address;
+    String store = "--store=" + dir.resolve("store");
+    int http = Ports.next(Set.of());
+    List<Process> processes =
+        List.of(
+            start(dir, "coordinator", Ports.next(Set.of()), "--members=c1=" + address),
+            start(dir, "worker", Ports.next(Set.of()), group, store, "--port=0"),
+            start(dir, "node", http, group, store, "--port=0", "--memory=64m"));
+    try (TidemarkClient client = TidemarkClient.connect("http://127.0.0.1:" + http)) {
+      checkFormat4(client);
+    } finally {
+      processes.forEach(Process::destroyForcibly);
+    }
+  }
+
+  private static Process start(Path dir, String role, int http, String... flags)
+      throws IOException {
+    Stream<String> own =
+        Stream.of(
+            role,
+            "--id=" + role.charAt(0) + 1,
+            "--dir=" + dir.resolve(role),
+            "--http-port=" + http);
+    return Cli.process(dir.resolve(role + ".log"), Stream.concat(own, Stream.of(flags)).toArray())
+        .start();
+  }
+
+  /**
+   * 0.5.0 wrote two like collections, one mostly before its snapshot and one after. Each has
+   * synonyms, checkpoints and drafts, and a patch, a delete and a row that are only in the log.
+   */
+  private static void checkFormat4(TidemarkClient client) {
+    Map<String, Long> before = Map.of("a", 1L, "b", 2L, "c", 3L);
+    for (String name : List.of("first", "second")) {
+      Map.of("", Map.of("a", 10L, "c", 3L, "d", 4L), "/copy", before, "/empty", Map.of("z", 26L))
+          .forEach(
+              (draft, rows) ->
+                  Eventually.holds(
+                      () -> assertThat(rows(client, name + draft, 0)).isEqualTo(rows)));
+      assertThat(client.admin().status(name).sources()).isEqualTo(Map.of("feed", 8L));
+      long patched = client.write(name, new Batch().patch("d", Map.of("w", 40)));
+      assertThat(rows(client, name, patched)).isEqualTo(Map.of("a", 10L, "c", 3L, "d", 40L));
+      assertThat(rows(client, name, client.admin().rollback(name, "patched")))
+          .isEqualTo(Map.of("a", 10L, "c", 3L));
+      assertThat(rows(client, name, client.admin().rollback(name, "plain"))).isEqualTo(before);
     }
   }
 

@@ -28,7 +28,7 @@ public final class Catalog {
   public static final int OPEN_EPOCHS = 10;
 
   /** The format of the log, snapshots and backups that this release writes. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   private long position;
   private long term;

@@ -36,16 +36,16 @@ public final class RemoteCatalog implements LiveCatalog {
   public static final int PART_BYTES = 4 << 20;
 
   /** Gives a part of a packed {@link CatalogImage}, which is taken when its first is asked for. */
-  public static final Method<Place, Part> EXPORT = Method.cbor(11, Place.class, Part.class);
+  public static final Method<Place, Part> EXPORT = Method.of(11, Place.class, Part.class);
 
   /** Takes the parts of a packed {@link Import} in order. The whole is safe to repeat. */
-  public static final Method<Part, Boolean> IMPORT = Method.cbor(12, Part.class, Boolean.class);
+  public static final Method<Part, Boolean> IMPORT = Method.of(12, Part.class, Boolean.class);
 
   /** Answers {@link #findsNotesOf}. */
-  public static final Method<Long, Boolean> FIND_NOTES = Method.cbor(15, Long.class, Boolean.class);
+  public static final Method<Long, Boolean> FIND_NOTES = Method.of(15, Long.class, Boolean.class);
 
   public static final Method<Call.HoldFiles, Boolean> HOLD =
-      Method.cbor(25, Call.HoldFiles.class, Boolean.class);
+      Method.of(25, Call.HoldFiles.class, Boolean.class);
 
   /** Where a part begins. Its caller draws a number for each transfer. */
   public record Place(long transfer, long offset) {}

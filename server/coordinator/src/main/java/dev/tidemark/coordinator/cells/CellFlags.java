@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CellFlags(CoordinatorConfig.@Nullable Joining joining) {
   private static final Method<Boolean, CellFlags> ASK =
-      Method.cbor(17, Boolean.class, CellFlags.class);
+      Method.of(17, Boolean.class, CellFlags.class);
   private static final long TIMEOUT_MS = 5_000;
 
   /** Asks a member for its own. */

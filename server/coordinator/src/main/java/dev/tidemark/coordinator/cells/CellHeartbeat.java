@@ -40,11 +40,11 @@ public final class CellHeartbeat implements AutoCloseable {
 
   /** Takes any value. */
   private static final Method<Boolean, CellFence.Testimony> TESTIFY =
-      Method.cbor(13, Boolean.class, CellFence.Testimony.class);
+      Method.of(13, Boolean.class, CellFence.Testimony.class);
 
   /** Takes any value. Answers whether the member's next beat has had the cell recognised. */
   private static final Method<Boolean, Boolean> AWAIT_BEAT =
-      Method.cbor(26, Boolean.class, Boolean.class);
+      Method.of(26, Boolean.class, Boolean.class);
 
   private static final long TIMEOUT_MS = 1_000;
   private static final long JOIN_TIMEOUT_MS = 5_000;

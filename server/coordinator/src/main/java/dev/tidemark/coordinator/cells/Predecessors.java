@@ -24,7 +24,7 @@ import java.util.stream.Gatherers;
  * CellFence} on request. One that starts later is no witness, and waits to be recognised.
  */
 public final class Predecessors {
-  private static final Method<Ask, Standing> ASK = Method.cbor(14, Ask.class, Standing.class);
+  private static final Method<Ask, Standing> ASK = Method.of(14, Ask.class, Standing.class);
   private static final int TIMEOUT_MS = 1_500;
 
   /** {@code by} is the group of the first cell that asks, if one does. */

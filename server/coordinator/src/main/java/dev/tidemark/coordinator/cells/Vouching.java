@@ -21,10 +21,10 @@ import java.util.function.LongSupplier;
  */
 public final class Vouching {
   /** To a cluster's leader. It answers with its list of cells. */
-  public static final Method<Notice, Cells> TELL = Method.cbor(16, Notice.class, Cells.class);
+  public static final Method<Notice, Cells> TELL = Method.of(16, Notice.class, Cells.class);
 
   /** Over a cell's line: whether that group may still be the first cell. */
-  private static final Method<Long, Boolean> VOUCH = Method.cbor(7, Long.class, Boolean.class);
+  private static final Method<Long, Boolean> VOUCH = Method.of(7, Long.class, Boolean.class);
 
   private static final long TIMEOUT_MS = 1_000;
 

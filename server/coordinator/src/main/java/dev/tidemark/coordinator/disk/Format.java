@@ -1,7 +1,12 @@
 package dev.tidemark.coordinator.disk;
 
 import dev.tidemark.core.catalog.Catalog;
-import dev.tidemark.wire.Cbor;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Definition;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.wire.RecordCodec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -10,46 +15,63 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import java.util.zip.GZIPInputStream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.StreamWriteFeature;
-import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.ObjectWriter;
 
 /**
  * The encoding of all that coordinators store or send each other: a byte for the format's version,
- * then CBOR. Large values, which are snapshots and backups, are also gzipped, and so checksummed,
- * and have each {@link Sharing shared} part once.
+ * then the value as {@link RecordCodec} writes it. Large values, which are snapshots and backups,
+ * are also gzipped, and so checksummed.
  */
 public final class Format {
   private static final int VERSION = Catalog.FORMAT;
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final ObjectMapper CBOR =
-      Cbor.MAPPER
-          .rebuild()
-          .addModule(Sharing.module())
-          .addModule(QuickGzip.module())
-          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
-          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
-          .build();
+
+  /**
+   * What versions, drafts and checkpoints share on the heap stays shared on disk. A hundred
+   * checkpoints of the same rows would otherwise be read back as a hundred copies, and a
+   * coordinator that had run well would run out of heap at its next start (SharingTest).
+   */
+  static final Set<Class<?>> SHARED =
+      Set.of(
+          Piece.class, Content.class, StoredObject.class, CollectionSpec.class, Definition.class);
 
   private Format() {}
 
   public static byte[] encode(Object value) {
-    return encode(value, CBOR.writer());
+    return encode(value, Set.of());
   }
 
   /** For a value that holds a whole catalog. */
   public static byte[] encodeSharing(Object value) {
-    return encode(value, Sharing.once(CBOR.writer()));
+    return encode(value, SHARED);
   }
 
-  private static byte[] encode(Object value, ObjectWriter writer) {
+  private static byte[] encode(Object value, Set<Class<?>> shared) {
     var out = new ByteArrayOutputStream();
-    out.write(VERSION);
-    writer.writeValue(out, value);
+    try {
+      write(value, out, shared);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return out.toByteArray();
+  }
+
+  private static void write(Object value, OutputStream out, Set<Class<?>> shared)
+      throws IOException {
+    out.write(VERSION);
+    codecOf(value.getClass()).write(value, out, shared);
+  }
+
+  /** One of a sealed type's records, such as a log entry, is stored with which one it is. */
+  @SuppressWarnings("unchecked") // It is given only values of that type.
+  private static RecordCodec<Object> codecOf(Class<?> type) {
+    for (Class<?> parent : type.getInterfaces()) {
+      if (type.isRecord() && parent.isSealed()) {
+        return codecOf(parent);
+      }
+    }
+    return new RecordCodec<>((Class<Object>) type);
   }
 
   /** The format in which a value was {@link #encode encoded}. */
@@ -75,8 +97,7 @@ public final class Format {
   /** As {@link #pack(Object, OutputStream)}, but leaves {@code out} open. */
   public static void packInto(Object value, OutputStream out) throws IOException {
     try (var gzip = new QuickGzip(out, BUFFER_BYTES)) {
-      gzip.write(VERSION);
-      gzip.steering(Sharing.once(CBOR.writer())).writeValue(gzip, value);
+      write(value, gzip, SHARED);
     }
   }
 
@@ -136,8 +157,11 @@ public final class Format {
           "found format " + version + ", and this release reads formats 1 to " + VERSION);
     }
     try {
-      return CBOR.readValue(in, type);
-    } catch (JacksonException e) {
+      return version <= CborFormats.LAST
+          ? CborFormats.read(in, type)
+          : type.cast(codecOf(type).read(in));
+    } catch (RuntimeException e) { // Damage can also make a record's constructor refuse.
+
       throw new IOException("not a valid " + type.getSimpleName(), e);
     }
   }

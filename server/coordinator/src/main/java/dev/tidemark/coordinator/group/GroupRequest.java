@@ -7,11 +7,11 @@ import java.util.Set;
 /** What members, and an operator's commands, ask of a member. */
 public sealed interface GroupRequest {
   static GroupRequest decode(byte[] bytes) {
-    return Codec.positional(GroupRequest.class).fromBytes(bytes);
+    return Codec.of(GroupRequest.class).fromBytes(bytes);
   }
 
   default byte[] encode() {
-    return Codec.positional(GroupRequest.class).toBytes(this);
+    return Codec.of(GroupRequest.class).toBytes(this);
   }
 
   /**

@@ -2,7 +2,7 @@ package dev.tidemark.coordinator.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.coordinator.disk.Format;
+import dev.tidemark.coordinator.EarlierFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,8 +29,7 @@ class RosterTest {
 
   @Test
   void anEarlierReleasesIsReadAndGuardedFromThenOn() throws IOException {
-    byte[] plain = Format.encode(new OfEarlierReleases(GROUP, List.of(), true, 0));
-    plain[0] = 3;
+    byte[] plain = EarlierFormat.encode(3, new OfEarlierReleases(GROUP, List.of(), true, 0));
     Files.write(file(), plain);
 
     assertThat(open().group()).isEqualTo(GROUP);

@@ -18,17 +18,17 @@ import java.util.List;
  */
 final class CellProtocol {
   /** Finds a node that is awake, and brings what it knows. */
-  static final Method<Addressee, Greeting> GREET = Method.cbor(50, Addressee.class, Greeting.class);
+  static final Method<Addressee, Greeting> GREET = Method.of(50, Addressee.class, Greeting.class);
 
   /** Answered from the node's memory, with no entries for a name that it does not know. */
-  static final Method<Find, Home> FIND = Method.cbor(51, Find.class, Home.class);
+  static final Method<Find, Home> FIND = Method.of(51, Find.class, Home.class);
 
   /** Answers with the CBOR of the call's reply. */
-  static final Method<Ask, byte[]> ASK = new Method<>(52, Codec.cbor(Ask.class), Codec.BYTES);
+  static final Method<Ask, byte[]> ASK = new Method<>(52, Codec.of(Ask.class), Codec.BYTES);
 
-  static final Method<Search, Searched> SEARCH = Method.cbor(53, Search.class, Searched.class);
-  static final Method<Write, Saved> WRITE = Method.cbor(54, Write.class, Saved.class);
-  static final Method<Submit, Saved> SUBMIT = Method.cbor(55, Submit.class, Saved.class);
+  static final Method<Search, Searched> SEARCH = Method.of(53, Search.class, Searched.class);
+  static final Method<Write, Saved> WRITE = Method.of(54, Write.class, Saved.class);
+  static final Method<Submit, Saved> SUBMIT = Method.of(55, Submit.class, Saved.class);
 
   record Greeting(Cells cells, ToPeer.Leading announced) {}
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tidemark.api.Limits;
 import dev.tidemark.core.entry.Shares;
 import dev.tidemark.core.keeper.Directory;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
@@ -14,7 +15,7 @@ import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.ClientSearch;
 import dev.tidemark.node.search.Waiter;
-import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import java.util.Objects;
@@ -58,8 +59,12 @@ public final class Gateway {
 
   private CompletableFuture<byte[]> ask(CellProtocol.Ask ask) {
     requireToBe(ask.cell());
-    return link.call(ask.call(), ask.timeoutMs())
-        .thenApplyAsync(Cbor::write, Thread::startVirtualThread);
+    return pass(ask.call(), ask.timeoutMs());
+  }
+
+  private <R> CompletableFuture<byte[]> pass(Call<R> call, long timeoutMs) {
+    return link.call(call, timeoutMs)
+        .thenApplyAsync(Codec.<R>of(call.replyType())::toBytes, Thread::startVirtualThread);
   }
 
   private CompletableFuture<CellProtocol.Searched> search(CellProtocol.Search search) {

@@ -14,7 +14,7 @@ import dev.tidemark.node.cells.CellProtocol.Home;
 import dev.tidemark.node.http.HttpService;
 import dev.tidemark.node.relay.Race;
 import dev.tidemark.node.relay.Submission;
-import dev.tidemark.wire.Cbor;
+import dev.tidemark.wire.Codec;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Lines;
 import dev.tidemark.wire.Method;
@@ -84,7 +84,7 @@ final class OtherCells {
     var ask = new CellProtocol.Ask(meant(home.cell()), call, timeoutMs);
     return greet(home)
         .thenCompose(address -> wire.call(address, CellProtocol.ASK, ask, timeoutMs + GRACE_MS))
-        .thenApplyAsync(reply -> Cbor.read(reply, call.replyType()), Thread::startVirtualThread);
+        .thenApplyAsync(Codec.<R>of(call.replyType())::fromBytes, Thread::startVirtualThread);
   }
 
   /** Passes a client's call on to another cell, with a token of that cell. */

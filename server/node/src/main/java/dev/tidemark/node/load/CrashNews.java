@@ -16,7 +16,7 @@ public final class CrashNews {
   /** {@code banMs} is 0 for a query that is only suspect. */
   record Crash(String engine, Suspects.Query query, long banMs) {}
 
-  private static final Topic<Crash> CRASH = Topic.cbor(48, Crash.class);
+  private static final Topic<Crash> CRASH = Topic.of(48, Crash.class);
 
   private final Wire wire;
   private final Directory directory;

@@ -47,10 +47,10 @@ public final class Forwarder {
 
   /** Answers with the JSON that the client gets. */
   public static final Method<Request, byte[]> FORWARD =
-      new Method<>(41, Codec.cbor(Request.class), Codec.BYTES);
+      new Method<>(41, Codec.of(Request.class), Codec.BYTES);
 
   /** Says that the client of a waiter has hung up. */
-  public static final Topic<Long> WITHDRAW = Topic.cbor(42, Long.class);
+  public static final Topic<Long> WITHDRAW = Topic.of(42, Long.class);
 
   private static final long HANG_UP_CHECK_MS = 1_000;
 

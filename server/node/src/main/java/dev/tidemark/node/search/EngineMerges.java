@@ -31,8 +31,7 @@ public final class EngineMerges {
     }
   }
 
-  public static final Method<Request, RawJson> MERGE =
-      Method.cbor(47, Request.class, RawJson.class);
+  public static final Method<Request, RawJson> MERGE = Method.of(47, Request.class, RawJson.class);
 
   private final Wire wire;
   private final Directory directory;

@@ -10,7 +10,7 @@ import java.util.List;
 record PackedReply(List<Packed> parts, int backlog) {
   record Packed(String node, SliceId views, long digest, List<byte[]> found) {}
 
-  private static final Codec<PackedReply> PACKED = Codec.positional(PackedReply.class);
+  private static final Codec<PackedReply> PACKED = Codec.of(PackedReply.class);
 
   static final Codec<ShardServer.Reply> CODEC =
       Codec.of((reply, out) -> PACKED.write(of(reply), out), in -> PACKED.read(in).unpack());

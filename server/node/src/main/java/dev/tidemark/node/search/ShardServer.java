@@ -44,9 +44,9 @@ public final class ShardServer implements Turns.Cores {
   public record Reply(List<Part<ShardResult>> parts, int backlog) {}
 
   public static final Method<Request, Reply> SEARCH =
-      new Method<>(40, Codec.positional(Request.class), PackedReply.CODEC);
+      new Method<>(40, Codec.of(Request.class), PackedReply.CODEC);
 
-  public static final Method<Lease, Boolean> LEASE = Method.cbor(46, Lease.class, Boolean.class);
+  public static final Method<Lease, Boolean> LEASE = Method.of(46, Lease.class, Boolean.class);
 
   /**
    * A search that has come to this node.

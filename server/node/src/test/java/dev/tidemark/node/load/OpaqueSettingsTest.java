@@ -50,7 +50,7 @@ class OpaqueSettingsTest {
   }
 
   private static <T> T carried(T value, Class<T> type) {
-    Codec<T> wire = Codec.positional(type);
+    Codec<T> wire = Codec.of(type);
     return Cbor.read(Cbor.write(wire.fromBytes(wire.toBytes(value))), type);
   }
 

@@ -5,12 +5,11 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
-/** The one CBOR mapping of records, for the wire, the log and snapshots. */
+/** CBOR, for what must describe itself: hellos, users' JSON values, and the formats before 5. */
 public final class Cbor {
   /**
-   * Writes a record's components and nothing derived. It skips fields that it does not know and
-   * zeroes those that are absent, so that what an earlier release stored still opens. Processes of
-   * two releases never talk, since their hellos must have one version.
+   * Writes a record's components and nothing derived. It skips unknown fields and zeroes absent
+   * ones.
    */
   public static final CBORMapper MAPPER =
       CBORMapper.builder()

@@ -1,16 +1,10 @@
 package dev.tidemark.wire;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.ObjectWriter;
 
 /** Turns a value into a frame's payload and back. */
 public interface Codec<T> {
@@ -47,17 +41,8 @@ public interface Codec<T> {
     return read(Unpooled.wrappedBuffer(bytes));
   }
 
-  /** See {@link Positional}. */
-  @SuppressWarnings("unchecked") // The class of a generic type cannot say more.
-  static <T> Codec<T> positional(Class<? super T> type) {
-    return (Codec<T>) Positional.of(type);
-  }
-
-  static <T> Codec<T> cbor(Class<? super T> type) {
-    ObjectWriter writer = Cbor.MAPPER.writerFor(type);
-    ObjectReader reader = Cbor.MAPPER.readerFor(type);
-    return of(
-        (value, out) -> writer.writeValue((OutputStream) new ByteBufOutputStream(out), value),
-        in -> reader.<T>readValue((InputStream) new ByteBufInputStream(in)));
+  /** See {@link RecordCodec}. */
+  static <T> Codec<T> of(Class<? super T> type) {
+    return new RecordCodec<>(type);
   }
 }

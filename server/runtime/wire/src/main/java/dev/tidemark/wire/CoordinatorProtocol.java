@@ -8,24 +8,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the core protocol travels. A call's reply is a {@link Positional} value of its {@link
- * Call#replyType}.
+ * How the core protocol travels. A call's reply is an encoded value of its {@link Call#replyType}.
  */
 final class CoordinatorProtocol {
-  static final Topic<ToPeer> TO_PEER = Topic.positional(1, ToPeer.class);
-  static final Topic<FromPeer> FROM_PEER = Topic.positional(2, FromPeer.class);
+  static final Topic<ToPeer> TO_PEER = Topic.of(1, ToPeer.class);
+  static final Topic<FromPeer> FROM_PEER = Topic.of(2, FromPeer.class);
   static final Method<Call<?>, byte[]> CALL =
-      new Method<Call<?>, byte[]>(3, Codec.positional(Call.class), Codec.BYTES).asWatched();
+      new Method<Call<?>, byte[]>(3, Codec.of(Call.class), Codec.BYTES).asWatched();
 
-  static final Topic<Members> MEMBERS = Topic.cbor(4, Members.class);
+  static final Topic<Members> MEMBERS = Topic.of(4, Members.class);
 
   /** Every member sends what its catalog has, ahead of any answer that follows from it. */
-  static final Topic<Cells> CELLS = Topic.cbor(5, Cells.class);
+  static final Topic<Cells> CELLS = Topic.of(5, Cells.class);
 
-  static final Topic<Admission> ADMISSION = Topic.cbor(6, Admission.class);
+  static final Topic<Admission> ADMISSION = Topic.of(6, Admission.class);
 
   /** Says that the sender has the store, and so can keep the {@link GroupNotes}. */
-  static final Topic<Boolean> KEEPS_NOTES = Topic.cbor(18, Boolean.class);
+  static final Topic<Boolean> KEEPS_NOTES = Topic.of(18, Boolean.class);
 
   /** The coordinator group. */
   record Members(List<String> addresses) {}

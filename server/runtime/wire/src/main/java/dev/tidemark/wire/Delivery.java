@@ -13,7 +13,7 @@ import java.util.Map;
 public record Delivery(List<Parcel> parcels) {
   /** The empty reply is the credit for another. A refusal means that the rest is not wanted. */
   public static final Method<Delivery, byte[]> METHOD =
-      new Method<>(22, Codec.positional(Delivery.class), Codec.BYTES);
+      new Method<>(22, Codec.of(Delivery.class), Codec.BYTES);
 
   /** Its parcels come to no more, so that reading one holds up no event loop. */
   public static final int MAX_BYTES = 256 << 10;

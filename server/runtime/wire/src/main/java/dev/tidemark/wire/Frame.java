@@ -5,6 +5,7 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +34,13 @@ final class Frame {
   /** The reply to this request is still awaited. If it is not being served, it is refused. */
   static final byte REMINDER = 8;
 
-  static final Codec<Hello> HELLO_CODEC = Codec.cbor(Hello.class);
-  static final Codec<Refusal> REFUSAL_CODEC = Codec.cbor(Refusal.class);
+  /** Every release says hello in CBOR, so that any two can tell why they cannot talk. */
+  static final Codec<Hello> HELLO_CODEC =
+      Codec.of(
+          (hello, out) -> out.writeBytes(Cbor.write(hello)),
+          in -> Cbor.read(ByteBufUtil.getBytes(in), Hello.class));
+
+  static final Codec<Refusal> REFUSAL_CODEC = Codec.of(Refusal.class);
 
   /**
    * The first frame in each direction. It is sent again once its sender has learned its cluster.

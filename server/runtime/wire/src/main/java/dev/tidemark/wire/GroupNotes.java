@@ -9,7 +9,7 @@ import java.util.List;
  */
 public record GroupNotes(long group, List<String> notes) {
   static final Method<GroupNotes, GroupNotes> EXCHANGE =
-      Method.cbor(19, GroupNotes.class, GroupNotes.class);
+      Method.of(19, GroupNotes.class, GroupNotes.class);
 
   /** Where they are kept. It may block. */
   public interface Keeper {

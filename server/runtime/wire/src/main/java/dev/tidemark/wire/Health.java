@@ -23,7 +23,7 @@ public final class Health {
 
   /** What a process tells the coordinators. */
   public record Report(String release, List<String> warnings, List<WriteTrouble> writes) {
-    public static final Topic<Report> TOPIC = Topic.cbor(8, Report.class);
+    public static final Topic<Report> TOPIC = Topic.of(8, Report.class);
   }
 
   private final List<Supplier<Optional<String>>> requirements = new CopyOnWriteArrayList<>();

@@ -153,7 +153,7 @@ final class LeaderCalls {
       latest = known.call(CoordinatorProtocol.CALL, call, timeoutMs);
       var _ =
           latest
-              .thenApply(reply -> Codec.<R>positional(call.replyType()).fromBytes(reply))
+              .thenApply(reply -> Codec.<R>of(call.replyType()).fromBytes(reply))
               .whenComplete(
                   (reply, failure) -> {
                     if (failure != null) {

@@ -12,12 +12,8 @@ public record Method<Q, R>(int id, Codec<Q> request, Codec<R> reply, boolean wat
     this(id, request, reply, false);
   }
 
-  public static <Q, R> Method<Q, R> positional(int id, Class<Q> request, Class<R> reply) {
-    return new Method<>(id, Codec.positional(request), Codec.positional(reply));
-  }
-
-  public static <Q, R> Method<Q, R> cbor(int id, Class<Q> request, Class<R> reply) {
-    return new Method<>(id, Codec.cbor(request), Codec.cbor(reply));
+  public static <Q, R> Method<Q, R> of(int id, Class<Q> request, Class<R> reply) {
+    return new Method<>(id, Codec.of(request), Codec.of(reply));
   }
 
   /** For requests that may wait long, and are too dear to send or carry out needlessly. */

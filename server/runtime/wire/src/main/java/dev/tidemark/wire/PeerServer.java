@@ -79,7 +79,7 @@ public final class PeerServer {
     }
     return events
         .call(call)
-        .thenApplyAsync(Codec.<R>positional(call.replyType())::toBytes, from.eventLoop());
+        .thenApplyAsync(Codec.<R>of(call.replyType())::toBytes, from.eventLoop());
   }
 
   /** Asks a peer, which answers only its own cluster. */

@@ -4,5 +4,5 @@ package dev.tidemark.wire;
 public record StampQuestion(long stamp) {
   /** It fails on a node whose store is no copy of the cluster's, or is down. */
   public static final Method<StampQuestion, Boolean> METHOD =
-      Method.cbor(39, StampQuestion.class, Boolean.class);
+      Method.of(39, StampQuestion.class, Boolean.class);
 }

@@ -6,11 +6,7 @@ package dev.tidemark.wire;
  * @param id names it in frames, from the same ranges as a {@link Method}'s
  */
 public record Topic<M>(int id, Codec<M> codec) {
-  public static <M> Topic<M> positional(int id, Class<M> type) {
-    return new Topic<>(id, Codec.positional(type));
-  }
-
-  public static <M> Topic<M> cbor(int id, Class<M> type) {
-    return new Topic<>(id, Codec.cbor(type));
+  public static <M> Topic<M> of(int id, Class<M> type) {
+    return new Topic<>(id, Codec.of(type));
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  * Times are in microseconds.
  */
 public record TraceNotes(List<Relayed> relayed, List<Loaded> loaded, List<Admitted> admitted) {
-  public static final Topic<TraceNotes> TOPIC = Topic.positional(9, TraceNotes.class);
+  public static final Topic<TraceNotes> TOPIC = Topic.of(9, TraceNotes.class);
 
   /**
    * The way of a seal's oldest write, until it was submitted.

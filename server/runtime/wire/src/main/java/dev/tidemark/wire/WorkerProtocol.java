@@ -10,27 +10,27 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerProtocol {
   /** Parses, builds, uploads and submits a batch of rows. */
   public static final Method<Seal, Sealed> SEAL =
-      Method.positional(20, Seal.class, Sealed.class).asWatched();
+      Method.of(20, Seal.class, Sealed.class).asWatched();
 
   /** A large body goes to its worker while it still arrives at the node. */
-  public static final Topic<Part> PART = Topic.positional(23, Part.class);
+  public static final Topic<Part> PART = Topic.of(23, Part.class);
 
   /**
    * Like {@link #SEAL}, with an empty body in place of the one that this connection has sent {@link
    * Lines#ahead}. A worker that has not kept all of that refuses with BEHIND, and does nothing.
    */
   public static final Method<Seal, Sealed> SEAL_PARTS =
-      Method.positional(24, Seal.class, Sealed.class).asWatched();
+      Method.of(24, Seal.class, Sealed.class).asWatched();
 
   /** Verifies the objects that a user's pipeline built, and submits its change. */
   public static final Method<External, Sealed> SUBMIT =
-      Method.positional(21, External.class, Sealed.class).asWatched();
+      Method.of(21, External.class, Sealed.class).asWatched();
 
   /**
    * Takes any value, and answers with {@link CoordinatorLink#stalledMs}. That tells a worker that
    * is busy from one that is stuck.
    */
-  public static final Method<Boolean, Long> STALLED_MS = Method.cbor(28, Boolean.class, Long.class);
+  public static final Method<Boolean, Long> STALLED_MS = Method.of(28, Boolean.class, Long.class);
 
   /**
    * A batch of rows.

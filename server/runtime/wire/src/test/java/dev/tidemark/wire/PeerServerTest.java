@@ -21,9 +21,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Who is heard: processes of the right cluster, and one for each id. */
 class PeerServerTest {
   private static final Call.Confirm CONFIRM = new Call.Confirm(List.of());
-  private static final Method<String, String> ECHO = Method.cbor(70, String.class, String.class);
-  private static final Method<String, String> OPEN = Method.cbor(71, String.class, String.class);
-  private static final Topic<String> NOTE = Topic.cbor(72, String.class);
+  private static final Method<String, String> ECHO = Method.of(70, String.class, String.class);
+  private static final Method<String, String> OPEN = Method.of(71, String.class, String.class);
+  private static final Topic<String> NOTE = Topic.of(72, String.class);
 
   @RegisterExtension final Processes processes = new Processes();
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(60)
 class PoolTest {
-  private static final Method<String, String> ASK = Method.cbor(40, String.class, String.class);
+  private static final Method<String, String> ASK = Method.of(40, String.class, String.class);
 
   @RegisterExtension final Processes processes = new Processes();
   private final Wire client = processes.start("client");

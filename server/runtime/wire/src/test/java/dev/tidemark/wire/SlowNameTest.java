@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(60)
 class SlowNameTest {
-  private static final Method<String, String> ECHO = Method.cbor(70, String.class, String.class);
+  private static final Method<String, String> ECHO = Method.of(70, String.class, String.class);
 
   @RegisterExtension final Processes processes = new Processes();
 

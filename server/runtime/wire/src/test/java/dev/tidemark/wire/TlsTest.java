@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsTest {
-  private static final Method<String, String> ECHO = Method.cbor(40, String.class, String.class);
+  private static final Method<String, String> ECHO = Method.of(40, String.class, String.class);
 
   @RegisterExtension final Processes processes = new Processes();
   @TempDir Path dir;

@@ -33,9 +33,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
 class WireTest {
-  private static final Method<String, String> GREET = Method.cbor(40, String.class, String.class);
+  private static final Method<String, String> GREET = Method.of(40, String.class, String.class);
   private static final Method<byte[], byte[]> ECHO = new Method<>(41, Codec.BYTES, Codec.BYTES);
-  private static final Topic<String> NOTE = Topic.cbor(42, String.class);
+  private static final Topic<String> NOTE = Topic.of(42, String.class);
 
   @RegisterExtension final Processes processes = new Processes();
   private final Wire client = processes.start("client");

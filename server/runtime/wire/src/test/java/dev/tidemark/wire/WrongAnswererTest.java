@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Timeout(60)
 @EnabledOnOs(value = OS.LINUX, disabledReason = "it needs a second loopback address")
 class WrongAnswererTest implements PeerServer.Events {
-  private static final Method<String, String> ASK = Method.cbor(70, String.class, String.class);
+  private static final Method<String, String> ASK = Method.of(70, String.class, String.class);
   private static final Duration PATIENCE = Duration.ofMillis(PATIENCE_MS);
   private static final String NEW_IP = "127.0.0.2";
 
