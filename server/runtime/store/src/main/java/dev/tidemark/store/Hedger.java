@@ -19,6 +19,8 @@ final class Hedger {
   /** Above this size a request's time is mostly transfer, which a second attempt only slows. */
   private static final long SMALL_BYTES = 2 << 20;
 
+  static final long UNHEDGED_BYTES = SMALL_BYTES + 1;
+
   private static final double HEDGE_AT_MEDIANS = 2;
   private static final long MIN_HEDGE_MS = 30;
   private static final long USUAL_BYTES_PER_MS = 50_000;
@@ -67,7 +69,7 @@ final class Hedger {
 
   /** For a listing or a batch of deletes, which may be long and which nobody waits for. */
   <T> T runPatiently(String key, Attempt<T> attempt) throws IOException {
-    return run(key, SMALL_BYTES + 1, attempt, _ -> {}, true);
+    return run(key, UNHEDGED_BYTES, attempt, _ -> {}, true);
   }
 
   /**
@@ -101,9 +103,10 @@ final class Hedger {
     IOException failure = new IOException("the store did not answer");
     boolean mayRetry = true;
     long giveUpAtMs = nowMs() + THROTTLED_MS;
-    int made = 0;
-    while (mayRetry) {
-      mayRetry = ++made < MAX_ATTEMPTS;
+    int refusals = 0;
+    for (int sent = 1; mayRetry; sent++) {
+      int made = sent - refusals;
+      mayRetry = made < MAX_ATTEMPTS;
       throttle.awaitTurn(folder, giveUpAtMs);
       race.add();
       Future<T> done = await(race, bytes, made <= 2 && !throttle.isOn(folder));
@@ -114,8 +117,11 @@ final class Hedger {
           succeeded(bytes, (System.nanoTime() - start) / 1e6);
           return result;
         } catch (SlowDownException e) {
-          throttle.refused(folder);
-          made -= nowMs() < giveUpAtMs ? 1 : 0;
+          long refusedSinceMs = throttle.refused(folder);
+          if (++refusals == 1) {
+            giveUpAtMs = refusedSinceMs + THROTTLED_MS;
+          }
+          mayRetry = nowMs() < giveUpAtMs;
           failure = e;
         } catch (IOException e) {
           failure = e;

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  * none is accepted, single requests probe the store at gaps that double.
  */
 final class Throttle {
-  private static final long FIRST_GAP_MS = 25;
+  private static final long FIRST_GAP_MS = 50;
   private static final long MAX_GAP_MS = 1_000;
 
   /** A folder is free again once it has had no refusal for this long. */
@@ -79,12 +79,15 @@ final class Throttle {
     return 0;
   }
 
-  synchronized void refused(String folder) {
+  /** Returns the time since which the folder has had nothing but refusals. */
+  synchronized long refused(String folder) {
     long nowMs = clockMs.getAsLong();
     if (!isOn(folder)) {
       refused.values().removeIf(state -> state.isCalm(nowMs));
     }
-    refused.computeIfAbsent(folder, _ -> new Folder(nowMs)).refusedAtMs = nowMs;
+    Folder state = refused.computeIfAbsent(folder, _ -> new Folder(nowMs));
+    state.refusedAtMs = nowMs;
+    return state.acceptedAtMs;
   }
 
   synchronized void accepted(String folder) {
