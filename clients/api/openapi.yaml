@@ -254,6 +254,8 @@ paths:
       summary: Save a change that your own pipeline built
       description: >-
         Its objects must already be in the store. They are verified before the change is saved.
+        In an opaque collection, a compaction's inputs must be neighbours in their shard's order.
+        They may be segments of one seal that is not yet served, which withdraws or replaces them.
       security: [{token: [write]}, {token: [admin]}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
@@ -1087,7 +1089,9 @@ components:
       name: version
       in: path
       required: true
-      schema: {oneOf: [{$ref: '#/components/schemas/Count'}, {const: current}]}
+      description: >-
+        `saved` is current with the saved changes that are not yet served, under the number 0.
+      schema: {oneOf: [{$ref: '#/components/schemas/Count'}, {const: current}, {const: saved}]}
     node: {name: node, in: path, required: true, schema: {type: string}}
     file: {name: file, in: path, required: true, schema: {type: string}}
     cell: {name: cell, in: path, required: true, schema: {$ref: '#/components/schemas/CellName'}}
@@ -1416,7 +1420,9 @@ components:
       properties:
         id: {$ref: '#/components/schemas/Count'}
         change:
-          description: The change that added it.
+          description: >-
+            The change that added it. In an opaque collection, its place in its shard's order,
+            which a compaction's outputs take from its inputs.
           $ref: '#/components/schemas/Count'
         origin: {type: string, enum: [seal, fold, gather, compact]}
         object: {type: string}

@@ -1,11 +1,11 @@
-"""The least that passes `tidemark engine-check`: a segment is a file of numbers to add up."""
+"""A whole engine: a segment has a number for each of some ids, and a search adds up the newest."""
 
 import json
 import sys
 from pathlib import Path
 from typing import Any
 
-sums: dict[str, int] = {}
+rows: dict[str, dict[str, int]] = {}
 views: dict[str, list[dict[str, Any]]] = {}
 
 
@@ -16,16 +16,16 @@ class BadQuery(Exception):
 def answer(method: str, call: dict[str, Any]) -> Any:
     match method:
         case "load":
-            sums[call["object"]] = sum(map(int, Path(call["path"]).read_text().split()))
+            rows[call["object"]] = json.loads(Path(call["path"]).read_text())
         case "open":
-            if any(segment["object"] not in sums for segment in call["segments"]):
+            if any(segment["object"] not in rows for segment in call["segments"]):
                 raise LookupError("a segment is not loaded")
-            views[call["view"]] = call["segments"]
+            views[call["view"]] = sorted(call["segments"], key=lambda it: int(it["change"]))
         case "search":
             if call["query"] != "sum":
                 raise BadQuery('the only query is "sum"')
-            segments = views[call["view"]]
-            return sum(sums[it["object"]] for it in segments if it["shard"] in call["shards"])
+            asked = [it["object"] for it in views[call["view"]] if it["shard"] in call["shards"]]
+            return sum({key: n for it in asked for key, n in rows[it].items()}.values())
         case "merge":
             return sum(call["partials"])
         case "close":
@@ -33,10 +33,10 @@ def answer(method: str, call: dict[str, Any]) -> Any:
         case "free":
             if any(it["object"] == call["object"] for view in views.values() for it in view):
                 raise RuntimeError("an open view has it")
-            del sums[call["object"]]
+            del rows[call["object"]]
         case "sample":
-            Path(call["path"]).write_text(" ".join(map(str, call["numbers"])))
-            return {"charge": 100_000, "settings": {}, "query": "sum", "indexes": []}
+            Path(call["path"]).write_text(json.dumps(dict(zip(call["ids"], call["numbers"]))))
+            return {"charge": 100_000, "settings": {}, "query": "sum", "indexes": [], "hides": True}
     return None
 
 

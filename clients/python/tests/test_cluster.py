@@ -15,16 +15,19 @@ from typing import Any, ClassVar
 from tidemark import Search, Tidemark, TidemarkError
 
 LAUNCHER = Path(__file__).resolve().parents[3] / "tidemark"
+ENGINE = f"--engine=sum=python3 {LAUNCHER.parent}/examples/smallest-engine/engine.py"
 
 
 class ClusterTest(unittest.TestCase):
     nodes: ClassVar[list[dict[str, Any]]]
+    folder: ClassVar[Path]
 
     @classmethod
     def setUpClass(cls) -> None:
-        folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        folder = cls.folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         up = subprocess.Popen(
-            [LAUNCHER, "up", "--dir", folder, "--port=0", "--nodes=2"], stdout=subprocess.DEVNULL
+            [LAUNCHER, "up", "--dir", folder, "--port=0", "--nodes=2", ENGINE],
+            stdout=subprocess.DEVNULL,
         )
         cls.addClassCleanup(up.wait)
         cls.addClassCleanup(up.terminate)
@@ -64,6 +67,23 @@ class ClusterTest(unittest.TestCase):
         change = self.client.write(self.name, [{"id": "b"}])
         hits = self.client.search(self.name, {"min_change": change})["hits"]
         self.assertEqual([hit["id"] for hit in hits], ["b"])
+
+    def test_withdraws_a_seal_that_its_engine_refuses(self) -> None:
+        made = self.client.call("PUT", "/v1/collections/own", {"engine": "sum", "shards": 1})
+        (self.folder / "bad").write_text("no JSON")
+        where = [f"--store={self.folder}/store", f"--url={self.nodes[0]['url']}"]
+        upload = [LAUNCHER, "segment", "upload", "own", self.folder / "bad", *where]
+        segment = {"shards": "0", "rows": json.loads(subprocess.check_output(upload))}
+
+        def submit(**change: Any) -> int:
+            return self.client.submit("own", {"collection_id": made["id"], "change": change})
+
+        change = submit(type="seal", segments=[segment])
+        self.assertEqual(self.client.pieces("own"), [])
+        [piece] = self.client.pieces("own", "saved")
+        named = {"segment": piece["segment"]["id"], "shards": piece["shards"]}
+        submit(type="compact", inputs=[named], outputs=[])
+        self.assertEqual(self.client.query("own", "sum", change)["result"], 0)
 
     def ids(self, change: int) -> list[str]:
         hits = self.client.search(self.name, {"min_change": change})["hits"]

@@ -87,7 +87,7 @@ class Tidemark:
         Saves rows, patches and deletes as one change, exactly once, and gives its number. After a
         retryable failure, a call with the same `key` settles whether it was saved.
         """
-        change: int = self._save(collection, rows, key, {})["change"]
+        change: int = self._save(collection, "rows", rows, key, {})["change"]
         return change
 
     def write_at(
@@ -105,7 +105,21 @@ class Tidemark:
         if not re.fullmatch(r"[\w.:/-]+", source, re.ASCII):
             raise TidemarkError("bad_request", "that is not a valid name for a source", False)
         at = f"{source}={position}" + ("" if after is None else f"; after={after}")
-        return self._save(collection, rows, None, {"Tidemark-Source": at})
+        return self._save(collection, "rows", rows, None, {"Tidemark-Source": at})
+
+    def submit(self, collection: str, request: Mapping[str, Any], key: str | None = None) -> int:
+        """
+        Saves a pipeline's `change` for a `collection_id`, and gives its number. A compaction of a
+        waiting seal's segments withdraws or replaces them.
+        """
+        change: int = self._save(collection, "changes", [request], key, {})["change"]
+        return change
+
+    def pieces(self, collection: str, version: int | str = "current") -> list[Json]:
+        """A version's segments. The version `saved` also has those that wait to be served."""
+        path = _path(collection, "versions", str(version), "pieces")
+        pieces: list[Json] = self.call("GET", path)["pieces"]
+        return pieces
 
     def create(self, collection: str, fields: Mapping[str, Any], **more: Any) -> Json:
         """`more` takes the other keys of a definition, such as `shards` and `copies`."""
@@ -189,17 +203,18 @@ class Tidemark:
     def _save(
         self,
         collection: str,
-        rows: Iterable[Mapping[str, Any]],
+        kind: str,
+        lines: Iterable[Mapping[str, Any]],
         key: str | None,
         headers: Mapping[str, str],
     ) -> Json:
         if key and not (isinstance(key, str) and re.fullmatch("[ -~]{1,128}", key)):
             message = "the idempotency key must be a str of 1 to 128 printable ASCII characters"
             raise TidemarkError("bad_request", message, False)
-        body = b"\n".join(map(_json, rows))
+        body = b"\n".join(map(_json, lines))
         recent = time.time() - self._written_at.get(collection, 0) < _TOKEN_S
         token = self._write_tokens[collection] if recent else "none"
-        call = self._changing("POST", _path(collection, "rows"), body, key, token)
+        call = self._changing("POST", _path(collection, kind), body, key, token)
         call.headers.update(headers)
         saved = self._transport.send(call)
         self._write_tokens[collection] = call.headers[WRITE_TOKEN]

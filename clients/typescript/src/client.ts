@@ -130,6 +130,27 @@ export class Tidemark {
     return (await this.#save(collection, "delete", json({ filter }), idempotencyKey)).change;
   }
 
+  /**
+   * Saves a pipeline's change, and returns its number. A compaction of a waiting seal's segments
+   * withdraws or replaces them.
+   */
+  async submit(
+    collection: string,
+    request: Schemas["ChangeRequest"],
+    idempotencyKey: string = crypto.randomUUID(),
+  ): Promise<number> {
+    return (await this.#save(collection, "changes", json(request), idempotencyKey)).change;
+  }
+
+  /** A version's segments. The version `saved` also has those that wait to be served. */
+  async pieces(
+    collection: string,
+    version: number | "current" | "saved" = "current",
+  ): Promise<Schemas["Version"]["pieces"]> {
+    const path = pathOf(collection, "versions", String(version), "pieces");
+    return (await this.#call<Schemas["Version"]>("GET", path)).pieces;
+  }
+
   async #save(
     collection: string,
     call: string,

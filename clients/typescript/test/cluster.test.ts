@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
 import { test } from "node:test";
+import { fileURLToPath } from "node:url";
 import { Tidemark } from "../src/index.js";
 import { startCluster } from "./cluster.js";
 
@@ -75,4 +77,23 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
 
   process.kill(cluster.nodes[0]!.pid, "SIGKILL");
   for (let i = 0; i < 10; i++) assert.equal((await client.search("shop")).total, 24);
+});
+
+test("withdraws a seal that its engine refuses", async (t) => {
+  const engine = new URL("../../../../examples/smallest-engine/engine.py", import.meta.url);
+  const cluster = await startCluster(1, "64m", `--engine=sum=python3 ${fileURLToPath(engine)}`);
+  t.after(cluster.stop);
+  const client = new Tidemark({ urls: cluster.nodes.map((node) => node.url) });
+  const { id: collection_id } = await client.create("own", { engine: "sum", shards: 1 });
+  const file = `${cluster.dir}/bad`;
+  await writeFile(file, "no JSON");
+  const rows = await cluster.cli("segment", "upload", "own", file, `--store=${cluster.dir}/store`);
+  const segments = [{ shards: "0", rows: JSON.parse(rows) }];
+  const seal = await client.submit("own", { collection_id, change: { type: "seal", segments } });
+
+  assert.deepEqual(await client.pieces("own"), []);
+  const waiting = await client.pieces("own", "saved");
+  const inputs = waiting.map(({ segment, shards }) => ({ segment: segment.id, shards }));
+  await client.submit("own", { collection_id, change: { type: "compact", inputs, outputs: [] } });
+  assert.equal((await client.query("own", { query: "sum", min_change: seal })).result, 0);
 });

@@ -218,6 +218,11 @@ public final class Admin {
     return calls.get(Calls.collectionPath(collection) + "/versions/current/pieces", Version.class);
   }
 
+  /** As {@link #currentPieces}, with the saved changes that are not yet served. Its number is 0. */
+  public Version savedPieces(String collection) {
+    return calls.get(Calls.collectionPath(collection) + "/versions/saved/pieces", Version.class);
+  }
+
   /** What a pipeline needs to build this collection's segments. */
   public BuildRules buildRules(String collection) {
     return calls.get(Calls.collectionPath(collection) + "/build-rules", BuildRules.class);

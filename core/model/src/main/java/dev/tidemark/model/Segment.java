@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  *
  * @param id given by the catalog, and never given again within the collection
  * @param change the number of the change that added it. For a {@link Origin#SEAL} this is also the
- *     seal number of every row; the rows of any other segment carry their own.
+ *     seal number of every row; the rows of any other segment carry their own. In an opaque
+ *     collection it is the segment's place in its shard's order, which a compaction's outputs take
+ *     from its inputs.
  */
 public record Segment(long id, long change, Origin origin, Content content) {
   /** A gather takes any segment of up to this many rows. */

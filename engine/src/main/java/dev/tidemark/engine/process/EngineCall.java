@@ -46,7 +46,8 @@ public sealed interface EngineCall {
   /**
    * One segment of a view.
    *
-   * @param change the number of the change that added it
+   * @param change its place in its shard's order: a segment with a higher one has newer rows,
+   *     however either has been compacted
    */
   record Segment(String object, int shard, long change, List<Index> indexes) {}
 
@@ -69,8 +70,9 @@ public sealed interface EngineCall {
    * For checks alone: writes a segment that holds these numbers, and gives a {@link Sampled}.
    *
    * @param path of the file to write. Its indexes go into files whose paths begin the same.
+   * @param ids of the numbers' rows, which only an engine that {@link Sampled#hides} needs
    */
-  record Sample(String path, List<Long> numbers) implements EngineCall {}
+  record Sample(String path, List<Long> numbers, List<String> ids) implements EngineCall {}
 
   /**
    * What a sample is.
@@ -78,8 +80,10 @@ public sealed interface EngineCall {
    * @param settings of a collection of samples
    * @param query one whose result is the sum of all the numbers in the segments searched
    * @param indexes none, or other builds of one index, any of which the segment may be served with
+   * @param hides whether a row hides those of its id in its shard's older segments
    */
-  record Sampled(long charge, RawJson settings, RawJson query, List<SampledIndex> indexes) {}
+  record Sampled(
+      long charge, RawJson settings, RawJson query, List<SampledIndex> indexes, boolean hides) {}
 
   record SampledIndex(String path, long charge, String name, RawJson settings) {}
 }

@@ -3,9 +3,13 @@ package dev.tidemark.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.e2e.SumEngine.Flaw;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +20,7 @@ class EngineCheckTest {
   @Test
   void passesARightEngine() {
     Cli.Result result = check(SumEngine.command(Flaw.NONE));
-    assertThat(result.out()).contains("12 passed, 0 failed");
+    assertThat(result.out()).contains("13 passed, 0 failed");
     assertThat(result.exitCode()).isZero();
   }
 
@@ -27,6 +31,7 @@ class EngineCheckTest {
     "READS_NEWEST_VIEW,  right-view",
     "READS_EVERY_SHARD,  shards",
     "HIDES_FAILED_FREE,  free-in-use",
+    "CLAIMS_TO_HIDE,     order",
     "KEEPS_FILE_OPEN,    free-is-done",
     "KEEPS_FREED_OBJECT, free-is-done"
   })
@@ -34,6 +39,14 @@ class EngineCheckTest {
     Cli.Result result = check(SumEngine.command(flaw));
     assertThat(result.out()).contains("BROKEN " + rule, "ok     whole-view");
     assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void anEngineMayNotTakeTheListsOrderForThatOfTheRows(@TempDir Path dir) throws IOException {
+    String right = Files.readString(Path.of("../../examples/smallest-engine/engine.py"));
+    Path wrong = Files.writeString(dir.resolve("engine.py"), right.replace("it[\"change\"]", "0"));
+    assertThat(check(List.of("python3", wrong.toString())).out())
+        .contains("BROKEN order", "12 passed, 1 failed");
   }
 
   @Test

@@ -311,6 +311,41 @@ class OwnEngineTest {
     awaitEngines();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"no number", "" + SumEngine.FAILS_AN_OPEN})
+  void aSealThatItRefusesIsNamedAndCanBeWithdrawnOrReplaced(String text) throws IOException {
+    create("bad");
+    seal("bad", segment("bad", 0, 1));
+    Path file = Files.writeString(dir.resolve("bad"), text);
+    var first = new Content(ShardSet.of(0), 0, 0, upload("bad", file), List.of());
+    var second = new Content(ShardSet.of(0), 0, 0, upload("bad", file), List.of());
+    seal("bad", first, segment("bad", 1, 50_000));
+    seal("bad", second, segment("bad", 1, 20));
+    long last = seal("bad", segment("bad", 0, 300));
+    String url = "--url=" + cluster.url();
+
+    awaitRemedy("bad", "`tidemark segment withdraw bad " + (last - 2));
+    assertThat(Cli.OFFLINE.run("segment", "withdraw", "bad", last - 3, url).err())
+        .contains("not waiting");
+    assertThat(Cli.OFFLINE.ok("segment", "withdraw", "bad", last - 2, url)).contains("Withdrawn");
+    awaitRemedy("bad", "`tidemark segment withdraw bad " + (last - 1));
+    assertThat(sum("bad", last - 2)).isEqualTo(1);
+    var inputs = List.of(new Change.Input(4, ShardSet.of(0)));
+    submit("bad", new Change.Compact(inputs, List.of(segment("bad", 0, 4_000)), false));
+
+    assertThat(Eventually.settled(client, "bad").bytes()).isEqualTo(4 << 20);
+    assertThat(sum("bad", last)).isEqualTo(4_321);
+    client.admin().drop("bad");
+  }
+
+  private static void awaitRemedy(String collection, String words) {
+    Eventually.holds(
+        () ->
+            assertThat(client.admin().status(collection).waits())
+                .extracting(Wait::remedy)
+                .anyMatch(it -> it.contains("the engine sum") && it.contains(words)));
+  }
+
   /** A node answers with its neighbour's engine too, so only a seal shows that both are back. */
   private void awaitEngines() throws IOException {
     seal("probe", segment("probe", 0, 0));

@@ -33,7 +33,8 @@ public final class SumEngine {
     READS_EVERY_SHARD,
     HIDES_FAILED_FREE,
     KEEPS_FILE_OPEN,
-    KEEPS_FREED_OBJECT
+    KEEPS_FREED_OBJECT,
+    CLAIMS_TO_HIDE
   }
 
   /** Files with these sums are bad. */
@@ -133,7 +134,9 @@ public final class SumEngine {
             "query",
             "sum",
             "indexes",
-            List.of());
+            List.of(),
+            "hides",
+            flaw == Flaw.CLAIMS_TO_HIDE);
       }
       default -> throw new UnsupportedOperationException(method);
     }

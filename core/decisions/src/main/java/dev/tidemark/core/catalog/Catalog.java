@@ -180,6 +180,7 @@ public final class Catalog {
       case CatalogRecord.Redefined r -> edit(r, edit -> edit.redefine(r.spec(), format < 3));
       case CatalogRecord.Placed r -> edit(r, edit -> edit.place(r.placement(), ++revision));
       case CatalogRecord.Saved r -> edit(r, edit -> save(edit, r));
+      case CatalogRecord.Positioned r -> edit(r, CollectionEdit::position);
       case CatalogRecord.Discarded r -> edit(r, edit -> edit.discard(r.change()));
       case CatalogRecord.RewriteOrdered r -> edit(r, CollectionEdit::orderRewrite);
       case CatalogRecord.NextChosen r -> edit(r, edit -> edit.chooseNext(r.changes()));

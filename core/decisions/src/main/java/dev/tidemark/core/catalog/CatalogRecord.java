@@ -138,6 +138,12 @@ public sealed interface CatalogRecord {
   /** One of the writes that a change saves. */
   record Write(long key, long digest) {}
 
+  /**
+   * Puts the outputs of the opaque compaction that has just been saved in the place of its inputs:
+   * see {@link OpaqueCompaction}. A seal that has those is not in next.
+   */
+  record Positioned(String collection) implements OfCollection {}
+
   /** Gives up a waiting compaction or swap that is not in next. A seal is never discarded. */
   record Discarded(String collection, long change) implements OfCollection {}
 

@@ -43,7 +43,8 @@ public final class ChangeRules {
       change.objects().forEach(object -> checkFile(catalog, state.spec(), object, floor));
       return; // It shortens a draft's trail, which no node loads.
     }
-    if (opening != null && !(change instanceof Change.Seal)) {
+    boolean amends = OpaqueCompaction.sealAmendedBy(state, change).isPresent();
+    if (opening != null && !(change instanceof Change.Seal) && !amends) {
       throw conflict("all of its rows are being replaced, by a publish or a rollback");
     }
     List<StoredObject> objects = change.objects();
@@ -61,6 +62,7 @@ public final class ChangeRules {
         LogRoom.check(catalog, state, seal);
       }
       case Change.Compact compact when isOfSummary(compact) -> checkSummary(state, compact);
+      case Change.Compact compact when amends -> checkOutputs(state, compact);
       case Change.Compact compact -> checkCompact(state, compact);
       case Change.Swap swap -> checkSwap(state, swap);
       case Change.Fold fold -> checkFold(state, fold);
@@ -235,7 +237,6 @@ public final class ChangeRules {
       throw bad("a compaction needs at least one input");
     }
     Map<Long, ShardSet> taken = taken(state);
-    ShardSet covered = ShardSet.EMPTY;
     for (Change.Input input : compact.inputs()) {
       ShardSet free =
           state
@@ -254,13 +255,28 @@ public final class ChangeRules {
                 + ", or is being replaced");
       }
       taken.merge(input.segment(), input.shards(), ShardSet::union);
-      covered = covered.union(input.shards());
     }
+    checkOutputs(state, compact);
+  }
+
+  private static void checkOutputs(CollectionState state, Change.Compact compact) {
+    ShardSet covered =
+        compact.inputs().stream().map(Change.Input::shards).reduce(ShardSet.EMPTY, ShardSet::union);
     checkContents(
         state.spec(),
         compact.outputs(),
         covered,
         index -> keepsSettings(state, compact.inputs(), index));
+    if (state.spec().opaque()) {
+      new OpaqueCompaction(state, compact.inputs())
+          .inTheWayOf(compact.outputs())
+          .ifPresent(
+              between -> {
+                throw conflict(
+                    "segment %d of shard %s lies between the inputs, so their rows cannot keep their order; compact segments that are neighbours by their change"
+                        .formatted(between.id(), between.content().shards()));
+              });
+    }
   }
 
   private static void checkSwap(CollectionState state, Change.Swap swap) {

@@ -338,6 +338,11 @@ final class CollectionEdit {
     return List.copyOf(segments);
   }
 
+  void position() {
+    waiting.clear();
+    waiting.addAll(OpaqueCompaction.positioned(before));
+  }
+
   void discard(long number) {
     waiting.removeIf(change -> change.number() == number);
   }

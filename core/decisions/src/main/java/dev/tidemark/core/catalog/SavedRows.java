@@ -34,6 +34,15 @@ public record SavedRows(
     return new SavedRows(state.newestSpec(), all.through(), all.pieces(), state.sources());
   }
 
+  /** Those of a collection or any draft, as a version of number 0, up to what needs converting. */
+  public static Version asVersion(CollectionState state) {
+    List<Waiting> loadable =
+        unserved(state).stream()
+            .takeWhile(it -> !(it instanceof Waiting.Seal seal && seal.needsConverting()))
+            .toList();
+    return Step.from(state.current(), 0, loadable).version();
+  }
+
   /** The waiting changes that belong to a collection's history. */
   static List<Waiting> unserved(CollectionState state) {
     return state.waiting().stream().filter(each -> !each.isRecomputableIn(state.spec())).toList();

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Fences;
+import dev.tidemark.core.catalog.SavedRows;
 import dev.tidemark.core.planner.cells.Membership;
 import dev.tidemark.core.planner.cells.Registrar;
 import dev.tidemark.core.planner.draft.Drafts;
@@ -256,6 +257,9 @@ final class Calls {
   }
 
   private static Version version(CollectionState state, Call.GetVersion call) {
+    if (call.version() == Call.GetVersion.SAVED) {
+      return SavedRows.asVersion(state);
+    }
     long number =
         call.version() == Call.GetVersion.CURRENT ? state.current().number() : call.version();
     Version version =

@@ -4,6 +4,7 @@ import dev.tidemark.core.catalog.CallRules;
 import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.draft.HeldWrites;
 import dev.tidemark.core.planner.draft.Trails;
@@ -73,13 +74,20 @@ record Submissions(PlannerState planner, Trails trails, Uploads uploads) {
       runtime
           .compaction()
           .sealed(call.change().objects().stream().mapToLong(StoredObject::length).sum());
+    } else if (OpaqueCompaction.sealAmendedBy(state, call.change()).isPresent()) {
+      List<Content> outputs = ((Change.Compact) call.change()).outputs();
+      if (state.draft() == null && !outputs.isEmpty()) {
+        runtime
+            .gate()
+            .admit(call.writes().stream().map(Call.Write::key).toList(), outputs, Intake.ROWS);
+      }
     } else if (call.external() && state.waiting().size() >= MAX_WAITING) {
       refuse(runtime, PushBack.waiting(runtime));
     }
     superseded.forEach(runtime.losses()::discard);
     trails.saving(runtime, call);
-    runtime.replicas().record(saved);
-    trails.saved(runtime, call, saved.sources());
+    runtime.save(saved);
+    trails.saved(runtime, state, call, saved.sources());
     runtime.saved(call.change());
     if (!call.writes().isEmpty()) {
       runtime.dropGuard().written();

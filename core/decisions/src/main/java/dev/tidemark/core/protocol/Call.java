@@ -454,6 +454,9 @@ public sealed interface Call<R> {
   record GetVersion(String collection, long version) implements Call<Version>, About {
     public static final long CURRENT = -1;
 
+    /** What current will hold once the changes of writers and pipelines have all been served. */
+    public static final long SAVED = -2;
+
     @Override
     public Class<Version> replyType() {
       return Version.class;

@@ -62,6 +62,23 @@ class RefusedOpensTest {
     assertThat(rig.state(SHOP).waiting()).hasSize(1);
   }
 
+  @Test
+  void theSealsBeforeARefusedOneAreServedAndThoseBehindItOnceItIsWithdrawn() {
+    start(1, 1);
+    var numbers = new ArrayList<Long>();
+    for (int at = 0; at < 6; at++) {
+      Change.Seal seal = rig.seal(SHOP, 100);
+      bad.addAll(at == 3 ? seal.objects() : List.of());
+      numbers.add(rig.call(rig.submit(SHOP, seal)).change());
+    }
+    pass(3_000);
+    assertThat(rig.state(SHOP).current().through()).isEqualTo(numbers.get(2));
+
+    compact(rig.state(SHOP).waiting().getFirst().pieces().getFirst());
+    pass(2_000);
+    assertThat(rig.state(SHOP).current().through()).isEqualTo(numbers.getLast());
+  }
+
   private List<Piece> start(int shards, int copies) {
     rig.addNodes(copies, 1_000 * MB);
     var spec = new CollectionSpec(SHOP, 0, shards, copies, List.of(), Map.of());

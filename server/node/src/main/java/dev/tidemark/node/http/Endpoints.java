@@ -266,10 +266,15 @@ final class Endpoints {
 
   private CompletableFuture<Reply> version(Request request, Function<Version, ?> shape) {
     String named = request.item();
-    if (!named.matches("[0-9]{1,18}|current")) {
-      throw Checks.bad("a version is a whole number or current, not " + Checks.quote(named));
+    if (!named.matches("[0-9]{1,18}|current|saved")) {
+      throw Checks.bad("a version is a whole number, current or saved, not " + Checks.quote(named));
     }
-    long number = named.equals("current") ? Call.GetVersion.CURRENT : Long.parseLong(named);
+    long number =
+        switch (named) {
+          case "current" -> Call.GetVersion.CURRENT;
+          case "saved" -> Call.GetVersion.SAVED;
+          default -> Long.parseLong(named);
+        };
     return service
         .call(new Call.GetVersion(request.collection(), number))
         .thenApplyAsync(version -> Reply.json(shape.apply(version)), Thread::startVirtualThread);

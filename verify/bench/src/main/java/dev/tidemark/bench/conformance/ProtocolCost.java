@@ -63,7 +63,9 @@ public final class ProtocolCost {
     for (int seal = 1; seal <= SEALS; seal++) {
       int rows = seal;
       BuildRules rules = client.admin().buildRules(own);
-      var change = new Change.Seal(List.of(samples.segment(rules, 0, List.of(1L), 0)));
+      var change =
+          new Change.Seal(
+              List.of(samples.segment(rules, 0, Map.of(UUID.randomUUID().toString(), 1L), 0)));
       long saved =
           client.submit(
               own, new ChangeRequest(rules.spec().id(), change), UUID.randomUUID().toString());

@@ -66,6 +66,23 @@ public enum Rule {
     }
   },
 
+  ORDER("Which of two rows is newer follows from change alone, in each view anew.") {
+    @Override
+    void check(Trial trial) {
+      trial.load(0, 2, Trial.REWRITE);
+      trial.openInOrder("a", List.of(0, 2, Trial.REWRITE), List.of(8L, 9L, 10L), 0);
+      trial.openInOrder("b", List.of(0, 2, Trial.REWRITE), List.of(10L, 9L, 9L), Trial.REWRITE);
+      trial.openInOrder("c", List.of(Trial.REWRITE, 0), List.of(10L, 8L), 0);
+      trial.open("d", 0, 0);
+      trial.expect("a", "With segment 6 over segment 0, which has the same ids");
+      trial.expect(
+          "b",
+          "With segment 6 listed last but older than segment 0, as a compaction's output may be");
+      trial.expect("c", "With the newest segment listed first");
+      trial.expect("d", "Without the segment that hides it in other views");
+    }
+  },
+
   UNKNOWN_VIEW("A search of a view that is closed or was never opened fails.") {
     @Override
     void check(Trial trial) {
@@ -182,7 +199,7 @@ public enum Rule {
   };
 
   /** How many samples the rules use. */
-  static final int SEGMENTS = 5;
+  static final int SEGMENTS = Trial.REWRITE + 1;
 
   private final String text;
 

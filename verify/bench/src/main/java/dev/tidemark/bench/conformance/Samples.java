@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** Has a user's engine write segments of numbers, and uploads them as a pipeline would. */
@@ -37,11 +38,14 @@ public final class Samples implements AutoCloseable {
     this.engine = new EngineProcess(EngineProcess.shell(command), _ -> {});
     this.store = ObjectStore.open(store);
     this.dir = Files.createDirectories(dir);
-    this.kind = write(dir.resolve("first"), List.of(1L));
+    this.kind = write(dir.resolve("first"), Map.of("first", 1L));
   }
 
-  /** A segment of those numbers, with one of the builds of its index if the engine has any. */
-  public Content segment(BuildRules rules, int shard, List<Long> numbers, int build) {
+  /**
+   * A segment of those numbers by their ids, with one of the builds of its index if the engine has
+   * any.
+   */
+  public Content segment(BuildRules rules, int shard, Map<String, Long> numbers, int build) {
     try {
       Path folder = Files.createTempDirectory(dir, "");
       Path file = folder.resolve("segment");
@@ -63,9 +67,13 @@ public final class Samples implements AutoCloseable {
     }
   }
 
-  private Sampled write(Path file, List<Long> numbers) {
+  private Sampled write(Path file, Map<String, Long> numbers) {
     return engine
-        .call(new EngineCall.Sample(file.toAbsolutePath().toString(), numbers))
+        .call(
+            new EngineCall.Sample(
+                file.toAbsolutePath().toString(),
+                List.copyOf(numbers.values()),
+                List.copyOf(numbers.keySet())))
         .join()
         .as(Sampled.class);
   }

@@ -24,10 +24,12 @@ import java.util.stream.Stream;
 
 /**
  * One rule's run of an engine. Segment {@code n} holds numbers whose sum is 10ⁿ and is in shard
- * {@code n % 2}, so each digit of a result says how often that segment was read.
+ * {@code n % 2}, so each digit of a result says how often that segment was read. Segment {@link
+ * #REWRITE} has the ids of segment 0, and no other two share an id.
  */
 final class Trial {
   static final List<Integer> BOTH_SHARDS = List.of(0, 1);
+  static final int REWRITE = 6;
 
   /** A rule is broken, in the way that the message says. */
   static final class Broken extends RuntimeException {
@@ -54,7 +56,9 @@ final class Trial {
 
   Sampled sample(int segment) {
     long sum = Math.powExact(10L, segment);
-    var call = new EngineCall.Sample(sampleFile(segment).toString(), List.of(3 * sum, -2 * sum));
+    List<String> ids = List.of("a" + segment % REWRITE, "b" + segment % REWRITE);
+    var call =
+        new EngineCall.Sample(sampleFile(segment).toString(), List.of(3 * sum, -2 * sum), ids);
     return must(call).as(Sampled.class);
   }
 
@@ -68,6 +72,10 @@ final class Trial {
 
   RawJson settings() {
     return samples.getFirst().settings();
+  }
+
+  private boolean hides() {
+    return samples.getFirst().hides();
   }
 
   int indexBuilds() {
@@ -129,6 +137,21 @@ final class Trial {
       listed.add(new EngineCall.Segment(object(segment), segment % 2, segment + 1L, indexes));
     }
     return new EngineCall.Open(view, settings(), listed);
+  }
+
+  /**
+   * Opens segments in the order that {@code changes} gives. An engine that hides rows must not read
+   * {@code hidden}.
+   */
+  void openInOrder(String view, List<Integer> segments, List<Long> changes, int hidden) {
+    var listed = new ArrayList<EngineCall.Segment>();
+    for (EngineCall.Segment it : opening(view, 0, segments.toArray(Integer[]::new)).segments()) {
+      listed.add(
+          new EngineCall.Segment(
+              it.object(), it.shard(), changes.get(listed.size()), it.indexes()));
+    }
+    views.put(view, segments.stream().filter(it -> it != hidden || !hides()).toList());
+    must(new EngineCall.Open(view, settings(), listed));
   }
 
   EngineCall.Search searching(String view, List<Integer> shards) {

@@ -2,20 +2,61 @@ package dev.tidemark.core.planner.draft;
 
 import dev.tidemark.core.catalog.ChangeRules;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Change;
 import dev.tidemark.model.Content;
 import dev.tidemark.model.Piece;
 import dev.tidemark.model.ShardSet;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds what a pipeline's compaction or swap of a collection is in a draft that shares its files.
  */
 record Replacements(CollectionState collection, CollectionState draft) {
-  /** Empty unless the draft serves all the change's inputs, just as they are, and replaces none. */
+  /**
+   * Empty unless the draft has all the change's inputs just as the collection did, served or
+   * waiting, replaces none, and has none of its own segments between them.
+   */
   Optional<Change> inDraft(Change change) {
+    return OpaqueCompaction.sealAmendedBy(collection, change)
+        .map(seal -> ofWaiting(seal, (Change.Compact) change))
+        .orElseGet(() -> ofServed(change))
+        .filter(this::keepsOrder);
+  }
+
+  private boolean keepsOrder(Change own) {
+    return !(own instanceof Change.Compact it)
+        || new OpaqueCompaction(draft, it.inputs()).inTheWayOf(it.outputs()).isEmpty();
+  }
+
+  private Optional<Change> ofWaiting(Waiting.Seal seal, Change.Compact compact) {
+    Set<Content> contents =
+        seal.pieces().stream()
+            .filter(piece -> compact.inputs().contains(inputOf(piece)))
+            .map(Piece::content)
+            .collect(Collectors.toSet());
+    List<Change.Input> twins =
+        draft.waiting().stream()
+            .flatMap(each -> each.pieces().stream())
+            .filter(piece -> contents.contains(piece.content()))
+            .map(Replacements::inputOf)
+            .toList();
+    Change own = new Change.Compact(twins, compact.outputs(), compact.gather());
+    return twins.size() == compact.inputs().size()
+        ? OpaqueCompaction.sealAmendedBy(draft, own).map(_ -> own)
+        : Optional.empty();
+  }
+
+  private static Change.Input inputOf(Piece piece) {
+    return new Change.Input(piece.id(), piece.shards());
+  }
+
+  private Optional<Change> ofServed(Change change) {
     if (draft.opening() != null) {
       return Optional.empty();
     }

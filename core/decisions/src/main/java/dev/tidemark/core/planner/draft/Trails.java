@@ -122,8 +122,12 @@ public final class Trails {
         .isPresent();
   }
 
-  /** To be called once a change has been saved. */
-  public void saved(CollectionRuntime collection, Call.Submit call, Map<String, Long> sources) {
+  /** To be called once a change has been saved, with the collection as it was {@code before}. */
+  public void saved(
+      CollectionRuntime collection,
+      CollectionState before,
+      Call.Submit call,
+      Map<String, Long> sources) {
     CollectionSpec source = collection.state().newestSpec();
     if (call.writes().stream().anyMatch(write -> write.matchedBefore(source))) {
       // Its search saw the trail that has just been lifted off, which can hide a draft's own rows.
@@ -140,7 +144,7 @@ public final class Trails {
       if (!takesWrites(draft)) {
         continue;
       } else if (!seal) {
-        replace(draft, call.change(), change);
+        replace(draft, before, call.change(), change);
       } else if (source.opaque() && source.shards() != draft.state().newestSpec().shards()) {
         miss(draft, "change %d, which was built for %d shards".formatted(change, source.shards()));
       } else {
@@ -160,19 +164,18 @@ public final class Trails {
    * Gives an opaque draft a pipeline's compaction or swap. Only a copy that follows has the
    * collection's files in their order.
    */
-  private void replace(CollectionRuntime draft, Change change, long number) {
+  private void replace(
+      CollectionRuntime draft, CollectionState collection, Change change, long number) {
     CollectionState state = draft.state();
     Optional<Change> own =
         Objects.requireNonNull(state.draft()).mirrors()
-            ? new Replacements(collectionOf(draft), state).inDraft(change)
+            ? new Replacements(collection, state).inDraft(change)
             : Optional.empty();
     if (own.isPresent()) {
       Boolean external = change instanceof Change.Compact ? true : null;
-      draft
-          .replicas()
-          .record(
-              new CatalogRecord.Saved(
-                  draft.name(), own.get(), List.of(), 0, List.of(), Map.of(), external));
+      draft.save(
+          new CatalogRecord.Saved(
+              draft.name(), own.get(), List.of(), 0, List.of(), Map.of(), external));
     } else {
       miss(draft, "a pipeline's compaction or swap, change " + number);
     }

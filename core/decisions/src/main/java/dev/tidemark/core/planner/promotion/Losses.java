@@ -91,8 +91,7 @@ public final class Losses {
           && ((replaced != null && !lost.containsKey(replaced)) || lacksAnObject(change))) {
         discard(change);
       } else if (replaced != null && !lost.containsKey(replaced)) {
-        takeOutOfNext(change);
-        promotion.unstage(change, 0);
+        unload(change);
       }
     }
     // A refused load is remembered, since nodes stop reporting a change that gives its room back.
@@ -217,6 +216,12 @@ public final class Losses {
   public void discard(Waiting replacement) {
     takeOutOfNext(replacement);
     collection.record(new CatalogRecord.Discarded(collection.name(), replacement.number()));
+  }
+
+  /** Has the nodes let go of a change, which goes on waiting. */
+  public void unload(Waiting change) {
+    takeOutOfNext(change);
+    promotion.unstage(change, 0);
   }
 
   private void takeOutOfNext(Waiting change) {

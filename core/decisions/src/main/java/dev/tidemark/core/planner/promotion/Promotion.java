@@ -222,10 +222,7 @@ public final class Promotion {
 
   /** To be called before a next that an engine has refused is given up. */
   void refused() {
-    List<Waiting> all = collection.backlog().inNext();
-    trials.refused(
-        all.stream().filter(it -> !(it instanceof Waiting.Seal)).map(Waiting::number).toList(),
-        all.size());
+    trials.refused(collection.backlog().inNext());
   }
 
   /** Notes that no copy of some shard can load a change, and that an engine has refused it. */

@@ -1,5 +1,6 @@
 package dev.tidemark.core.planner.promotion;
 
+import dev.tidemark.core.catalog.Waiting;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -9,25 +10,31 @@ import java.util.SequencedSet;
 import java.util.Set;
 
 /**
- * Finds out which replacements an engine refuses, by their changes' numbers.
+ * Finds out which changes an engine refuses, by their numbers.
  *
  * <p>An engine that will not open a view does not say for which object. Two bad compactions then
  * took the blame in turn, and one was in every next, so no seal was ever served ({@code
  * RefusedOpensTest}). So each replacement of a refused next is tried in a next of its own, and at
  * most every other next is such a trial while anything else is ready.
+ *
+ * <p>The seals of a refused next enter one at a time. Otherwise a bad one would hold up those
+ * before it, and status would tell its writer to withdraw a good one.
  */
 final class Trials {
   /** The one that was tried longest ago is first. */
   private final SequencedSet<Long> suspects = new LinkedHashSet<>();
 
   private final Set<Long> refusedAlone = new HashSet<>();
+  private final Set<Long> suspectSeals = new HashSet<>();
   private boolean lastWasTrial;
 
-  /** An engine has refused a next of so many {@code changes}, which had these replacements. */
-  void refused(List<Long> replacements, int changes) {
-    suspects.addAll(replacements);
-    if (changes == 1) {
-      refusedAlone.addAll(replacements);
+  /** An engine has refused a next of these changes. */
+  void refused(List<Waiting> changes) {
+    for (Waiting change : changes) {
+      (change instanceof Waiting.Seal ? suspectSeals : suspects).add(change.number());
+    }
+    if (changes.size() == 1) {
+      refusedAlone(changes.getFirst().number());
     }
   }
 
@@ -39,8 +46,9 @@ final class Trials {
     return refusedAlone.contains(change);
   }
 
-  /** The changes for the next version, of those that are ready. */
-  List<Long> choose(List<Long> ready) {
+  /** The changes for the next version, of those that are ready. Seals are last, in order. */
+  List<Long> choose(List<Long> all) {
+    List<Long> ready = suspectSeals.isEmpty() ? all : throughFirstSuspectSeal(all);
     if (suspects.isEmpty()) {
       return ready;
     }
@@ -55,12 +63,18 @@ final class Trials {
     return others;
   }
 
+  private List<Long> throughFirstSuspectSeal(List<Long> ready) {
+    long before = ready.stream().takeWhile(it -> !suspectSeals.contains(it)).count();
+    return ready.stream().limit(before + 1).toList();
+  }
+
   boolean isEmpty() {
-    return suspects.isEmpty() && refusedAlone.isEmpty();
+    return suspects.isEmpty() && suspectSeals.isEmpty() && refusedAlone.isEmpty();
   }
 
   void retainAll(Collection<Long> waiting) {
     suspects.retainAll(waiting);
+    suspectSeals.retainAll(waiting);
     refusedAlone.retainAll(waiting);
   }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.core.planner.runtime;
 
+import dev.tidemark.core.catalog.CatalogRecord;
 import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.OpaqueCompaction;
 import dev.tidemark.core.planner.barrier.Barrier;
 import dev.tidemark.core.planner.barrier.RouteIds;
 import dev.tidemark.core.planner.compaction.Compaction;
@@ -99,6 +101,15 @@ public record CollectionRuntime(
     promotion.abandon(List.of());
     reservations.staged().forEach(change -> promotion.unstage(change, 0));
     hold();
+  }
+
+  /** Records a change. A seal that it takes segments from leaves next, and asks for room anew. */
+  public void save(CatalogRecord.Saved saved) {
+    OpaqueCompaction.sealAmendedBy(state(), saved.change()).ifPresent(losses::unload);
+    replicas.record(saved);
+    if (state().spec().opaque() && saved.change() instanceof Change.Compact) {
+      replicas.record(new CatalogRecord.Positioned(name()));
+    }
   }
 
   /**

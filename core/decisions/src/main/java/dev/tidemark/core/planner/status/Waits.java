@@ -1,6 +1,5 @@
 package dev.tidemark.core.planner.status;
 
-import dev.tidemark.core.catalog.CollectionState;
 import dev.tidemark.core.catalog.Draft;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.core.planner.jobs.CollectionJobs;
@@ -81,14 +80,9 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
   }
 
   private String remedyFor(StoredObject lost) {
-    CollectionState state = runtime.state();
-    for (Waiting change : state.waiting()) {
-      if (!(change instanceof Waiting.Seal)
-          && !change.isRecomputableIn(state.spec())
-          && change.objects().contains(lost)) {
-        return "put file %s back, or have the pipeline submit another change in place of change %d"
-            .formatted(lost.file(), change.number());
-      }
+    Optional<String> wayOut = new PipelineRemedy(runtime.state(), lost).wayOut();
+    if (wayOut.isPresent()) {
+      return "put file %s back, or %s".formatted(lost.file(), wayOut.get());
     }
     return "an index is rebuilt, and rows are put back by any node that has them; otherwise check that every process has the same --store, or restore file %s from a backup"
         .formatted(lost.file());
@@ -115,7 +109,9 @@ record Waits(CollectionRuntime runtime, boolean hasWorkers, Findings findings) {
                   Cause.LOAD_STALLED,
                   "node %s cannot load object %s: %s"
                       .formatted(replica.node().id(), object.id(), detail),
-                  "check the store, and the node's link and disk; the load is being retried",
+                  trouble.refused()
+                      ? new PipelineRemedy(runtime.state(), object).forRefusal()
+                      : "check the store, and the node's link and disk; the load is being retried",
                   new Place(shardOf(object), replica.node().id(), object.id()),
                   object.length(),
                   replica.stalledMs() + Timing.STALL_MS);

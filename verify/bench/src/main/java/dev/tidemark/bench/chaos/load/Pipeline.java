@@ -14,6 +14,7 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +26,14 @@ import java.util.random.RandomGenerator;
 /**
  * Seals, compacts and swaps the files of an opaque collection. A batch is a segment of one number
  * for each of a few shards, so the sum that a search gives shows any that is missing or doubled.
+ *
+ * <p>If the engine hides older rows, each segment has its number twice in a new row, and takes it
+ * once off one of its shard's few running totals. So the sum also shows an old row that comes back.
  */
 final class Pipeline implements Producer {
   private static final Duration PATIENCE = Duration.ofSeconds(4);
   private static final int MAX_NUMBER = 1 << 16;
+  private static final int TOTALS_PER_SHARD = 3;
 
   private final Front front;
   private final Watcher watcher;
@@ -36,7 +41,8 @@ final class Pipeline implements Producer {
   private final Samples samples;
   private final RandomGenerator dice;
   private final BooleanSupplier abandoned;
-  private final Map<StoredObject, List<Long>> numbers = new HashMap<>();
+  private final Map<StoredObject, Map<String, Long>> numbers = new HashMap<>();
+  private final Map<String, Long> totals = new HashMap<>();
 
   /** The segments that filling left, which compaction keeps it to. */
   private int segments;
@@ -105,19 +111,43 @@ final class Pipeline implements Producer {
     var built = new ArrayList<Content>();
     int shard = dice.nextInt(shelf.shards);
     for (int number : puts) {
-      built.add(segment(rules, shard++ % shelf.shards, List.of((long) number)));
+      shard = (shard + 1) % shelf.shards;
+      built.add(segment(rules, shard, rowsAdding(number, shard)));
     }
     return new ChangeRequest(rules.spec().id(), new Change.Seal(built));
   }
 
-  /** Joins two segments of one shard. */
+  private Map<String, Long> rowsAdding(long number, int shard) {
+    String id = "row-" + numbers.size();
+    if (!samples.kind.hides()) {
+      return Map.of(id, number);
+    }
+    String total = "total-" + shard + "-" + dice.nextInt(TOTALS_PER_SHARD);
+    return Map.of(id, 2 * number, total, totals.merge(total, -number, Long::sum));
+  }
+
+  /** Joins two neighbours of one shard. It may first try two that are none, which must fail. */
   private void compact(List<Piece> pieces) {
     if (pieces.isEmpty()) {
       return;
     }
     var shards = pieces.get(dice.nextInt(pieces.size())).shards();
-    List<Piece> inputs = pieces.stream().filter(it -> it.shards().equals(shards)).limit(2).toList();
-    List<Long> joined = inputs.stream().flatMap(it -> numbersOf(it).stream()).toList();
+    List<Piece> ordered =
+        pieces.stream()
+            .filter(it -> it.shards().equals(shards))
+            .sorted(Comparator.comparingLong(it -> it.segment().change()))
+            .toList();
+    int first = dice.nextInt(Math.max(1, ordered.size() - 1));
+    if (first + 2 < ordered.size() && dice.nextInt(4) == 0) {
+      join(List.of(ordered.get(first), ordered.get(first + 2)));
+    }
+    join(ordered.stream().skip(first).limit(2).toList());
+  }
+
+  private void join(List<Piece> inputs) {
+    var shards = inputs.getFirst().shards();
+    var joined = new HashMap<String, Long>();
+    inputs.forEach(it -> joined.putAll(numbersOf(it)));
     List<Change.Input> named =
         inputs.stream().map(it -> new Change.Input(it.id(), shards)).toList();
     rules()
@@ -144,13 +174,13 @@ final class Pipeline implements Producer {
         "POST", front.anyNode(), shelf.path() + "/changes", Json.write(change), PATIENCE);
   }
 
-  private Content segment(BuildRules rules, int shard, List<Long> held) {
+  private Content segment(BuildRules rules, int shard, Map<String, Long> held) {
     Content content = samples.segment(rules, shard, held, dice.nextInt(MAX_NUMBER));
     numbers.put(content.rows(), held);
     return content;
   }
 
-  private List<Long> numbersOf(Piece piece) {
+  private Map<String, Long> numbersOf(Piece piece) {
     return Objects.requireNonNull(numbers.get(piece.content().rows()));
   }
 

@@ -1,0 +1,53 @@
+package dev.tidemark.core.planner.status;
+
+import dev.tidemark.core.catalog.CollectionState;
+import dev.tidemark.core.catalog.Step;
+import dev.tidemark.core.catalog.Waiting;
+import dev.tidemark.model.Segment;
+import dev.tidemark.model.StoredObject;
+import java.util.Optional;
+
+/** Says how a pipeline gets rid of a file that its engine refuses, or that the store has lost. */
+record PipelineRemedy(CollectionState state, StoredObject object) {
+  String forRefusal() {
+    Step next = state.next();
+    // An engine that refuses a view does not say for which file, so the node's blame is a guess.
+    if (next != null && next.changes().size() > 1) {
+      return "nothing yet: the changes are being tried one by one on the engine " + engine();
+    }
+    return "mend the engine %s, which is asked again and again".formatted(engine())
+        + wayOut().map(way -> ", or " + way).orElse("");
+  }
+
+  /** Empty if the object is of no waiting change that a pipeline can undo. */
+  Optional<String> wayOut() {
+    return state.waiting().stream()
+        .filter(change -> !change.isRecomputableIn(state.spec()))
+        .filter(change -> change.objects().contains(object))
+        .findFirst()
+        .flatMap(this::wayOutOf);
+  }
+
+  private Optional<String> wayOutOf(Waiting change) {
+    if (!(change instanceof Waiting.Seal seal)) {
+      return Optional.of(
+          "have the pipeline submit another change in place of change " + change.number());
+    }
+    if (!state.spec().opaque() || (seal.opensEdition() && state.draft() == null)) {
+      return Optional.empty();
+    }
+    return seal.segments().stream()
+        .filter(segment -> segment.content().objects().contains(object))
+        .findFirst()
+        .map(this::withdrawal);
+  }
+
+  private String withdrawal(Segment segment) {
+    return "withdraw the seal with `tidemark segment withdraw %s %d`, or submit a compaction that replaces its bad segment"
+        .formatted(state.spec().name(), segment.change());
+  }
+
+  private String engine() {
+    return state.spec().engine();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.tidemark.core.planner;
+
+import static dev.tidemark.core.planner.Rig.MB;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.core.catalog.SavedRows;
+import dev.tidemark.core.protocol.Call;
+import dev.tidemark.model.Change;
+import dev.tidemark.model.CollectionSpec;
+import dev.tidemark.model.Content;
+import dev.tidemark.model.Piece;
+import dev.tidemark.model.ShardSet;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.model.TidemarkException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An own engine lets the rows of a segment with a higher change hide those of a lower one. */
+class OpaqueCompactionTest {
+  private static final String SHOP = "shop";
+  private static final String DRAFT = "shop/copy";
+  private static final int SHARDS = 2;
+  private static final int IDS = 8;
+
+  private final Rig rig = new Rig();
+  private final Map<StoredObject, Map<Integer, Integer>> files = new HashMap<>();
+
+  @BeforeEach
+  void create() {
+    rig.addNodes(1, 1_000 * MB);
+    var spec = new CollectionSpec(SHOP, 0, SHARDS, 1, List.of(), Map.of());
+    rig.call(new Call.Create(spec.withEngine("sum").withSettings(Map.of()), 0));
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 30);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCompactionThatIsSavedChangesWhichRowIsNewest(int seed) {
+    var dice = new Random(seed);
+    var newest = new HashMap<Integer, Integer>();
+    for (int step = 0; step < 80; step++) {
+      if (dice.nextInt(3) == 0) {
+        var rows = new HashMap<Integer, Integer>();
+        dice.ints(3, 0, IDS).forEach(id -> rows.put(id, dice.nextInt()));
+        seal(SHOP, rows);
+        newest.putAll(rows);
+      } else {
+        List<Piece> inputs = served(SHOP).stream().filter(_ -> dice.nextInt(4) == 0).toList();
+        try {
+          compact(SHOP, inputs, shownBy(inputs));
+        } catch (TidemarkException refusal) {
+          assertThat(refusal).hasMessageFindingMatch("lies between|being replaced|one input");
+        }
+      }
+      rig.nodes.get("n1").stages = dice.nextBoolean();
+      rig.nodes.get("n1").touchAll();
+      rig.pass(200);
+      assertThat(shownBy(served(SHOP))).isEqualTo(newest);
+      assertThat(shownBy(saved(SHOP))).isEqualTo(newest);
+    }
+  }
+
+  @Test
+  void neighboursAreJoinedAndOthersOnlyRemoved() {
+    IntStream.range(0, 4).forEach(price -> seal(SHOP, Map.of(0, price)));
+    List<Piece> all = served(SHOP);
+
+    List<Piece> apart = List.of(all.get(0), all.get(3));
+    assertThatThrownBy(() -> compact(SHOP, apart, shownBy(apart)))
+        .hasMessageContaining("segment 2 of shard 0 lies between");
+    compact(SHOP, all.subList(1, 3), Map.of(0, 2));
+    assertThat(shownBy(served(SHOP))).isEqualTo(Map.of(0, 3));
+    compact(SHOP, apart, Map.of());
+    assertThat(shownBy(served(SHOP))).isEqualTo(Map.of(0, 2));
+  }
+
+  @Test
+  void aCopyThatFollowsKeepsItsOwnOrder() {
+    seal(SHOP, Map.of(0, 10));
+    makeFollowingCopy();
+    seal(DRAFT, Map.of(0, 99));
+    seal(SHOP, Map.of(4, 5));
+    rig.pass(1_000);
+
+    compact(SHOP, served(SHOP), Map.of(0, 10, 4, 5));
+    rig.pass(1_000);
+
+    assertThat(shownBy(served(DRAFT))).isEqualTo(Map.of(0, 99, 4, 5));
+  }
+
+  @Test
+  void aWaitingSealsSegmentIsReplacedInItsPlaceAlsoInACopyThatFollows() {
+    seal(SHOP, Map.of(0, 1));
+    makeFollowingCopy();
+    FakeNode node = stopLoading();
+    seal(SHOP, Map.of(0, 2, 1, 2));
+    seal(SHOP, Map.of(0, 3));
+    List<Piece> bad = saved(SHOP).subList(1, 2);
+
+    assertThatThrownBy(() -> compact(SHOP, saved(SHOP).subList(0, 2), Map.of()))
+        .hasMessageContaining("not in current");
+    compact(SHOP, bad, Map.of(0, 20, 4, 20));
+    assertThatThrownBy(() -> compact(SHOP, bad, Map.of())).hasMessageContaining("not in current");
+    node.loadsBefore = Long.MAX_VALUE;
+    node.touchAll();
+    rig.pass(2_000);
+
+    for (String name : List.of(SHOP, DRAFT)) {
+      assertThat(shownBy(served(name))).isEqualTo(Map.of(0, 3, 1, 2, 4, 20));
+      assertThat(Piece.objectsOf(served(name))).doesNotContainAnyElementsOf(Piece.objectsOf(bad));
+    }
+  }
+
+  @Test
+  void aReplacementThatWouldNeverFitIsRefused() {
+    seal(SHOP, Map.of(0, 1));
+    stopLoading();
+    seal(SHOP, Map.of(0, 2));
+    Content huge = rig.content(SHOP, ShardSet.of(0), 1, 2_000 * MB);
+
+    assertThatThrownBy(() -> replace(SHOP, saved(SHOP).subList(1, 2), List.of(huge)))
+        .isInstanceOf(TidemarkException.class);
+    assertThat(shownBy(saved(SHOP))).isEqualTo(Map.of(0, 2));
+  }
+
+  private void makeFollowingCopy() {
+    var create = new Call.CreateDraft(SHOP, DRAFT, null, true, true);
+    rig.offer(new Call.Guarded<>(create, "key", rig.log.token()), _ -> {}, _ -> {});
+    rig.pass(1_000);
+  }
+
+  private FakeNode stopLoading() {
+    FakeNode node = rig.nodes.get("n1");
+    node.loadsBefore = 0;
+    return node;
+  }
+
+  private List<Piece> served(String name) {
+    return rig.state(name).current().pieces();
+  }
+
+  private List<Piece> saved(String name) {
+    return SavedRows.asVersion(rig.state(name)).pieces();
+  }
+
+  /** Segments of one number have no order, so no two of them may have the same id. */
+  private Map<Integer, Integer> shownBy(List<Piece> pieces) {
+    var rows = new HashMap<Integer, Integer>();
+    var changes = new HashMap<Integer, Long>();
+    for (Piece piece :
+        pieces.stream().sorted(Comparator.comparingLong(it -> it.segment().change())).toList()) {
+      Map<Integer, Integer> its = files.get(piece.content().rows());
+      long change = piece.segment().change();
+      its.keySet().forEach(id -> assertThat(changes.put(id, change)).isNotEqualTo((Long) change));
+      rows.putAll(its);
+    }
+    return rows;
+  }
+
+  private void seal(String name, Map<Integer, Integer> rows) {
+    rig.call(rig.submit(name, new Change.Seal(segments(name, rows))));
+    rig.pass(200);
+  }
+
+  private void compact(String name, List<Piece> inputs, Map<Integer, Integer> rows) {
+    replace(name, inputs, segments(name, rows));
+  }
+
+  private void replace(String name, List<Piece> inputs, List<Content> outputs) {
+    var named = inputs.stream().map(it -> new Change.Input(it.id(), it.shards())).toList();
+    var change = new Change.Compact(named, outputs, false);
+    rig.call(Call.Submit.of(rig.state(name).spec(), List.of(), change, true));
+    rig.pass(200);
+  }
+
+  /** Up to two for each shard. */
+  private List<Content> segments(String name, Map<Integer, Integer> rows) {
+    var segments = new ArrayList<Content>();
+    for (int part : IntStream.range(0, 2 * SHARDS).toArray()) {
+      var its = new HashMap<>(rows);
+      its.keySet().removeIf(id -> id % (2 * SHARDS) != part);
+      if (!its.isEmpty()) {
+        segments.add(rig.content(name, ShardSet.of(part % SHARDS), its.size(), 1_000));
+        files.put(segments.getLast().rows(), its);
+      }
+    }
+    return segments;
+  }
+}

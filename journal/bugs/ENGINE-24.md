@@ -1,0 +1,15 @@
+# A compaction brought an own engine's old rows back
+
+**Found by** a model that ran an engine on SQLite against 0.5.0.
+
+**How it showed.** The engine let a segment with a higher `change` hide older rows. Once two old segments were compacted, it answered with a price that a third had replaced.
+
+**Cause.** A compaction's output had the compaction's own number, above every seal's, and `open` gave no other order. Every check summed numbers, which no order changes.
+
+**Fix.** An output takes its number from its inputs, and a compaction with another segment between its inputs gets 409 (`OpaqueCompaction`). A copy that follows applies the same rule to its own order. Segments of one seal share a number, so outputs that leave one of them behind go just below it. The numbering is a record of its own, `Positioned`, so a log of 0.5.0 replays as it did.
+
+**Not chosen.** A new key beside `change` would have left existing engines wrong. A flag for engines that need no order would let them compact any segments, at the price of a second rule.
+
+**Test.** `OpaqueCompactionTest` makes random compactions, which enter in any order, and compares the newest rows with a model. An engine whose sample says `hides` also gets `engine-check`'s rule `order`, and `chaos` rewrites its rows.
+
+**Cost.** A pipeline that joins segments by size must now pick neighbours. Outputs that 0.5.0 numbered keep their numbers, since their inputs are forgotten.
