@@ -137,7 +137,7 @@ class LargeSegmentTest extends ShelfTest {
       }
       assertThat(walked)
           .hasSize(63)
-          .isSortedAccordingTo(Comparator.comparing(Hit::score).reversed())
+          .isSortedAccordingTo(Comparator.comparingDouble(Hit::score).reversed())
           .doesNotHaveDuplicates()
           .isEqualTo(shelf.search(slice, request.offset(0).limit(63).build()).hits());
     }
