@@ -19,6 +19,7 @@ public final class ClusterOptions {
   long memoryBytes = 256L << 20;
   String store;
   @Nullable Share share;
+  @Nullable Release release;
   boolean faultHooks;
   boolean eventLogs;
   final Map<String, Integer> wirePorts = new TreeMap<>();
@@ -90,6 +91,12 @@ public final class ClusterOptions {
     topology.arguments().forEach((role, more) -> arguments(role, more.toArray(String[]::new)));
     topology.jvmFlags().forEach((role, more) -> jvmFlags(role, more.toArray(String[]::new)));
     return memory(topology.memoryBytes());
+  }
+
+  /** Runs another build's servers, with that build's JVM flags. */
+  public ClusterOptions release(Release other) {
+    this.release = other;
+    return this;
   }
 
   /** Starts every process with its fault hooks on, and every node with an event log. */

@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Writes each process's command line. They run this JVM's {@code java} on its class path. */
+/** Writes each process's command line. They run this JVM's {@code java}. */
 final class Commands {
   private static final String JAVA =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -37,13 +37,17 @@ final class Commands {
     this.layout = layout;
     this.classPathFile = options.dir.resolve("classpath.args");
     String classPath =
-        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .map(entry -> Path.of(entry).toAbsolutePath())
-            .filter(entry -> !entry.resolve("..").normalize().endsWith(TOOLS_FOLDER))
-            .map(Path::toString)
-            .collect(Collectors.joining(File.pathSeparator));
+        (options.release == null ? ownClassPath() : options.release.jars())
+            .stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
     Files.writeString(
         classPathFile, "-cp \"" + classPath.replace("\\", "\\\\").replace("\"", "\\\"") + "\"\n");
+  }
+
+  private static List<Path> ownClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .filter(entry -> !entry.resolve("..").normalize().endsWith(TOOLS_FOLDER))
+        .toList();
   }
 
   /** The first JVM argument of the process that keeps its data in {@code dir}, and of no other. */
@@ -159,8 +163,11 @@ final class Commands {
     return List.of("-XX:ActiveProcessorCount=" + cores, "-Xmx" + (heapBytes >> 20) + "m");
   }
 
-  private static List<String> flagsIn(String name) {
-    try (InputStream file = Commands.class.getResourceAsStream(name + ".options")) {
+  private List<String> flagsIn(String name) {
+    try (InputStream file =
+        options.release == null
+            ? Commands.class.getResourceAsStream(name + ".options")
+            : Files.newInputStream(options.release.jvmOptions().resolve(name + ".options"))) {
       String text = new String(Objects.requireNonNull(file, name).readAllBytes(), UTF_8);
       return text.lines().filter(line -> line.startsWith("-")).toList();
     } catch (IOException e) {

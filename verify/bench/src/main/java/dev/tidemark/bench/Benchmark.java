@@ -1,6 +1,7 @@
 package dev.tidemark.bench;
 
 import dev.tidemark.bench.drill.Drills;
+import dev.tidemark.bench.prices.PriceTraffic;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.report.Summary;
 import dev.tidemark.bench.run.Drill;
@@ -70,7 +71,10 @@ public record Benchmark(
   }
 
   private Report execute(Run run, @Nullable Drill drill) {
-    Report report = run.execute(drill);
+    Report report =
+        plan.workload().prices() == null
+            ? run.execute(drill)
+            : run.execute(new PriceTraffic(run), drill);
     saveRecord(run.subjects());
     return report;
   }

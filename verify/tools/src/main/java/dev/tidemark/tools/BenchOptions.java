@@ -1,5 +1,6 @@
 package dev.tidemark.tools;
 
+import dev.tidemark.api.Json;
 import dev.tidemark.bench.Benchmark;
 import dev.tidemark.bench.run.Plan;
 import dev.tidemark.bench.run.RecordFile;
@@ -7,6 +8,7 @@ import dev.tidemark.bench.workload.Part;
 import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.bench.workload.Workloads;
 import dev.tidemark.cli.Output;
+import dev.tidemark.local.Role;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -15,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,7 +29,7 @@ final class BenchOptions {
       arity = "0..1",
       paramLabel = "WORKLOAD",
       description = {
-        "tidewell (the default), text, tiny, storefront, large, churn, slow-compaction, bad-store, roll, swap,"
+        "tidewell (the default), prices, prices-full, text, tiny, storefront, large, churn, slow-compaction, bad-store, roll, swap,"
             + " no-room, readers, failures, restart, box-drills, soak, kinds, overload,"
             + " sick-node, surge, catch-up, or a JSON file of settings."
       })
@@ -46,6 +50,56 @@ final class BenchOptions {
 
   @Option(names = "--load", paramLabel = "N", description = "Multiplies searches and seals alone.")
   @Nullable Double load;
+
+  @Option(
+      names = "--writes",
+      split = ",",
+      paramLabel = "RATE",
+      description =
+          "Writes a second. prices takes several rates, and divides --seconds among them.")
+  List<Double> writes = new ArrayList<>();
+
+  @Option(names = "--searches", paramLabel = "RATE", description = "Searches a second.")
+  @Nullable Double searches;
+
+  @Option(names = "--collections", paramLabel = "N", description = "How many collections.")
+  @Nullable Integer collections;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "How many query nodes share them.")
+  @Nullable Integer nodes;
+
+  @Option(names = "--uniform", description = "Make all collections equally busy.")
+  boolean uniform;
+
+  @Option(names = "--whole-rows", description = "For prices: send whole rows in place of patches.")
+  boolean wholeRows;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "Run the servers of the release that has this tidemark script.")
+  @Nullable Path launcher;
+
+  @Option(
+      names = "--server-flag",
+      paramLabel = "ROLE=FLAG",
+      description = "A further flag for each coordinator, worker or node, as in worker=--slots=4.")
+  List<String> serverFlags = new ArrayList<>();
+
+  @Option(
+      names = "--jvm-flag",
+      paramLabel = "ROLE=FLAG",
+      description = "The same for their JVMs, as in coordinator=-Xmx8g.")
+  List<String> jvmFlags = new ArrayList<>();
+
+  @Option(
+      names = "--fault",
+      paramLabel = "WHAT:WHOM@SECOND[+SECONDS]",
+      description =
+          "In place of a drill: kill, stop, pause or cut off the leader, a follower, a worker, the"
+              + " busiest node or a process by its id, for 5 s unless it says. For example"
+              + " kill:leader@20 or cut:node@60+10.")
+  List<String> faults = new ArrayList<>();
 
   @Option(names = "--seconds", description = "How long to time the load.")
   @Nullable Integer seconds;
@@ -90,21 +144,58 @@ final class BenchOptions {
   }
 
   Workload workload() {
+    var named = new LinkedHashMap<String, @Nullable Object>();
+    named.put("seconds", seconds);
+    named.put("warmup_seconds", warmup);
+    named.put(Workloads.LOAD, load);
+    named.put("searches.rate", searches);
+    named.put("searches.collection_skew", uniform ? 0 : null);
+    named.put("seals.rate", writes.isEmpty() ? null : writes.getFirst());
+    named.put("data.collections", collections);
+    named.put("cluster.nodes", nodes);
+    named.put("cluster.store", slowStore ? "slow" : null);
+    named.put("cluster.launcher", launcher);
+    named.put("prices.patch_share", wholeRows ? 0 : null);
+    named.put("prices.later_rates", writes.size() < 2 ? null : writes.subList(1, writes.size()));
+    named.put("drill", faults.isEmpty() ? null : json(Map.of("name", "faults", "faults", faults)));
+    Workload plain = Workloads.of(name, scale, Map.of());
+    if (plain.prices() == null && (wholeRows || writes.size() > 1)) {
+      throw new IllegalArgumentException("only prices takes --whole-rows or several --writes");
+    }
+    named.put("cluster.arguments", json(plus(plain.cluster().arguments(), serverFlags)));
+    named.put("cluster.jvm_flags", json(plus(plain.cluster().jvmFlags(), jvmFlags)));
+
     var all = new LinkedHashMap<String, String>();
-    if (seconds != null) {
-      all.put("seconds", seconds.toString());
-    }
-    if (warmup != null) {
-      all.put("warmup_seconds", warmup.toString());
-    }
-    if (load != null) {
-      all.put(Workloads.LOAD, load.toString());
-    }
-    if (slowStore) {
-      all.put("cluster.store", "slow");
-    }
+    named.forEach(
+        (key, value) -> {
+          if (value != null) {
+            all.put(key, value.toString());
+          }
+        });
     all.putAll(settings);
     return Workloads.of(name, scale, all);
+  }
+
+  private static Map<Role, List<String>> plus(Map<Role, List<String>> own, List<String> more) {
+    var all = new TreeMap<Role, List<String>>();
+    own.forEach((role, flags) -> all.put(role, new ArrayList<>(flags)));
+    for (String given : more) {
+      Role role =
+          Stream.of(Role.values())
+              .filter(each -> given.startsWith(each.command() + "="))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          given + " must start with coordinator=, worker= or node="));
+      all.computeIfAbsent(role, _ -> new ArrayList<>())
+          .add(given.substring(given.indexOf('=') + 1));
+    }
+    return all;
+  }
+
+  private static String json(Object value) {
+    return Json.MAPPER.writeValueAsString(value);
   }
 
   private long seed() {

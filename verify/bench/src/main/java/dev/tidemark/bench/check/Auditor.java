@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * Runs the checks without holding up the load. Versions and hits are checked on the caller's
@@ -43,8 +44,10 @@ public final class Auditor implements AutoCloseable {
   private final Map<String, Long> wrong = new TreeMap<>();
   private final List<String> examples = new ArrayList<>();
 
-  private enum Depth {
+  /** How much work an answer is worth. All have their version and every hit checked. */
+  public enum Depth {
     HITS,
+    /** It is also compared with a scan of every row, unless scanning has fallen behind. */
     SCAN,
     SCAN_NOW
   }
@@ -64,7 +67,7 @@ public final class Auditor implements AutoCloseable {
   }
 
   private void take(Case it) {
-    if (!passes(it, () -> it.checker().observe(it.question(), it.answer()))) {
+    if (!passes(() -> describe(it), () -> it.checker().observe(it.question(), it.answer()))) {
       return;
     }
     if (it.checker().canJudge(it.answer())) {
@@ -124,20 +127,28 @@ public final class Auditor implements AutoCloseable {
   }
 
   private void judge(Case it) {
-    checked.increment();
-    if (!passes(it, () -> it.checker().checkHits(it.question(), it.answer()))) {
+    Supplier<String> where = () -> describe(it);
+    if (!check(where, () -> it.checker().checkHits(it.question(), it.answer()))) {
       return;
     }
+    Runnable scan = () -> it.checker().scan(it.question(), it.answer()).ifPresent(this::addRecall);
     if (it.depth() == Depth.SCAN_NOW) {
-      scan(it);
+      scan(where, scan);
     } else if (it.question().query().kind() == Kind.LOOKUP) {
-      passes(it, () -> it.checker().scan(it.question(), it.answer()));
+      passes(where, scan);
     } else if (it.depth() == Depth.SCAN) {
-      queueScan(it);
+      queueScan(where, scan);
     }
   }
 
-  private void queueScan(Case it) {
+  /** Counts an answer as checked, and returns whether its check threw no {@link Violation}. */
+  public boolean check(Supplier<String> where, Runnable check) {
+    checked.increment();
+    return passes(where, check);
+  }
+
+  /** Runs a scan on the auditor's threads, unless too many wait already. */
+  public void queueScan(Supplier<String> where, Runnable scan) {
     if (threads.isShutdown() || !scanRoom.tryAcquire()) {
       scansSkipped.increment();
       return;
@@ -145,13 +156,33 @@ public final class Auditor implements AutoCloseable {
     threads.execute(
         () -> {
           scanRoom.release();
-          scan(it);
+          scan(where, scan);
         });
   }
 
-  private void scan(Case it) {
-    passes(it, () -> it.checker().scan(it.question(), it.answer()).ifPresent(this::addRecall));
+  /** Runs a scan on the caller's thread. */
+  public void scan(Supplier<String> where, Runnable scan) {
+    passes(where, scan);
     scanned.increment();
+  }
+
+  /** Counts answers that could not be judged. */
+  public void passOver(int answers) {
+    unjudged.add(answers);
+  }
+
+  /** Names an answer in the report of a violation. */
+  public static String describe(
+      String collection, long version, long through, SearchRequest request) {
+    return "%s at version %d through %d, %.1000s"
+        .formatted(collection, version, through, Json.MAPPER.writeValueAsString(request));
+  }
+
+  private static String describe(Case it) {
+    Dataset dataset = it.checker().dataset();
+    SearchRequest request = it.question().query().request(dataset).build();
+    return describe(dataset.name(), it.answer().version(), it.answer().through(), request)
+        + (it.question().previous() == null ? "" : ", a later page");
   }
 
   private void addRecall(double recall) {
@@ -159,22 +190,12 @@ public final class Auditor implements AutoCloseable {
     recallSum.add(recall);
   }
 
-  private boolean passes(Case it, Runnable check) {
+  private boolean passes(Supplier<String> where, Runnable check) {
     try {
       check.run();
       return true;
     } catch (Violation violation) {
-      Dataset dataset = it.checker().dataset();
-      SearchRequest request = it.question().query().request(dataset).build();
-      report(
-          "%s at version %d through %d, %s%s"
-              .formatted(
-                  dataset.name(),
-                  it.answer().version(),
-                  it.answer().through(),
-                  it.question().previous() == null ? "" : "a later page of ",
-                  Json.MAPPER.writeValueAsString(request)),
-          violation);
+      report(where.get(), violation);
       return false;
     }
   }

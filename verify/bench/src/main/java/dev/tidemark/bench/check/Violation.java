@@ -28,7 +28,7 @@ public final class Violation extends RuntimeException {
 
   private final Breach breach;
 
-  Violation(Breach breach, String detail) {
+  public Violation(Breach breach, String detail) {
     super(detail, null, false, false);
     this.breach = breach;
   }

@@ -25,6 +25,7 @@ public final class Drills {
     @JsonSubTypes.Type(name = "no-room", value = NoRoom.class),
     @JsonSubTypes.Type(name = "readers", value = Readers.class),
     @JsonSubTypes.Type(name = "failures", value = Failures.class),
+    @JsonSubTypes.Type(name = "faults", value = TimedFaults.class),
     @JsonSubTypes.Type(name = "restart", value = Restart.class),
     @JsonSubTypes.Type(name = "kinds", value = Kinds.class),
     @JsonSubTypes.Type(name = "overload", value = Overload.class),

@@ -191,7 +191,10 @@ public final class MachineRun {
         each(generators, one -> one.benchmark.offer(one.testbed, one.subjects, start));
     watching.join();
     return parts.stream()
-        .map(part -> part.using(new Resources(new TreeMap<>(), part.resources().cluster())))
+        .map(
+            part ->
+                part.using(
+                    new Resources(new TreeMap<>(), part.resources().cluster(), new TreeMap<>())))
         .reduce(Report.ofResources(seed, workload, sampler.resources()), Report::plus);
   }
 

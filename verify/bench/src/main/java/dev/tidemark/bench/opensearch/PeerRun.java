@@ -75,7 +75,7 @@ public final class PeerRun {
     this.plan = plan;
     this.refresh = refresh;
     this.probe = probe;
-    this.tally = new Tally(progress);
+    this.tally = new Tally(progress, () -> {});
     this.datasets = plan.allDatasets();
     this.checkers =
         datasets.stream()
@@ -121,6 +121,7 @@ public final class PeerRun {
         true,
         load.searches.timings(),
         load.freshness.timings(),
+        none,
         load.saves.timings(),
         none,
         none,

@@ -9,7 +9,9 @@ import tools.jackson.databind.JsonNode;
 /** The conditions that every run must meet. */
 final class Guards {
   private static final double MIN_ANSWERED = 0.9999;
-  private static final double MAX_P99_MS = 50;
+  private static final int MAX_P99_MS = 50;
+  private static final int MAX_FRESHNESS_MS = 100;
+  private static final double FILL_TOLERANCE = 0.02;
   private static final double MIN_RECALL = 0.9;
 
   /** Compaction keeps up if segments grow by no more than this, and a few for each collection. */
@@ -40,13 +42,34 @@ final class Guards {
               "99.99% of searches answered",
               searches.finished() >= MIN_ANSWERED * searches.count(),
               searches.unfinished() + " unanswered"));
-      guards.add(
-          new Guard(
-              "search p99 within 50 ms",
-              searches.p99Ms() <= MAX_P99_MS,
-              Summary.millis(searches.p99Ms()) + " ms"));
+      guards.add(p99Within("search", report.searches(), MAX_P99_MS));
+    }
+    if (report.workload().prices() != null) {
+      guards.add(fill(report));
+      if (report.healthy()) {
+        guards.add(p99Within("freshness", report.freshness(), MAX_FRESHNESS_MS));
+        guards.add(p99Within("staleness", report.staleness(), MAX_FRESHNESS_MS));
+      }
     }
     return guards;
+  }
+
+  private static Guard p99Within(String name, Timings timings, int limitMs) {
+    double p99 = timings.all().p99Ms();
+    return new Guard(
+        "%s p99 within %d ms".formatted(name, limitMs),
+        p99 <= limitMs,
+        Summary.millis(p99) + " ms");
+  }
+
+  /** Nodes with room to spare could put compaction off until the run is over. */
+  private static Guard fill(Report report) {
+    double least = report.workload().cluster().fill() - FILL_TOLERANCE;
+    double fill = report.resources().meanInQuarter(4, ClusterSample::fill);
+    return new Guard(
+        "nodes at least %.0f%% full".formatted(100 * least),
+        fill >= least || report.resources().cluster().isEmpty(),
+        "%.1f%%".formatted(100 * fill));
   }
 
   private static Guard answers(Audit audit) {

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  * @param seconds how long the load was timed
  * @param healthy false if faults were injected, which waives the guards on search latency
  * @param freshness from when a batch was due until every entry answered with it
+ * @param staleness for each search, how long the first write that its answer lacked had been due
  * @param saves from when a batch was due until it was acknowledged
  * @param freeing from a promotion until what it superseded was freed
  * @param lateness from when a search was due until the generator sent it
@@ -34,6 +35,7 @@ public record Report(
     boolean healthy,
     Timings searches,
     Timings freshness,
+    Timings staleness,
     Timings saves,
     Timings freeing,
     Timings lateness,
@@ -48,8 +50,13 @@ public record Report(
   public static final String BATCHES_OFFERED = "batches offered";
   public static final String BATCHES_SAVED = "batches saved";
   public static final String BATCHES_SERVED = "batches served";
+  public static final String STORE_WRITES = "store writes";
+
+  /** How the name of that figure of a fault ends. */
+  public static final String SLOWEST_SAVE = ": slowest save, ms";
 
   public Report {
+    staleness = Objects.requireNonNullElseGet(staleness, () -> new Stopwatch(0).timings());
     stages = Objects.requireNonNullElse(stages, Stages.NONE);
     hotspots = Objects.requireNonNullElse(hotspots, Hotspots.NONE);
   }
@@ -69,6 +76,7 @@ public record Report(
         none,
         none,
         none,
+        none,
         Audit.NONE,
         resources,
         Map.of(),
@@ -81,8 +89,8 @@ public record Report(
   /** The same, with other resources. */
   public Report using(Resources other) {
     return new Report(
-        format, seed, workload, parts, seconds, healthy, searches, freshness, saves, freeing,
-        lateness, audit, other, counts, figures, findings, stages, hotspots);
+        format, seed, workload, parts, seconds, healthy, searches, freshness, staleness, saves,
+        freeing, lateness, audit, other, counts, figures, findings, stages, hotspots);
   }
 
   public static Report read(Path file) {
@@ -131,6 +139,7 @@ public record Report(
         healthy && other.healthy,
         searches.plus(other.searches),
         freshness.plus(other.freshness),
+        staleness.plus(other.staleness),
         saves.plus(other.saves),
         freeing.plus(other.freeing),
         lateness.plus(other.lateness),

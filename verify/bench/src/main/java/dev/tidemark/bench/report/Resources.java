@@ -3,6 +3,7 @@ package dev.tidemark.bench.report;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -12,11 +13,25 @@ import java.util.stream.Stream;
  * What the system used, by second from the end of the warm-up.
  *
  * @param processes by role. The load generator has the role {@link #GENERATOR}.
+ * @param stolen the share of CPU time that the host took away, on the machine that lost most
  */
 public record Resources(
     NavigableMap<Integer, Map<String, ProcessSample>> processes,
-    NavigableMap<Integer, ClusterSample> cluster) {
+    NavigableMap<Integer, ClusterSample> cluster,
+    NavigableMap<Integer, Double> stolen) {
   public static final String GENERATOR = "generator";
+
+  public Resources {
+    stolen = Objects.requireNonNullElseGet(stolen, TreeMap::new);
+  }
+
+  /** From second {@code from} up to, but without, {@code to}. */
+  public Resources between(int from, int to) {
+    return new Resources(
+        processes.subMap(from, true, to, false),
+        cluster.subMap(from, true, to, false),
+        stolen.subMap(from, true, to, false));
+  }
 
   public Map<String, Double> cpuSecondsByRole() {
     var byRole = new TreeMap<String, Double>();
@@ -57,6 +72,7 @@ public record Resources(
   Resources plus(Resources other) {
     return new Resources(
         Merge.maps(processes, other.processes, (a, b) -> Merge.maps(a, b, ProcessSample::plus)),
-        Merge.maps(cluster, other.cluster, (first, _) -> first));
+        Merge.maps(cluster, other.cluster, (first, _) -> first),
+        Merge.maps(stolen, other.stolen, Math::max));
   }
 }

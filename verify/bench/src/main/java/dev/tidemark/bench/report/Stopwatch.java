@@ -22,7 +22,12 @@ public final class Stopwatch {
 
   /** Records something that has just finished. */
   public void finished(String collection, String kind, long dueNanos) {
-    record(collection, kind, dueNanos, Math.max(0, System.nanoTime() - dueNanos) / 1_000);
+    took(collection, kind, dueNanos, System.nanoTime() - dueNanos);
+  }
+
+  /** Records a time that was taken in another way. One below zero counts as zero. */
+  public void took(String collection, String kind, long dueNanos, long nanos) {
+    record(collection, kind, dueNanos, Math.max(0, nanos) / 1_000);
   }
 
   public void neverFinished(String collection, String kind, long dueNanos) {

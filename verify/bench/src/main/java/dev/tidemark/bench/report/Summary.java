@@ -3,6 +3,7 @@ package dev.tidemark.bench.report;
 import dev.tidemark.bench.check.Audit;
 import dev.tidemark.bench.workload.Write;
 import dev.tidemark.local.Role;
+import java.util.Collection;
 import java.util.List;
 import java.util.StringJoiner;
 
@@ -22,7 +23,7 @@ public final class Summary {
     summary.timings();
     summary.resources();
     summary.verdict();
-    return summary.text.toString();
+    return summary.text + (report.workload().prices() == null ? "" : new Headline(report).text());
   }
 
   public static String millis(double millis) {
@@ -43,6 +44,7 @@ public final class Summary {
         report.searches().all().finished() / report.seconds());
     line(ROW, "ms", "count", "p50", "p99", "p99.9", "max", "worst p99");
     withKinds("freshness", report.freshness());
+    row("staleness", report.staleness());
     row("save", report.saves());
     withKinds("search", report.searches());
     row("freeing", report.freeing());
@@ -93,26 +95,56 @@ public final class Summary {
   }
 
   private void resources() {
+    if (report.searchesPerCpuSecond() > 0) {
+      line("cost: %.0f searches per CPU-second", report.searchesPerCpuSecond());
+    }
+    if (report.workload().prices() == null) {
+      text.append(use(report));
+    }
+  }
+
+  /** The lines on cores and memory. */
+  static String use(Report report) {
+    var summary = new Summary(report);
+    summary.cores();
+    summary.memory();
+    return summary.text.toString();
+  }
+
+  private void cores() {
     Resources resources = report.resources();
     var cores = new StringJoiner(", ");
     resources
         .cpuSecondsByRole()
         .forEach((role, cpu) -> cores.add("%s %.2f".formatted(role, cpu / report.seconds())));
-    if (report.searchesPerCpuSecond() > 0) {
-      line("cost: %.0f searches per CPU-second", report.searchesPerCpuSecond());
-    }
-    line("cores: %s", cores);
+    Collection<Double> stolen = resources.stolen().values();
+    line(
+        "cores: %s; the host took %.1f%%, and %.0f%% in the worst second",
+        cores,
+        100 * stolen.stream().mapToDouble(share -> share).average().orElse(0),
+        100 * stolen.stream().reduce(0.0, Math::max));
+  }
+
+  private void memory() {
+    Resources resources = report.resources();
     if (!resources.cluster().isEmpty()) {
       String node = Role.NODE.command();
       line(
-          "memory: %.0f%% of %s a node; at most %.0f%% resident, %s mapped, %s RSS; %.0f segments",
+          "memory: %.0f%% of %s a node; at most %.0f%% resident, %s mapped, %s RSS"
+              + " (coordinator %s, worker %s); %.0f segments",
           100 * resources.meanInQuarter(4, ClusterSample::fill),
           bytes((long) resources.peak(ClusterSample::largestBudgetBytes)),
           100 * resources.peak(ClusterSample::fullestNode),
           bytes(resources.peakOfRole(node, ProcessSample::mostMappedBytes)),
-          bytes(resources.peakOfRole(node, ProcessSample::mostResidentBytes)),
+          mostResident(Role.NODE),
+          mostResident(Role.COORDINATOR),
+          mostResident(Role.WORKER),
           resources.meanInQuarter(4, ClusterSample::segments));
     }
+  }
+
+  private String mostResident(Role role) {
+    return bytes(report.resources().peakOfRole(role.command(), ProcessSample::mostResidentBytes));
   }
 
   private void verdict() {

@@ -18,13 +18,13 @@ public final class FreeTimer {
   private long version;
   private long readAt = System.nanoTime();
 
-  FreeTimer(Stopwatch stopwatch, CollectionStatus first) {
+  public FreeTimer(Stopwatch stopwatch, CollectionStatus first) {
     this.stopwatch = stopwatch;
     this.version = first.current().version();
   }
 
   /** Takes a reading, and with {@code more} starts timing any promotion that it shows. */
-  void observe(CollectionStatus status, boolean more) {
+  public void observe(CollectionStatus status, boolean more) {
     if (more && status.current().version() > version) {
       version = status.current().version();
       unfreed.add(new Promotion(version, readAt));
@@ -35,7 +35,7 @@ public final class FreeTimer {
     }
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return unfreed.isEmpty();
   }
 

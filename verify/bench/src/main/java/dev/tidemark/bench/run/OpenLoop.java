@@ -49,7 +49,7 @@ public record OpenLoop(Plan plan, Schedule schedule) {
       int collection = next.collection();
       long due = schedule.start() + next.nanos();
       if (!plan.part().owns(collection)
-          || isThinnedOut(next)
+          || schedule.isThinnedOut(next)
           || !schedule.reach(due - lead.toNanos())) {
         continue;
       }
@@ -68,11 +68,5 @@ public record OpenLoop(Plan plan, Schedule schedule) {
       }
     }
     room.acquireUninterruptibly(MAX_AT_ONCE);
-  }
-
-  /** The load grows evenly through the warm-up's first two thirds, while code is compiled. */
-  private boolean isThinnedOut(Arrivals.Arrival arrival) {
-    double rampNanos = (schedule.origin() - schedule.start()) * 2.0 / 3;
-    return Math.floorMod(arrival.seed(), 1_000) * rampNanos > 1_000.0 * arrival.nanos();
   }
 }

@@ -83,6 +83,9 @@ public final class Preparation {
           missing.stream().mapToLong(Dataset::rows).sum() / cpu);
     }
     topUp();
+    ClusterSample loaded = ClusterSample.of(testbed.admin().nodes(), List.of());
+    figures.put("memory in use after loading, %", 100 * loaded.fill());
+    figures.put("on the fullest node, %", 100 * loaded.fullestNode());
     progress.accept("settled after %.0f s".formatted(Clock.secondsSince(start)));
     return Parallel.map(
         datasets,

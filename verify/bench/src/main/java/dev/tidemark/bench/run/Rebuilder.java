@@ -1,7 +1,6 @@
 package dev.tidemark.bench.run;
 
 import dev.tidemark.bench.check.Analyzers;
-import dev.tidemark.bench.report.Stopwatch;
 import dev.tidemark.bench.workload.Dataset;
 import dev.tidemark.client.Admin;
 import dev.tidemark.model.IndexSettings;
@@ -15,11 +14,9 @@ public final class Rebuilder {
   private static final Duration POLL = Duration.ofMillis(40);
 
   private final Run run;
-  final Stopwatch freeing;
 
   Rebuilder(Run run) {
     this.run = run;
-    this.freeing = new Stopwatch(run.schedule().origin());
   }
 
   /** Rebuilds one collection after another until the run is over. */
@@ -46,19 +43,23 @@ public final class Rebuilder {
 
   /** Whether a rebuild is in service. From then on, answers are held to its analyzer alone. */
   public boolean isServed(Subject subject, CollectionStatus asked, CollectionStatus now) {
-    boolean served =
-        now.indexes().equals(asked.indexes())
-            && now.outdatedIndexes() == 0
-            && now.current().through() >= asked.saved();
+    boolean served = isServed(asked, now);
     if (served) {
       subject.checker().analyzerChanged(now.current().version(), Subject.analyzerOf(now));
     }
     return served;
   }
 
+  /** Whether the index settings that were asked for are in service. */
+  public static boolean isServed(CollectionStatus asked, CollectionStatus now) {
+    return now.indexes().equals(asked.indexes())
+        && now.outdatedIndexes() == 0
+        && now.current().through() >= asked.saved();
+  }
+
   private void watch(Subject subject, CollectionStatus asked) {
     boolean timed = !Searcher.pins(run.plan().workload().searches(), subject.dataset());
-    var timer = new FreeTimer(freeing, asked);
+    var timer = new FreeTimer(run.meters().freeing(), asked);
     boolean served = false;
     while (!run.schedule().isOver() && !(served && timer.isIdle())) {
       Clock.sleep(POLL);

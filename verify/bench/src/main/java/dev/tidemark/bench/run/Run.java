@@ -1,16 +1,12 @@
 package dev.tidemark.bench.run;
 
-import dev.tidemark.api.SearchRequest;
 import dev.tidemark.bench.check.Audit;
 import dev.tidemark.bench.check.Auditor;
-import dev.tidemark.bench.check.Checker;
-import dev.tidemark.bench.check.Question;
 import dev.tidemark.bench.report.ClusterSample;
 import dev.tidemark.bench.report.Hotspots;
 import dev.tidemark.bench.report.ProcessSample;
 import dev.tidemark.bench.report.Report;
 import dev.tidemark.bench.workload.Part;
-import dev.tidemark.bench.workload.Query;
 import dev.tidemark.local.Role;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
@@ -24,7 +20,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a workload's load against collections that have been prepared for it. */
@@ -39,8 +34,8 @@ public final class Run {
   private final List<Subject> subjects;
   private final Schedule schedule;
   private final Consumer<String> progress;
-  private final Tally tally;
-  private final Auditor auditor;
+  private final Meters meters;
+  private final StageSampler stages;
   private final Sampler sampler;
   private final Searcher searcher;
   private final Writer writer;
@@ -64,8 +59,8 @@ public final class Run {
     this.subjects = subjects;
     this.schedule = new Schedule(plan.workload(), start);
     this.progress = progress;
-    this.tally = new Tally(progress);
-    this.auditor = new Auditor(2);
+    this.meters = Meters.of(schedule, progress);
+    this.stages = new StageSampler(this);
     this.sampler = new Sampler(schedule);
     this.searcher = new Searcher(this);
     this.writer = new Writer(this);
@@ -88,12 +83,20 @@ public final class Run {
     return schedule;
   }
 
+  public Meters meters() {
+    return meters;
+  }
+
+  public StageSampler stages() {
+    return stages;
+  }
+
   public Tally tally() {
-    return tally;
+    return meters.tally();
   }
 
   public Auditor auditor() {
-    return auditor;
+    return meters.auditor();
   }
 
   public Writer writer() {
@@ -109,23 +112,34 @@ public final class Run {
     searcher.search(subject, due, random);
   }
 
-  /** Keeps work for when the timings are complete, to add figures and findings to the tally. */
+  /** Keeps work for when the timings are complete, to add figures and findings to the tally(). */
   public void afterwards(Consumer<Report> conclusion) {
     conclusions.add(conclusion);
   }
 
-  /** Offers the load, lets the cluster settle, and counts every collection's rows once more. */
+  /** Executes the usual traffic. */
   public Report execute(@Nullable Drill drill) {
+    return execute(new ClientTraffic(this, searcher), drill);
+  }
+
+  /** Offers the load, lets the cluster settle, and checks every collection's rows once more. */
+  public Report execute(OfferedTraffic traffic, @Nullable Drill drill) {
     String store = plan.workload().cluster().store();
     if (!store.isEmpty()) {
       testbed.setFaults(Testbed.storeFaults(store), testbed.local().processes());
     }
-    try (auditor) {
-      inParallel(tasks(drill));
+    try (Auditor _ = auditor();
+        var storeWatch = new StoreWatch(testbed.dir())) {
+      inParallel(tasks(traffic, drill));
+      long ended = System.nanoTime();
       Optional<String> unsettled =
           Preparation.settle(testbed.admin(), plan.ownDatasets(), SETTLE_LIMIT);
-      tally.require("everything settles afterwards", unsettled.isEmpty(), unsettled.orElse("yes"));
-      Parallel.forEach(subjects, 4, this::census);
+      tally()
+          .require("everything settles afterwards", unsettled.isEmpty(), unsettled.orElse("yes"));
+      progress.accept(
+          "waited %.0f s for the cluster to settle".formatted(Clock.secondsSince(ended)));
+      storeWatch.counts().forEach(tally()::count);
+      traffic.checkContent();
       if (unsettled.isEmpty() && plan.part().equals(Part.WHOLE)) {
         checkFrees();
       }
@@ -135,24 +149,12 @@ public final class Run {
     return report(healthy);
   }
 
-  private List<Runnable> tasks(@Nullable Drill drill) {
-    var tasks = new ArrayList<Runnable>();
-    tasks.add(this::offerSearches);
-    tasks.add(this::offerWrites);
+  private List<Runnable> tasks(OfferedTraffic traffic, @Nullable Drill drill) {
+    var tasks = new ArrayList<>(traffic.tasks());
     tasks.add(this::showProgress);
     tasks.add(() -> sampler.watchProcesses(testbed::pids));
     if (plan.part().index() == 1) {
       tasks.add(() -> sampler.watchCluster(testbed.admin(), plan.workload().data().collections()));
-    }
-    long rebuilds =
-        IntStream.range(0, plan.workload().rebuilds().atOnce()).filter(plan.part()::owns).count();
-    for (int i = 0; i < rebuilds; i++) {
-      List<Subject> share = everyNth(i, (int) rebuilds);
-      tasks.add(
-          () -> {
-            Clock.sleepUntil(schedule.start());
-            rebuilder.keepRebuilding(share);
-          });
     }
     if (drill != null) {
       tasks.add(
@@ -165,69 +167,33 @@ public final class Run {
     return tasks;
   }
 
-  private List<Subject> everyNth(int first, int step) {
-    return IntStream.iterate(first, i -> i < subjects.size(), i -> i + step)
-        .mapToObj(subjects::get)
-        .toList();
-  }
-
   /** Runs each on a thread of its own. One that fails ends the load and fails the run. */
   private void inParallel(List<Runnable> tasks) {
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
-      tasks.forEach(task -> threads.execute(() -> guarded(task)));
+      tasks.forEach(task -> threads.execute(tally().guarded(task)));
     }
-  }
-
-  private void guarded(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException e) {
-      tally.require("the benchmark itself runs", false, e + " at " + List.of(e.getStackTrace()));
-      schedule.endNow();
-    }
-  }
-
-  private void offerSearches() {
-    new OpenLoop(plan, schedule)
-        .searches(
-            (number, due, random) -> guarded(() -> searcher.search(subject(number), due, random)),
-            (number, due) -> searcher.shed(subject(number), due));
-  }
-
-  private void offerWrites() {
-    new OpenLoop(plan, schedule)
-        .writes(
-            (number, due, random) ->
-                guarded(() -> writer.drawAndWrite(subject(number), due, random)),
-            (number, due) -> writer.shed(subject(number), due));
-  }
-
-  private Subject subject(int number) {
-    return subjects.get(number / plan.part().count());
   }
 
   private void showProgress() {
     for (long at = schedule.start() + PROGRESS.toNanos();
         schedule.reach(at);
         at += PROGRESS.toNanos()) {
-      Audit audit = auditor.audit();
+      Audit audit = auditor().audit();
       progress.accept(
           "%4d s: %,d answers checked, %d wrong; %s"
-              .formatted(schedule.second(), audit.checked(), audit.wrongAnswers(), tally.counts()));
+              .formatted(
+                  schedule.second(), audit.checked(), audit.wrongAnswers(), tally().counts()));
     }
   }
 
-  private void census(Subject subject) {
-    Checker checker = subject.checker();
-    Question question = checker.ask(Query.census()).including(checker.writes().newestChange());
-    SearchRequest.Builder request = question.query().request(subject.dataset());
-    request.minVersion(question.floor()).minChange(question.minChange());
+  /** Makes a collection's last searches, and fails the run if one is not answered. */
+  public void requireAnswers(String collection, Runnable searches) {
     String guard = "every collection answers afterwards";
     try {
-      auditor.scanNow(checker, question, testbed.client().search(subject.name(), request.build()));
-      tally.require(guard, true, "yes");
+      searches.run();
+      tally().require(guard, true, "yes");
     } catch (TidemarkException e) {
-      tally.require(guard, false, subject.name() + ": " + e.getMessage());
+      tally().require(guard, false, collection + ": " + e.getMessage());
     }
   }
 
@@ -238,7 +204,7 @@ public final class Run {
   private void checkFrees() {
     Clock.await(Duration.ofSeconds(5), Duration.ofMillis(200), () -> unreportedBytes() <= 0);
     long bytes = unreportedBytes();
-    tally.require("nothing is mapped that was reported freed", bytes <= 0, bytes + " bytes more");
+    tally().require("nothing is mapped that was reported freed", bytes <= 0, bytes + " bytes more");
   }
 
   private long unreportedBytes() {
@@ -263,17 +229,18 @@ public final class Run {
         List.of(plan.part()),
         schedule.timedSeconds(),
         healthy,
-        searcher.latency.timings(),
-        writer.freshness.timings(),
-        writer.saves.timings(),
-        rebuilder.freeing.timings(),
-        searcher.lateness.timings(),
-        auditor.audit(),
+        meters.searches().timings(),
+        meters.freshness().timings(),
+        meters.staleness().timings(),
+        meters.saves().timings(),
+        meters.freeing().timings(),
+        meters.lateness().timings(),
+        auditor().audit(),
         sampler.resources(),
-        tally.counts(),
-        tally.figures(),
-        tally.findings(),
-        writer.stages.stages(),
+        tally().counts(),
+        tally().figures(),
+        tally().findings(),
+        stages.stages(),
         new Hotspots(writer.entries.values(), searcher.underWayWhenShed.values()));
   }
 }

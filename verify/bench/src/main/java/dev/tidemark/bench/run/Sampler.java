@@ -22,6 +22,7 @@ public final class Sampler {
   private final NavigableMap<Integer, Map<String, ProcessSample>> processes =
       new ConcurrentSkipListMap<>();
   private final NavigableMap<Integer, ClusterSample> cluster = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Integer, Double> stolen = new ConcurrentSkipListMap<>();
 
   public Sampler(Schedule schedule) {
     this.schedule = schedule;
@@ -31,8 +32,10 @@ public final class Sampler {
     var watch = new ProcessWatch();
     Clock.sleepUntil(schedule.origin());
     watch.sample(pids.get());
+    var steal = new StealWatch();
     for (int second = 0; schedule.reach(endOf(second)); second++) {
       processes.put(second, watch.sample(pids.get()));
+      stolen.put(second, steal.sample());
     }
   }
 
@@ -49,7 +52,7 @@ public final class Sampler {
   }
 
   public Resources resources() {
-    return new Resources(new TreeMap<>(processes), new TreeMap<>(cluster));
+    return new Resources(new TreeMap<>(processes), new TreeMap<>(cluster), new TreeMap<>(stolen));
   }
 
   private long endOf(int second) {

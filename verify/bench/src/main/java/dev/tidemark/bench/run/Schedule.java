@@ -1,5 +1,6 @@
 package dev.tidemark.bench.run;
 
+import dev.tidemark.bench.workload.Arrivals;
 import dev.tidemark.bench.workload.Workload;
 import java.time.Duration;
 import java.time.Instant;
@@ -90,8 +91,14 @@ public final class Schedule {
     return false;
   }
 
+  /** The load grows evenly through the warm-up's first two thirds, while code is compiled. */
+  public boolean isThinnedOut(Arrivals.Arrival arrival) {
+    double rampNanos = (origin - start) * 2.0 / 3;
+    return Math.floorMod(arrival.seed(), 1_000) * rampNanos > 1_000.0 * arrival.nanos();
+  }
+
   /** Whether something due this long after the start falls within the run. */
-  boolean includes(long nanosAfterStart) {
+  public boolean includes(long nanosAfterStart) {
     return nanosAfterStart <= end - start;
   }
 }

@@ -24,8 +24,8 @@ final class Searcher {
   private final Run run;
   private final Workload.Searches settings;
   private final Queries queries;
-  final Stopwatch latency;
-  final Stopwatch lateness;
+  private final Stopwatch latency;
+  private final Stopwatch lateness;
   final Series underWayWhenShed = new Series();
   private final Map<String, LongAdder> underWay = new ConcurrentHashMap<>();
 
@@ -36,8 +36,8 @@ final class Searcher {
     this.run = run;
     this.settings = run.plan().workload().searches();
     this.queries = new Queries(settings);
-    this.latency = new Stopwatch(run.schedule().origin());
-    this.lateness = new Stopwatch(run.schedule().origin());
+    this.latency = run.meters().searches();
+    this.lateness = run.meters().lateness();
   }
 
   /** Whether a collection's paged searches hold their version, and so delay freeing. */

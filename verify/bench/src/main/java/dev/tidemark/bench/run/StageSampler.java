@@ -1,6 +1,7 @@
 package dev.tidemark.bench.run;
 
 import dev.tidemark.bench.report.Stages;
+import dev.tidemark.bench.workload.Workload;
 import dev.tidemark.bench.workload.Write;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.ChangeTrace;
@@ -10,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Asks the cluster where timed seals spent their time, once their freshness has been taken. */
-final class StageSampler {
+public final class StageSampler {
   /** Of all generators together, beside the bulk seals and the slowest. */
   private static final double SAMPLES_PER_SECOND = 40;
 
@@ -22,7 +23,7 @@ final class StageSampler {
     this.run = run;
   }
 
-  void served(
+  public void served(
       String collection,
       long change,
       Write.Shape shape,
@@ -34,8 +35,7 @@ final class StageSampler {
     double freshMs = 1e3 * Clock.secondsSince(due);
     boolean drawn =
         shape == Write.Shape.BULK
-            || ThreadLocalRandom.current().nextDouble() * run.plan().workload().seals().rate()
-                < SAMPLES_PER_SECOND;
+            || ThreadLocalRandom.current().nextDouble() * timedRate() < SAMPLES_PER_SECOND;
     if (due - run.schedule().origin() < 0 || !(drawn || slowest.isSlow(second, freshMs))) {
       return;
     }
@@ -55,6 +55,14 @@ final class StageSampler {
         samples.add(Stages.Sample.of(shape.label(), freshMs, trace));
       }
     }
+  }
+
+  /** How many writes a second have their freshness taken. */
+  private double timedRate() {
+    Workload workload = run.plan().workload();
+    Workload.Prices prices = workload.prices();
+    return Math.min(
+        workload.seals().rate(), prices == null ? Double.MAX_VALUE : prices.probeRate());
   }
 
   synchronized Stages stages() {

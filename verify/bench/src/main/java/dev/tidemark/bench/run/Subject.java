@@ -8,6 +8,7 @@ import dev.tidemark.client.Admin;
 import dev.tidemark.model.IndexSettings;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.Target;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Subject {
   private final Checker checker;
   private final long id;
+  private final Target first;
   private volatile List<String> entries;
   private final AtomicLong entriesReadAt = new AtomicLong(System.nanoTime());
 
@@ -24,6 +26,7 @@ public final class Subject {
     Analyzers analyzers = status.outdatedIndexes() > 0 ? Analyzers.EITHER : analyzerOf(status);
     this.checker = new Checker(dataset, rows, analyzers);
     this.id = status.id();
+    this.first = status.current();
     this.entries = status.entries();
   }
 
@@ -54,7 +57,12 @@ public final class Subject {
     return id;
   }
 
-  List<String> entries() {
+  /** The version that it had before the run. */
+  public Target first() {
+    return first;
+  }
+
+  public List<String> entries() {
     return entries;
   }
 

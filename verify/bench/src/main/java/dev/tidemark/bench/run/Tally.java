@@ -20,13 +20,38 @@ public final class Tally {
   private final Map<String, Double> figures = new LinkedHashMap<>();
   private final Map<String, Guard> findings = new LinkedHashMap<>();
   private final Consumer<String> progress;
+  private final Runnable onCrash;
+  private volatile boolean crashed;
 
-  public Tally(Consumer<String> progress) {
+  /** {@code onCrash} is run if the benchmark itself fails. */
+  public Tally(Consumer<String> progress, Runnable onCrash) {
     this.progress = progress;
+    this.onCrash = onCrash;
+  }
+
+  /** The same task, whose failure fails the run in place of being thrown. */
+  public Runnable guarded(Runnable task) {
+    return () -> {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        require("the benchmark itself runs", false, e + " at " + List.of(e.getStackTrace()));
+        crashed = true;
+        onCrash.run();
+      }
+    };
+  }
+
+  public boolean hasCrashed() {
+    return crashed;
   }
 
   public void count(String name) {
-    counts.computeIfAbsent(name, _ -> new LongAdder()).increment();
+    count(name, 1);
+  }
+
+  public void count(String name, long times) {
+    counts.computeIfAbsent(name, _ -> new LongAdder()).add(times);
   }
 
   /** Counts a failed call by its code, and shows one of each in every few seconds. */

@@ -6,6 +6,7 @@ import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.local.ClusterOptions;
 import dev.tidemark.local.LocalCluster;
 import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Release;
 import dev.tidemark.wire.FaultPlan;
 import java.net.URI;
 import java.nio.file.Path;
@@ -69,6 +70,9 @@ public final class Testbed implements AutoCloseable {
             .memory(budgetBytes)
             .faultHooks(workload.drill() != null || !shape.store().isEmpty())
             .eventLogs(false);
+    if (!shape.launcher().isEmpty()) {
+      options.release(Release.of(Path.of(shape.launcher())));
+    }
     shape.arguments().forEach((role, more) -> options.arguments(role, more.toArray(String[]::new)));
     shape.jvmFlags().forEach((role, more) -> options.jvmFlags(role, more.toArray(String[]::new)));
     return of(options.start());
@@ -119,6 +123,11 @@ public final class Testbed implements AutoCloseable {
             .filter(LocalProcess::isAlive)
             .mapToLong(node -> Metrics.of(node, "tidemark_resident_heap_bytes"))
             .sum();
+  }
+
+  /** Where a local cluster keeps its data. */
+  @Nullable Path dir() {
+    return local == null ? null : local.dir();
   }
 
   public List<Long> pids() {

@@ -42,20 +42,18 @@ public final class Writer {
 
   private final Run run;
   private final Duration entriesMaxAge;
-  final Stopwatch saves;
-  final Stopwatch freshness;
-  final StageSampler stages;
+  private final Stopwatch saves;
+  private final Stopwatch freshness;
   final Series entries = new Series();
   private final Stopwatch savedToServed;
   private volatile Set<String> passedOver = Set.of();
 
   Writer(Run run) {
     this.run = run;
-    this.stages = new StageSampler(run);
     int collections = run.plan().workload().data().collections();
     this.entriesMaxAge = Duration.ofSeconds(Math.max(5, collections / ENTRY_READS_PER_SECOND));
-    this.saves = new Stopwatch(run.schedule().origin());
-    this.freshness = new Stopwatch(run.schedule().origin());
+    this.saves = run.meters().saves();
+    this.freshness = run.meters().freshness();
     this.savedToServed = new Stopwatch(run.schedule().origin());
   }
 
@@ -110,14 +108,15 @@ public final class Writer {
       freshness.finished(subject.name(), kind, due);
       savedToServed.finished(subject.name(), kind, savedAt);
       run.tally().count(Report.BATCHES_SERVED);
-      stages.served(
-          subject.name(),
-          change.getAsLong(),
-          write.shape(),
-          due,
-          savedAt,
-          lastEntry.get(),
-          Stream.concat(attempts.kept().stream(), probes.kept().stream()).toList());
+      run.stages()
+          .served(
+              subject.name(),
+              change.getAsLong(),
+              write.shape(),
+              due,
+              savedAt,
+              lastEntry.get(),
+              Stream.concat(attempts.kept().stream(), probes.kept().stream()).toList());
       subject.refreshEntries(run.testbed().admin(), entriesMaxAge);
       entries.note(subject.name(), run.schedule().second(), subject.entries().size());
     } else {

@@ -6,6 +6,7 @@ import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param number its place among the workload's collections
  * @param dimensions of its vectors, or 0 if it has none
+ * @param countsStock whether rows have a number in {@code stock}, in place of {@code in_stock}
  */
 public record Dataset(
     String name,
@@ -27,20 +29,45 @@ public record Dataset(
     int rows,
     int dimensions,
     int paddingBytes,
-    int descriptionWords) {
+    int descriptionWords,
+    boolean countsStock) {
   public static final String TITLE = "title";
   public static final String BRAND = "brand";
   public static final String CATEGORY = "category";
   public static final String PRICE = "price";
   public static final String RATING = "rating";
   public static final String IN_STOCK = "in_stock";
+  public static final String STOCK = "stock";
   public static final String REV = "rev";
   public static final String EMBEDDING = "embedding";
   private static final String PADDING = "padding";
-  private static final String DESCRIPTION = "description";
+  public static final String DESCRIPTION = "description";
 
   /** Vectors are a linear image of this many random bytes, as embeddings have few real degrees. */
   private static final int LATENT_DIMENSIONS = 16;
+
+  public Dataset(
+      String name,
+      int number,
+      long seed,
+      int shards,
+      int copies,
+      int rows,
+      int dimensions,
+      int paddingBytes,
+      int descriptionWords) {
+    this(
+        name,
+        number,
+        seed,
+        shards,
+        copies,
+        rows,
+        dimensions,
+        paddingBytes,
+        descriptionWords,
+        false);
+  }
 
   /** Every collection of a workload, in order. */
   public static List<Dataset> allOf(Workload workload, long seed) {
@@ -67,7 +94,8 @@ public record Dataset(
         Math.multiplyExact(shards, times * rowsPerShard),
         vectors ? data.dimensions() : 0,
         data.paddingBytes(),
-        data.descriptionWords());
+        data.descriptionWords(),
+        workload.prices() != null);
   }
 
   public List<Field> fields() {
@@ -77,7 +105,8 @@ public record Dataset(
     fields.add(Field.of(CATEGORY, FieldType.KEYWORD));
     fields.add(Field.of(PRICE, FieldType.DOUBLE));
     fields.add(Field.of(RATING, FieldType.DOUBLE));
-    fields.add(Field.of(IN_STOCK, FieldType.BOOLEAN));
+    fields.add(
+        countsStock ? Field.of(STOCK, FieldType.LONG) : Field.of(IN_STOCK, FieldType.BOOLEAN));
     fields.add(Field.of(REV, FieldType.LONG));
     if (dimensions > 0) {
       fields.add(new Field(EMBEDDING, FieldType.VECTOR, dimensions));
@@ -133,7 +162,7 @@ public record Dataset(
   /** Appends the JSON line that writes {@code product}. */
   public void appendUpsert(StringBuilder out, Product product) {
     out.append("{\"id\":\"").append(Product.id(product.row())).append("\",");
-    appendFields(out, product);
+    appendFields(out, product, product.cents(), product.stock());
     out.append("}\n");
   }
 
@@ -143,21 +172,30 @@ public record Dataset(
 
   /** The row as a hit returns it. */
   public RawJson json(Product product) {
+    return json(product, product.cents(), product.stock());
+  }
+
+  /** The same after patches have left it with this price and stock. */
+  public RawJson json(Product product, int cents, int stock) {
     var out = new StringBuilder(256).append('{');
-    appendFields(out, product);
+    appendFields(out, product, cents, stock);
     return new RawJson(out.append('}').toString().getBytes(StandardCharsets.UTF_8));
   }
 
   /** No generated value needs escaping, and a load writes hundreds of millions of these. */
-  private void appendFields(StringBuilder out, Product product) {
+  private void appendFields(StringBuilder out, Product product, int cents, int stock) {
     out.append("\"title\":\"").append(product.title());
     out.append("\",\"brand\":\"").append(Product.brandName(product.brand()));
     out.append("\",\"category\":\"").append(Product.categoryName(product.category()));
-    out.append("\",\"price\":").append(product.cents() / 100.0);
+    out.append("\",\"price\":").append(cents / 100.0);
     if (product.rating() != Product.NO_RATING) {
       out.append(",\"rating\":").append(product.rating() / 10.0);
     }
-    out.append(",\"in_stock\":").append(product.inStock());
+    if (countsStock) {
+      out.append(",\"stock\":").append(stock);
+    } else {
+      out.append(",\"in_stock\":").append(stock > 0);
+    }
     out.append(",\"rev\":").append(product.rev());
     if (dimensions > 0) {
       var vector = new float[dimensions];
@@ -180,13 +218,21 @@ public record Dataset(
     }
   }
 
-  /** Most are short, and the mean is a quarter of the longest. No title has any of their words. */
-  private void appendDescription(StringBuilder out, Product product) {
+  /** A description's words. Most are short, and the mean is a quarter of the longest. */
+  public int[] descriptionOf(Product product) {
     double share = (Hash.of(product.key(), -4) >>> 40) / (double) (1 << 24);
+    var words =
+        new int[descriptionWords == 0 ? 0 : 1 + (int) (descriptionWords * share * share * share)];
+    Arrays.setAll(words, i -> Vocabulary.draw(Hash.of(product.key() + 1, i)));
+    return words;
+  }
+
+  /** Each word gets a further letter, so that no title has it. */
+  private void appendDescription(StringBuilder out, Product product) {
+    int[] words = descriptionOf(product);
     out.append(",\"description\":\"");
-    for (int i = 0; i <= descriptionWords * share * share * share; i++) {
-      int word = Vocabulary.draw(Hash.of(product.key() + 1, i));
-      out.append(i == 0 ? "" : " ").append(Vocabulary.spell(word)).append('x');
+    for (int i = 0; i < words.length; i++) {
+      out.append(i == 0 ? "" : " ").append(Vocabulary.spell(words[i])).append('x');
     }
     out.append('"');
   }

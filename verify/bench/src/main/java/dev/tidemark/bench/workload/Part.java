@@ -2,6 +2,8 @@ package dev.tidemark.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One generator's share of a workload: the collections whose number leaves {@code index - 1} when
@@ -24,6 +26,11 @@ public record Part(int index, int count) {
 
   public boolean owns(int number) {
     return number % count == index - 1;
+  }
+
+  /** The items whose places in the list it owns. */
+  public <T> List<T> of(List<T> items) {
+    return IntStream.range(0, items.size()).filter(this::owns).mapToObj(items::get).toList();
   }
 
   @JsonValue

@@ -73,6 +73,11 @@ public record Product(int row, int rev, long key) {
     return (key >>> 41 & 7) != 0;
   }
 
+  /** How many are in stock, up to 512. */
+  public int stock() {
+    return inStock() ? 1 + (int) (Hash.of(key, -5) & 511) : 0;
+  }
+
   /** Tenths of a star from 10 to 50, or {@link #NO_RATING} for one row in eight. */
   public int rating() {
     return (key >>> 44 & 7) == 0 ? NO_RATING : 10 + (int) (key >>> 47 & 0x3ff) % 41;

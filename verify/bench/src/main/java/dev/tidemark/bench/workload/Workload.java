@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -13,6 +14,8 @@ import tools.jackson.databind.JsonNode;
  *
  * @param warmupSeconds load that is offered and checked, but not timed
  * @param seconds how long it is timed, unless a drill ends sooner
+ * @param prices makes it a workload of small patches, or null for whole rows in batches of all
+ *     sizes
  * @param drill the name and settings of what to do to the cluster meanwhile, if anything
  */
 public record Workload(
@@ -24,11 +27,33 @@ public record Workload(
     Searches searches,
     Seals seals,
     Rebuilds rebuilds,
+    @Nullable Prices prices,
     @Nullable JsonNode drill) {
 
   public Workload {
     require(warmupSeconds >= 0 && seconds > 0, "seconds must be positive");
     drill = drill == null || drill.isNull() ? null : drill;
+    if (prices != null) {
+      require(
+          prices.patchShare() + seals.deleteShare() <= 1,
+          "prices.patch_share and seals.delete_share add up to more than 1");
+      require(
+          prices.laterRates().isEmpty()
+              || (seals.rate() > 0 && seconds > prices.laterRates().size()),
+          "each rate of writes must be above 0, and last a second at least");
+    }
+  }
+
+  /** The rates of writes, which divide the timed seconds evenly. */
+  public List<Double> writeRates() {
+    return Stream.concat(
+            Stream.of(seals.rate()), prices == null ? Stream.of() : prices.laterRates().stream())
+        .toList();
+  }
+
+  /** How long each of those rates lasts. The last one also has the seconds that are left over. */
+  public int stepSeconds() {
+    return seconds / (prices == null ? 1 : 1 + prices.laterRates().size());
   }
 
   /**
@@ -39,6 +64,7 @@ public record Workload(
    * @param topUp rows that nobody reads are then added until the nodes count this share as used
    * @param budgetBytes each node's budget, or 0 to derive it from {@code fill}
    * @param store the faults and delays to put in front of the store, or empty for none
+   * @param launcher the {@code tidemark} of the release to measure, or empty for this one
    * @param arguments further arguments for each role's processes
    */
   public record Cluster(
@@ -49,6 +75,7 @@ public record Workload(
       double topUp,
       long budgetBytes,
       String store,
+      String launcher,
       Map<Role, List<String>> arguments,
       Map<Role, List<String>> jvmFlags) {
     public Cluster {
@@ -154,6 +181,28 @@ public record Workload(
    * @param atOnce how many collections are changing their analyzer at any time
    */
   public record Rebuilds(int atOnce) {}
+
+  /**
+   * What only {@code prices} has. It keeps to its own mix of searches and lengths of writes.
+   *
+   * @param patchShare the share of rows that are patches. What is no delete either is a whole row.
+   * @param probeRate how many writes a second are timed until every entry answers with them
+   * @param rebuildMinutes each collection has an index rebuilt once in this time, or never for 0
+   * @param laterRates further rates of writes, which follow {@code seals.rate} in equal steps
+   * @param threads that offer each generator's load
+   */
+  public record Prices(
+      double patchShare,
+      double probeRate,
+      double rebuildMinutes,
+      List<Double> laterRates,
+      int threads) {
+    public Prices {
+      require(patchShare >= 0 && rebuildMinutes >= 0, "no setting of prices may be negative");
+      require(probeRate > 0 && threads > 0, "prices.probe_rate and threads must be positive");
+      require(laterRates.stream().allMatch(rate -> rate > 0), "prices.later_rates must be above 0");
+    }
+  }
 
   private static void require(boolean condition, String message) {
     if (!condition) {

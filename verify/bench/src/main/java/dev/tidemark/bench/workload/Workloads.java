@@ -18,6 +18,7 @@ public final class Workloads {
   public static final String LOAD = "load";
 
   private static final String BASE = "tidewell";
+  private static final String LIKE = "like";
   private static final String SCALE = "scale";
 
   private Workloads() {}
@@ -26,7 +27,7 @@ public final class Workloads {
    * A workload with all its settings.
    *
    * @param name of a built-in workload, or the path of a JSON file. Either lists what differs from
-   *     {@code tidewell}.
+   *     {@code tidewell}, or from the workload that it is {@code like}.
    * @param scale multiplies nodes, workers, collections and rates. Null takes the workload's own
    *     {@code scale}, or else 1.
    * @param settings applied last, by dotted key, such as {@code searches.rate}. {@link #LOAD}
@@ -38,15 +39,12 @@ public final class Workloads {
       throw new IllegalArgumentException("the scale must be above 0");
     }
     try {
-      ObjectNode tree = read(BASE);
       ObjectNode named = read(name);
-      for (Map.Entry<String, JsonNode> section : named.properties()) {
-        if (section.getValue() instanceof ObjectNode changes) {
-          tree.withObjectProperty(section.getKey()).setAll(changes);
-        } else {
-          tree.set(section.getKey(), section.getValue());
-        }
+      ObjectNode tree = read(BASE);
+      if (named.has(LIKE)) {
+        overlay(tree, read(named.remove(LIKE).asString()));
       }
+      overlay(tree, named);
       tree.remove(SCALE);
       scale(tree, scale != null ? scale : named.path(SCALE).asDouble(1));
       settings.forEach((key, value) -> set(tree, key, value));
@@ -57,6 +55,16 @@ public final class Workloads {
       throw new IllegalArgumentException("workload: " + e.getOriginalMessage(), e);
     } catch (TidemarkException e) {
       throw new IllegalArgumentException("workload: " + e.getMessage(), e);
+    }
+  }
+
+  private static void overlay(ObjectNode tree, ObjectNode differences) {
+    for (Map.Entry<String, JsonNode> section : differences.properties()) {
+      if (section.getValue() instanceof ObjectNode changes) {
+        tree.withObjectProperty(section.getKey()).setAll(changes);
+      } else {
+        tree.set(section.getKey(), section.getValue());
+      }
     }
   }
 

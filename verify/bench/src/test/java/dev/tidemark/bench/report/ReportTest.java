@@ -96,6 +96,7 @@ class ReportTest {
     var resources =
         new Resources(
             new TreeMap<>(Map.of(0, Map.of("node", used, Resources.GENERATOR, used))),
+            new TreeMap<>(),
             new TreeMap<>());
     Timings none = new Stopwatch(0).timings();
     return new Report(
@@ -106,6 +107,7 @@ class ReportTest {
         1,
         true,
         searches.timings(),
+        none,
         none,
         none,
         none,

@@ -1,0 +1,189 @@
+package dev.tidemark.bench.prices;
+
+import dev.tidemark.bench.run.Clock;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's HTTP connections to the query nodes, each with one request at a time. Every method
+ * is called, and every reply is handed over, on that thread.
+ */
+final class NodePool {
+  private static final int MAX_REPLY_BYTES = 16 << 20;
+  private static final Duration AVOIDANCE = Duration.ofSeconds(1);
+
+  /** Told of an exchange's end, once. */
+  interface Receiver {
+    /** The response is released when this returns. */
+    void received(FullHttpResponse response);
+
+    void broken(String why);
+  }
+
+  /** A query node. */
+  static final class Peer {
+    final String url;
+    private final String authority;
+    private final InetSocketAddress address;
+    private final Deque<Link> idle = new ArrayDeque<>();
+    private long heardAt = System.nanoTime();
+    private long avoidedUntil = System.nanoTime();
+
+    private Peer(String url) {
+      URI parsed = URI.create(url);
+      if (!"http".equals(parsed.getScheme())) {
+        throw new IllegalArgumentException("prices needs a cluster without TLS, not " + url);
+      }
+      this.url = url;
+      this.authority = parsed.getAuthority();
+      this.address = new InetSocketAddress(parsed.getHost(), parsed.getPort());
+    }
+
+    /** Other nodes are preferred for a while. */
+    void avoid() {
+      avoidedUntil = Clock.after(AVOIDANCE);
+    }
+
+    boolean isAvoided() {
+      return !Clock.isPast(avoidedUntil);
+    }
+
+    boolean isSilentFor(Duration time) {
+      return Clock.isPast(heardAt + time.toNanos());
+    }
+  }
+
+  final EventLoop loop;
+  private final int maxLinks;
+  private final Map<String, Peer> peers = new HashMap<>();
+  private int links;
+
+  /** Past {@code maxLinks} connections, it closes an idle one for each that it opens. */
+  NodePool(EventLoop loop, int maxLinks) {
+    this.loop = loop;
+    this.maxLinks = maxLinks;
+  }
+
+  List<Peer> peers(List<String> urls) {
+    return urls.stream().map(url -> peers.computeIfAbsent(url, Peer::new)).toList();
+  }
+
+  void exchange(Peer peer, FullHttpRequest request, Receiver receiver) {
+    request.headers().add(HttpHeaderNames.HOST, peer.authority);
+    Link idle = peer.idle.pollLast();
+    if (idle != null) {
+      idle.send(request, receiver);
+    } else {
+      connect(peer, request, receiver);
+    }
+  }
+
+  private void connect(Peer peer, FullHttpRequest request, Receiver receiver) {
+    if (links >= maxLinks) {
+      closeAnIdleLink();
+    }
+    var channel = new NioSocketChannel();
+    var link = new Link(peer, channel);
+    links++;
+    channel.closeFuture().addListener(_ -> links--);
+    channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REPLY_BYTES));
+    new Bootstrap()
+        .group(loop)
+        .channelFactory((ChannelFactory<Channel>) () -> channel)
+        .handler(link)
+        .connect(peer.address)
+        .addListener(
+            connected -> {
+              if (connected.isSuccess()) {
+                link.send(request, receiver);
+              } else {
+                request.release();
+                receiver.broken(String.valueOf(connected.cause()));
+              }
+            });
+  }
+
+  private void closeAnIdleLink() {
+    Peer idlest = Collections.max(peers.values(), Comparator.comparingInt(it -> it.idle.size()));
+    Link oldest = idlest.idle.pollFirst();
+    if (oldest != null) {
+      var _ = oldest.channel.close();
+    }
+  }
+
+  private static final class Link extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final Peer peer;
+    private final Channel channel;
+    private @Nullable Receiver receiver;
+
+    Link(Peer peer, Channel channel) {
+      this.peer = peer;
+      this.channel = channel;
+    }
+
+    void send(FullHttpRequest request, Receiver whoAsked) {
+      receiver = whoAsked;
+      var _ = channel.writeAndFlush(request, channel.voidPromise());
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+      if (response.decoderResult().isFailure()) {
+        exceptionCaught(context, new IOException(response.decoderResult().cause()));
+        return;
+      }
+      Receiver whoAsked = Objects.requireNonNull(receiver, "a reply came without a request");
+      receiver = null;
+      peer.heardAt = System.nanoTime();
+      if (HttpUtil.isKeepAlive(response)) {
+        peer.idle.add(this);
+      }
+      whoAsked.received(response);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      end("the connection was closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      end(cause.toString());
+      var _ = context.close();
+    }
+
+    private void end(String why) {
+      Receiver whoAsked = receiver;
+      receiver = null;
+      if (whoAsked == null) {
+        peer.idle.remove(this);
+      } else {
+        whoAsked.broken(why);
+      }
+    }
+  }
+}

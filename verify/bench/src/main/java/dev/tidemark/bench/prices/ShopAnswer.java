@@ -1,0 +1,141 @@
+package dev.tidemark.bench.prices;
+
+import dev.tidemark.api.FacetCount;
+import dev.tidemark.api.Hit;
+import dev.tidemark.api.SearchResponse;
+import dev.tidemark.bench.check.Violation;
+import dev.tidemark.bench.check.Violation.Breach;
+import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.bench.workload.Product;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * An answer, cut down to what remains to be compared with the record of writes. Thousands may have
+ * to wait for that while a failover holds acknowledgements up.
+ *
+ * @param loosened whether a query allowed typos or gave up words
+ */
+record ShopAnswer(
+    Dataset dataset,
+    ShopSearch search,
+    long version,
+    long through,
+    long total,
+    List<Listing> hits,
+    List<FacetCount> categories,
+    boolean loosened) {
+  /** A query loosens only if fewer rows than this have all its words. */
+  private static final int ENOUGH_ROWS = 10;
+
+  /**
+   * Checks what needs no record: each hit is a whole row that matches, and they are in order.
+   *
+   * @throws Violation if not
+   */
+  static ShopAnswer read(Dataset dataset, ShopSearch search, SearchResponse response) {
+    var answer =
+        new ShopAnswer(
+            dataset,
+            search,
+            response.version(),
+            response.through(),
+            response.total(),
+            response.hits().stream().map(hit -> Listing.read(hit, dataset)).toList(),
+            response.facets().getOrDefault(Dataset.CATEGORY, List.of()),
+            search.typed() != null && response.matched() != SearchResponse.Matched.ALL_WORDS);
+    answer.checkPage();
+    answer.checkOrder(response.hits());
+    return answer;
+  }
+
+  private void checkPage() {
+    Predicate<Listing> hasWords = hasWords();
+    for (Listing hit : hits) {
+      if (!search.admits(hit, dataset) || !(loosened || hasWords.test(hit))) {
+        throw new Violation(Breach.HIT, hit + " does not match");
+      }
+    }
+    if (hits.size() != Math.min(total, search.limit())) {
+      throw new Violation(Breach.TOTAL, "%d hits of a total of %d".formatted(hits.size(), total));
+    }
+  }
+
+  private void checkOrder(List<Hit> scored) {
+    Comparator<Listing> order = search.comparator();
+    for (int at = 1; at < hits.size(); at++) {
+      int rise =
+          search.order() == ShopSearch.Order.RELEVANCE
+              ? Float.compare(scored.get(at).score(), scored.get(at - 1).score())
+              : 0;
+      if (rise > 0 || (rise == 0 && order.compare(hits.get(at - 1), hits.get(at)) > 0)) {
+        throw new Violation(Breach.ORDER, hits.get(at - 1) + " comes before " + hits.get(at));
+      }
+    }
+    if (hits.stream().mapToInt(Listing::row).distinct().count() < hits.size()) {
+      throw new Violation(Breach.HIT, "a row is there twice: " + hits);
+    }
+  }
+
+  /** Requires each hit, and each row that a look-up named, to be as it was at {@code through}. */
+  void checkRows(WriteHistory history) {
+    for (Listing hit : hits) {
+      Listing saved = history.rowAt(hit.row(), through);
+      if (!hit.equals(saved)) {
+        throw new Violation(Breach.HIT, hit + " should be " + Objects.toString(saved, "deleted"));
+      }
+    }
+    long named = search.rows().stream().filter(row -> history.rowAt(row, through) != null).count();
+    if (named > hits.size()) {
+      throw new Violation(Breach.MISSING_HIT, named + " rows exist, not " + hits.size());
+    }
+  }
+
+  /**
+   * Works the search out over every row, and compares the total, the facets and the page. Which
+   * rows a loosened query adds, and which score highest, is left to the engine's own tests.
+   */
+  void checkAgainst(Stream<Listing> everyRow) {
+    List<Listing> withWords = everyRow.filter(hasWords()).toList();
+    List<Listing> matches = withWords.stream().filter(row -> search.admits(row, dataset)).toList();
+    if (loosened && withWords.size() >= ENOUGH_ROWS) {
+      throw new Violation(Breach.TOTAL, "loosened, though " + withWords.size() + " rows match");
+    }
+    if (loosened ? total < matches.size() : total != matches.size()) {
+      throw new Violation(Breach.TOTAL, matches.size() + " rows match, not " + total);
+    }
+    if (search.facets() && !categories.equals(countByCategory(matches))) {
+      throw new Violation(Breach.FACETS, categories + " should be " + countByCategory(matches));
+    }
+    if (!loosened && search.order() != ShopSearch.Order.RELEVANCE) {
+      List<Listing> page =
+          matches.stream().sorted(search.comparator()).limit(search.limit()).toList();
+      if (!page.equals(hits)) {
+        throw new Violation(Breach.MISSING_HIT, hits + " should be " + page);
+      }
+    }
+  }
+
+  private Predicate<Listing> hasWords() {
+    TypedWords typed = search.typed();
+    if (typed == null) {
+      return _ -> true;
+    }
+    Predicate<Product> matcher = typed.matcher(dataset);
+    return listing -> matcher.test(listing.product(dataset));
+  }
+
+  private List<FacetCount> countByCategory(List<Listing> matches) {
+    var counts = new TreeMap<String, Long>();
+    matches.forEach(
+        row -> counts.merge(Product.categoryName(row.product(dataset).category()), 1L, Long::sum));
+    return counts.entrySet().stream()
+        .map(count -> new FacetCount(count.getKey(), count.getValue()))
+        .sorted(Comparator.comparingLong(FacetCount::count).reversed())
+        .toList();
+  }
+}

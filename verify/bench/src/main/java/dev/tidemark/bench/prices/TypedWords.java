@@ -1,0 +1,60 @@
+package dev.tidemark.bench.prices;
+
+import dev.tidemark.bench.workload.Dataset;
+import dev.tidemark.bench.workload.Product;
+import dev.tidemark.bench.workload.Vocabulary;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What a shopper typed: one or two words of the {@link Vocabulary}.
+ *
+ * @param unfinished whether the last word still lacks its last letter
+ */
+record TypedWords(List<Integer> words, boolean unfinished) {
+  /** Two of these commonest stems are mostly found together, even in a small collection. */
+  private static final int COMMON_STEMS = 30;
+
+  static TypedWords draw(Dataset dataset, RandomGenerator random) {
+    boolean unfinished = random.nextInt(3) == 0;
+    if (random.nextInt(3) == 0) {
+      IntStream stems = random.ints(0, COMMON_STEMS).distinct().limit(2);
+      return new TypedWords(stems.mapToObj(stem -> 2 * stem).toList(), unfinished);
+    }
+    int word = dataset.product(random.nextInt(dataset.rows()), 0).word(0);
+    return new TypedWords(List.of(word), unfinished);
+  }
+
+  String text() {
+    String whole = words.stream().map(Vocabulary::spell).collect(Collectors.joining(" "));
+    return unfinished ? whole.substring(0, whole.length() - 1) : whole;
+  }
+
+  /**
+   * Tells the products that have every word without a typo. A word finds its singular and its
+   * plural, and the last one also whatever begins with it.
+   */
+  Predicate<Product> matcher(Dataset dataset) {
+    String text = text();
+    String last = text.substring(text.indexOf(' ') + 1);
+    IntPredicate begins = word -> Vocabulary.spell(word).startsWith(last);
+    return product ->
+        (words.size() == 1 || titleHas(product, formOf(words.getFirst())))
+            && ((!unfinished && titleHas(product, formOf(words.getLast())))
+                || titleHas(product, begins)
+                || Arrays.stream(dataset.descriptionOf(product)).anyMatch(begins));
+  }
+
+  private static IntPredicate formOf(int word) {
+    return other -> Vocabulary.stem(other) == Vocabulary.stem(word);
+  }
+
+  private static boolean titleHas(Product product, IntPredicate wanted) {
+    return IntStream.range(0, product.length()).map(product::word).anyMatch(wanted);
+  }
+}
