@@ -17,6 +17,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,6 +64,13 @@ final class ImportCommand implements Callable<Integer> {
           "Replace all its rows at one instant, or none. --shards and --field may then differ.")
   boolean replace;
 
+  @Option(
+      names = "--clear",
+      paramLabel = "FIELD",
+      split = ",",
+      description = "Let the rows erase a field's values, though the file has no column for it.")
+  List<String> cleared = new ArrayList<>();
+
   @Mixin PublishOptions publishing;
 
   @Option(names = "--batch-rows", paramLabel = "N", description = "Rows a seal. Default: 10000.")
@@ -92,6 +100,11 @@ final class ImportCommand implements Callable<Integer> {
           output.spec.commandLine(),
           "--replace takes a collection and no draft, and --min-rows-share and --discard-changes need it");
     }
+    if (read.patch && !cleared.isEmpty()) {
+      throw new ParameterException(
+          output.spec.commandLine(), "--patch keeps the other fields, so it takes no --clear");
+    }
+    read.cleared = cleared;
     read.declare(definition.fields);
     read.replacing = replace;
     var bar =
@@ -151,7 +164,10 @@ final class ImportCommand implements Callable<Integer> {
       replacement.begin(existing.get(), known, definition.shards);
     }
     RowSource.Checked start = source.fit(known, replace, this::specOf);
-    RowSource.Checked checked = dryRun ? source.checkToEnd(start, this::specOf) : start;
+    if (existing.isPresent()) {
+      job.keepValuesOf(collection, source, specOf(start.fields()));
+    }
+    RowSource.Checked checked = dryRun ? job.checkToEnd(source, start, this::specOf) : start;
     List<Field> fields = checked.fields();
     bar.clear();
     String flags = Definition.format(fields);

@@ -3,15 +3,21 @@ package dev.tidemark.cli.imports;
 import dev.tidemark.client.TidemarkClient;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Field;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Saves a source's rows into a collection, and keeps count of what is saved. */
 public final class Import {
+  private final TidemarkClient client;
   private final Batches batches;
   private final UnknownIds unknownIds;
+  private @Nullable ErasureCheck streamCheck;
 
   public Import(TidemarkClient client, String collection, int batchRows, int parallel) {
+    this.client = client;
     unknownIds = new UnknownIds(client, collection);
     batches =
         new Batches(
@@ -20,21 +26,65 @@ public final class Import {
             parallel);
   }
 
+  /**
+   * Throws if a row would {@linkplain ErasureCheck erase values} in {@code existing}. Of a stream
+   * only the first rows can be checked now, so the rest are as they come.
+   */
+  public void keepValuesOf(String existing, RowSource source, CollectionSpec spec) {
+    var check = new ErasureCheck(client, existing, source::leavesOut);
+    if (check.isNeeded()) {
+      source.peek(spec, line -> check.add(line, _ -> {}));
+      check.flush(_ -> {});
+      streamCheck = source.isStream() ? check : null;
+    }
+  }
+
+  /** For a dry run: goes on from {@link RowSource#fit} to the end of a stream. */
+  public RowSource.Checked checkToEnd(
+      RowSource source, RowSource.Checked start, Function<List<Field>, CollectionSpec> define) {
+    if (!source.isStream()) {
+      return start;
+    }
+    RowSource.Checked all = source.checkToEnd(start, define, line -> check(line, _ -> {}));
+    flushCheck(_ -> {});
+    return all;
+  }
+
   /** At a bad row, saves all the rows before it and then throws. */
   public void run(RowSource source, CollectionSpec spec, Function<Field, CollectionSpec> addField) {
+    Consumer<Line> save =
+        line -> {
+          if (source.patches()) {
+            unknownIds.add(line);
+          }
+          batches.add(line);
+        };
+    Runnable flush =
+        () -> {
+          try {
+            flushCheck(save);
+          } finally {
+            batches.flush();
+          }
+        };
     try {
-      source.forEach(
-          spec,
-          line -> {
-            if (source.patches()) {
-              unknownIds.add(line);
-            }
-            batches.add(line);
-          },
-          batches::flush,
-          addField);
+      source.forEach(spec, line -> check(line, save), flush, addField);
     } finally {
-      batches.flush();
+      flush.run();
+    }
+  }
+
+  private void check(Line line, Consumer<Line> onward) {
+    if (streamCheck == null) {
+      onward.accept(line);
+    } else {
+      streamCheck.add(line, onward);
+    }
+  }
+
+  private void flushCheck(Consumer<Line> onward) {
+    if (streamCheck != null) {
+      streamCheck.flush(onward);
     }
   }
 

@@ -94,7 +94,7 @@ public final class ReadOptions {
   @Option(
       names = "--patch",
       description = "Change only the fields that each line gives, in rows that exist.")
-  boolean patch;
+  public boolean patch;
 
   @Option(
       names = "--null",
@@ -107,6 +107,9 @@ public final class ReadOptions {
 
   /** Whether the rows are to be the collection's only ones. */
   public boolean replacing;
+
+  /** The fields whose values the rows may erase without having a column for them. */
+  public List<String> cleared = List.of();
 
   public void declare(List<Field> fields) {
     declared = fields.stream().map(Field::name).collect(Collectors.toSet());

@@ -31,19 +31,23 @@ final class RowConverter {
   private final Guesses guesses;
   private final Consumer<String> doubts;
   private final Map<String, FieldValues> fields = new LinkedHashMap<>();
-  private final Set<String> unfilled = new LinkedHashSet<>();
+  private final Set<String> filledByWholeRows;
   private final RepeatedIds ids = new RepeatedIds();
   private final RepeatedIds patched = new RepeatedIds();
   private Columns columns;
   private RowParser parser;
+  private boolean hasWholeRows;
   private long totalLine;
   private long pointLine;
 
+  /** It adds to {@code filledByWholeRows} each field for which a whole row has a column. */
   RowConverter(
       CollectionSpec spec,
       ReadOptions options,
       Supplier<Conventions> conventions,
+      Set<String> filledByWholeRows,
       Consumer<String> doubts) {
+    this.filledByWholeRows = filledByWholeRows;
     this.options = options;
     this.guesses = new Guesses(conventions);
     this.doubts = doubts;
@@ -55,10 +59,7 @@ final class RowConverter {
     columns = new Columns(options, spec.fields());
     parser = new RowParser(spec);
     for (Field field : spec.fields()) {
-      if (fields.putIfAbsent(field.name(), new FieldValues(field, options, guesses, doubts))
-          == null) {
-        unfilled.add(field.name());
-      }
+      fields.putIfAbsent(field.name(), new FieldValues(field, options, guesses, doubts));
     }
   }
 
@@ -99,15 +100,17 @@ final class RowConverter {
       }
       boolean delete = isSet(raw, Columns.DELETE);
       boolean patch = !delete && (options.patch || isSet(raw, Columns.PATCH));
-      if (patch) {
-        unfilled.clear();
-        if (options.replacing) {
-          patched.add(id);
-        }
-      } else {
+      if (!patch) {
         ids.add(id);
+      } else if (options.replacing) {
+        patched.add(id);
       }
-      Row row = parser.row(id, valuesOf(raw, uses));
+      var filled = new HashSet<String>();
+      Row row = parser.row(id, valuesOf(raw, uses, filled));
+      if (!patch && !delete) {
+        hasWholeRows = true;
+        filledByWholeRows.addAll(filled);
+      }
       var edit =
           new Edit(
               patch,
@@ -146,7 +149,10 @@ final class RowConverter {
       throw new ImportException(
           "a line patches a row that the input does not have, and --replace would drop that row. Give it whole");
     }
-    if (!unfilled.isEmpty()) {
+    var unfilled = new LinkedHashSet<>(fields.keySet());
+    unfilled.removeAll(filledByWholeRows);
+    options.cleared.forEach(unfilled::remove);
+    if (hasWholeRows && !unfilled.isEmpty()) {
       doubts.accept("No column fills " + unfilled + ". A row replaces the whole earlier row.");
     }
     if (totalLine > 0) {
@@ -232,9 +238,9 @@ final class RowConverter {
     return List.copyOf(emptied);
   }
 
-  private Map<String, Object> valuesOf(RawRow raw, Map<String, Columns.Use> uses) {
+  private Map<String, Object> valuesOf(
+      RawRow raw, Map<String, Columns.Use> uses, Set<String> filled) {
     var values = new LinkedHashMap<String, Object>();
-    var filled = new HashSet<String>();
     raw.values()
         .forEach(
             (column, value) -> {
@@ -250,7 +256,6 @@ final class RowConverter {
               } else if (!filled.add(name)) {
                 throw Columns.twoColumnsFill(name);
               }
-              unfilled.remove(name);
               Object some = use.split(value);
               if (some != null) {
                 values.put(name, field.typed(some));

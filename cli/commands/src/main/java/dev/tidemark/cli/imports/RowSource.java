@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
@@ -44,6 +45,7 @@ public final class RowSource implements Closeable {
   private final Progress progress;
   private final Consumer<String> doubts;
   private final List<RawRow> preview = new ArrayList<>();
+  private final Set<String> filled = new HashSet<>();
   private final @Nullable InputStream pipe;
   private @Nullable Stream stream;
   private @Nullable Inference survey;
@@ -139,15 +141,13 @@ public final class RowSource implements Closeable {
   }
 
   /** Goes on from {@link #fit} to the end of a stream, which is then used up. */
-  public Checked checkToEnd(Checked start, Function<List<Field>, CollectionSpec> define) {
-    if (pipe == null) {
-      return start;
-    }
+  Checked checkToEnd(
+      Checked start, Function<List<Field>, CollectionSpec> define, Consumer<Line> action) {
     var fields = new ArrayList<>(start.fields());
     var bytes = new LongSummaryStatistics();
     forEach(
         define.apply(start.fields()),
-        line -> bytes.accept(line.json().length),
+        action.andThen(line -> bytes.accept(line.json().length)),
         () -> {},
         field -> {
           fields.add(field);
@@ -191,6 +191,33 @@ public final class RowSource implements Closeable {
         _ -> spec);
   }
 
+  boolean isStream() {
+    return pipe != null;
+  }
+
+  /** Whether no whole row so far has a column for a field, and no flag clears it. */
+  boolean leavesOut(String field) {
+    return !options.patch && !filled.contains(field) && !options.cleared.contains(field);
+  }
+
+  /** Hands over the rows of a file, or the first rows of a stream, and uses none up. */
+  void peek(CollectionSpec spec, Consumer<Line> action) {
+    if (!replay("Comparing", spec, action)) {
+      RowConverter converter = converter(spec);
+      look("Comparing", raw -> action.accept(converter.convert(raw)));
+    }
+  }
+
+  /** Hands over the lines that a check has kept, if it has. */
+  private boolean replay(String pass, CollectionSpec spec, Consumer<Line> action) {
+    List<Line> lines = checked == null ? null : checked.allFor(spec);
+    for (int at = 0; lines != null && at < lines.size(); at++) {
+      action.accept(lines.get(at));
+      progress.update(pass, at + 1, (at + 1.0) / lines.size());
+    }
+    return lines != null;
+  }
+
   /** Whether its lines change fields of rows that exist. */
   boolean patches() {
     return options.patch;
@@ -207,12 +234,7 @@ public final class RowSource implements Closeable {
       Consumer<Line> action,
       Runnable onPause,
       Function<Field, CollectionSpec> addField) {
-    List<Line> lines = checked == null ? null : checked.allFor(spec);
-    if (lines != null) {
-      for (int at = 0; at < lines.size(); at++) {
-        action.accept(lines.get(at));
-        progress.update("Saving", at + 1, (at + 1.0) / lines.size());
-      }
+    if (replay("Saving", spec, action)) {
       return;
     }
     RowConverter converter = converter(spec);
@@ -271,7 +293,8 @@ public final class RowSource implements Closeable {
   }
 
   private RowConverter converter(CollectionSpec spec) {
-    return new RowConverter(spec, options, () -> survey(spec.fields()).conventions(), doubts);
+    return new RowConverter(
+        spec, options, () -> survey(spec.fields()).conventions(), filled, doubts);
   }
 
   /** Reads the rows for it at most once, and only when asked. */

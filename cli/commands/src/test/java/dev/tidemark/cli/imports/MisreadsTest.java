@@ -251,7 +251,7 @@ class MisreadsTest extends FilesTest {
     try (var source =
         new RowSource(Path.of("-"), bytes, new ReadOptions(), (_, _, _) -> {}, doubts::add)) {
       RowSource.Checked start = source.fit(doubles("price"), false, FilesTest::define);
-      assertThatThrownBy(() -> source.checkToEnd(start, FilesTest::define))
+      assertThatThrownBy(() -> source.checkToEnd(start, FilesTest::define, _ -> {}))
           .hasMessageContaining("line " + (MANY + 2));
     }
   }

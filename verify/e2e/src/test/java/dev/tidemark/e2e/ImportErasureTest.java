@@ -1,0 +1,112 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** An import erases no field that its input has no column for, unless it is told to. */
+class ImportErasureTest {
+  private static final AtomicInteger NAMES = new AtomicInteger();
+  private static final String TITLES = "id,title\nbare,Ash\nstocked,Elm\n";
+
+  private final Cli cli = Cli.of(Clusters.shared());
+  private final String shop = "erasure-" + NAMES.incrementAndGet();
+
+  @TempDir Path dir;
+
+  @BeforeEach
+  void fill() throws IOException {
+    cli.ok("create", shop, "--field=title:text,stock:long,body:text,look:vector:2", "--shards=1");
+    cli.ok("import", shop, file("id,title,stock\nbare,Oak,\nstocked,Oak,0\n"));
+  }
+
+  @Test
+  void everyWayOfReplacingTheRowIsRefusedBeforeAnythingIsSaved() throws IOException {
+    String draft = shop + "/nightly";
+    cli.ok("draft", draft, "--empty");
+    Path titles = file(TITLES);
+    Object[][] commands = {
+      {"import", shop, titles},
+      {"import", shop, titles, "--replace"},
+      {"import", shop, titles, "--dry-run"},
+      {"import", shop, titles, "--clear=body"},
+      {"import", draft, titles},
+      {"import", shop, file("id,title,stock\nstocked,Elm,4\n"), "--ignore=stock"},
+      {"import", shop, file("{\"id\":\"bare\",\"_patch\":true,\"stock\":1}{\"id\":\"stocked\"}")},
+      {"import", shop, file("<a><b><id>bare</id></b><b><id>stocked</id></b></a>"), "--clear=title"}
+    };
+
+    for (Object[] command : commands) {
+      assertThat(cli.fails(command)).containsPattern("--patch.*--clear stock");
+    }
+    assertThat(row("bare")).hasToString("{\"title\":\"Oak\"}");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Oak\",\"stock\":0}");
+  }
+
+  @Test
+  void bothWaysOnDoWhatTheRefusalSays() throws IOException {
+    cli.ok("import", shop, file(TITLES), "--patch");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\",\"stock\":0}");
+
+    cli.ok("import", shop, file(TITLES), "--replace", "--clear=stock");
+    assertThat(row("stocked")).hasToString("{\"title\":\"Elm\"}");
+  }
+
+  @Test
+  void whatErasesNothingOrIsMeantNeedsNoFlag() throws IOException {
+    cli.ok("import", shop, file("id,title\nbare,Ash\nnew,Elm\n"));
+    cli.ok("import", shop, file("id,title,_patch\nstocked,Elm,true\nnew,Fir,\n"));
+    assertThat(row("stocked").has("stock")).isTrue();
+
+    cli.ok("import", shop, file("id,title,stock\nstocked,Elm,\n"));
+    assertThat(row("stocked").has("stock")).isFalse();
+    cli.ok("import", shop, file("id,_delete\nstocked,true\n"));
+    assertThat(row("stocked").isMissingNode()).isTrue();
+  }
+
+  @Test
+  void vectorsAndMoreTextThanAPageHoldsAreSeenToo() throws IOException {
+    String row = "{\"id\":\"p%d\",\"look\":[1,2],\"body\":\"" + "oak ".repeat(230_000) + "\"}\n";
+    cli.ok("import", shop, file(lines(10, row)));
+
+    assertThat(cli.fails("import", shop, file("id\n" + lines(10, "p%d\n"))))
+        .contains("line 2: ", "\"p0\"", "--clear body,look");
+    cli.ok("drop", shop, "--yes");
+  }
+
+  @Test
+  void aStreamIsSavedUpToTheRowThatWouldErase() throws Exception {
+    Path log = dir.resolve("log");
+    Process run =
+        Cli.process(log, "import", shop, "-", "--url=" + Clusters.shared().url())
+            .redirectInput(
+                file("id,title\n" + lines(10_500, "p%d,Ash\n") + "stocked,Elm\nz,Fir\n").toFile())
+            .start();
+
+    assertThat(run.waitFor()).isEqualTo(1);
+    assertThat(log).content().contains("line 10502: ", "--clear stock", "Saved 10,500 rows");
+    assertThat(row("stocked").has("stock")).isTrue();
+  }
+
+  private JsonNode row(String id) {
+    JsonNode saved = cli.json("status", shop).path("saved");
+    return cli.json("search", shop, "--id=" + id, "--min-change=" + saved).at("/hits/0/row");
+  }
+
+  private static String lines(int count, String line) {
+    return IntStream.range(0, count).mapToObj(line::formatted).collect(Collectors.joining());
+  }
+
+  private Path file(String text) throws IOException {
+    return Files.writeString(Files.createTempFile(dir, "rows", ""), text);
+  }
+}
