@@ -21,6 +21,7 @@ import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
 import dev.tidemark.node.load.ParkedSlices;
+import dev.tidemark.node.load.PeerNodes;
 import dev.tidemark.node.load.RefusedObjectException;
 import dev.tidemark.node.load.View;
 import dev.tidemark.node.relay.CellTokens;
@@ -133,7 +134,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   private void speak() {
     keeper.speak();
-    loader.trimDeliveries(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
+    loader.trim(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
   }
 
   private void act() {
@@ -152,7 +153,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       trimAtMs = nowMs + LEFTOVERS_MS;
     } else if (nowMs >= trimAtMs) {
       trimAtMs = Long.MAX_VALUE;
-      loader.trimCache();
+      loader.evictLeftovers();
     }
   }
 
@@ -172,7 +173,10 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
       post(() -> loadEnded(load, otherEngine));
       return;
     }
-    loader.load(load, failure -> post(() -> loadEnded(load, failure)));
+    loader.load(
+        load,
+        new PeerNodes(wire, keeper.directory(), load.spec().name(), load.object()),
+        failure -> post(() -> loadEnded(load, failure)));
   }
 
   private void loadEnded(Load load, @Nullable Throwable failure) {
@@ -208,7 +212,7 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
 
   @Override
   public void delete(StoredObject object) {
-    parked.delete(object);
+    loader.unpin(object);
   }
 
   @Override

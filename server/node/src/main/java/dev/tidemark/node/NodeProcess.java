@@ -13,6 +13,7 @@ import dev.tidemark.node.load.CrashNews;
 import dev.tidemark.node.load.Engines;
 import dev.tidemark.node.load.EventLog;
 import dev.tidemark.node.load.Loader;
+import dev.tidemark.node.load.ObjectServer;
 import dev.tidemark.node.relay.Forwarder;
 import dev.tidemark.node.relay.WriteRelay;
 import dev.tidemark.node.search.EngineMerges;
@@ -111,6 +112,7 @@ public final class NodeProcess implements AutoCloseable {
                     StampQuestion.METHOD,
                     (_, asked) -> storeCheck.hasStamp(wire.cluster(), asked.stamp()))
                 .serve(Delivery.METHOD, (_, delivery) -> loader.receive(delivery))
+                .serve(ObjectServer.READ, (_, chunk) -> loader.server().serve(chunk))
                 .receive(Forwarder.WITHDRAW, (_, waiter) -> searches.withdraw(waiter))
                 .receive(PutBack.TOPIC, (_, lost) -> lost.objects().forEach(loader::restore))
                 .serve(ShardServer.SEARCH, (_, request) -> searches.serve(request))

@@ -225,6 +225,20 @@ class NodeProcessTest {
     assertThat(total("n2")).isEqualTo(10);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"error=1", "hang=1"})
+  void aNodeWhoseStoreIsDownLoadsItsCopyFromAnother(String conditions) throws Exception {
+    new FaultPlan(Set.of(), Set.of(), Map.of(), 0, conditions, Map.of())
+        .writeTo(dir.resolve("n2.faults"));
+    rig.start("n1", "n2");
+    rig.seal(0, 10);
+    rig.seal(10, 20_000);
+    rig.serve(List.of(WHOLE));
+    rig.serve(List.of(WHOLE, new Copy("n2", WHOLE.shards())));
+    rig.stop("n1");
+    assertThat(total("n2")).isEqualTo(20_000);
+  }
+
   @Test
   void aFailedFreeStaysInTheLedgerUntilItSucceeds() throws Exception {
     new FaultPlan(Set.of(), Set.of(), Map.of(), 0, "", Map.of("free_failure", 1.0))

@@ -16,15 +16,13 @@ import dev.tidemark.model.Piece;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.RecentObjects;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -37,29 +35,25 @@ final class ChangeBuilder implements AutoCloseable {
   private final Threads threads = new Threads();
   private final Uploader uploader;
   private final Fetcher fetcher;
-  private final Fetcher uncachedFetcher;
   private final UnaryOperator<BuildRules> refresh;
 
   /**
    * Uses {@code store} without owning it.
    *
+   * @param keptMs how long inputs stay in the cache after a build
    * @param refresh gives rules with the present upload epoch, after a build that may have been long
    */
   ChangeBuilder(
       ObjectStore store,
       FileNames names,
-      Path scratch,
+      ObjectCache cache,
+      long keptMs,
       RecentObjects recent,
       UnaryOperator<BuildRules> refresh) {
 
     this.store = store;
     this.uploader = new Uploader(store, names, threads, recent);
-    var kept =
-        new KeptInputs(
-            CompletableFuture.delayedExecutor(Job.Carry.KEPT_MS, TimeUnit.MILLISECONDS),
-            scratch.toFile()::getUsableSpace);
-    this.fetcher = new Fetcher(store, threads, recent, scratch, kept);
-    this.uncachedFetcher = new Fetcher(store, threads, new RecentObjects(0), scratch, kept);
+    this.fetcher = new Fetcher(store, cache, keptMs, threads, recent);
     this.refresh = refresh;
   }
 
@@ -113,6 +107,10 @@ final class ChangeBuilder implements AutoCloseable {
           }
           return outputs;
         });
+    inputs.stream()
+        .filter(piece -> piece.shards().equals(piece.content().shards()))
+        .flatMap(piece -> piece.content().objects().stream())
+        .forEach(fetcher::forget);
     return new Change.Compact(
         inputs.stream().map(piece -> new Change.Input(piece.id(), piece.shards())).toList(),
         outputs.finish(),
@@ -204,11 +202,21 @@ final class ChangeBuilder implements AutoCloseable {
   /** Checks that the store really holds the objects of a change from outside, and that they fit. */
   void verify(BuildRules rules, Change change, Function<Long, Optional<Segment>> current)
       throws IOException {
-    uncachedFetcher.with(
+    fetcher.withFromStore(
         change.objects(),
         source -> {
           new SegmentBuilder(engine, rules).verify(change, current, source);
           return change;
+        });
+  }
+
+  /** Checks only that the store really holds the objects of a change from outside. */
+  void verifyOpaque(Change change) throws IOException {
+    threads.map(
+        change.objects(),
+        object -> {
+          store.verify(object);
+          return object;
         });
   }
 

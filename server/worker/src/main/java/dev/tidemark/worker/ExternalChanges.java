@@ -21,7 +21,6 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.wire.Cbor;
 import dev.tidemark.wire.WorkerProtocol;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -143,9 +142,7 @@ final class ExternalChanges {
     store.requireInUse();
     try {
       if (rules.spec().opaque()) {
-        for (StoredObject object : change.objects()) {
-          store.read(object, _ -> {}, bytes -> bytes.transferTo(OutputStream.nullOutputStream()));
-        }
+        builder.verifyOpaque(change);
       } else {
         verifyRows(rules, change);
       }

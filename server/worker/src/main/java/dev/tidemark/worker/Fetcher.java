@@ -1,28 +1,32 @@
 package dev.tidemark.worker;
 
-import static dev.tidemark.engine.InvalidObjectException.requireIntact;
-
 import dev.tidemark.engine.ObjectSource;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.cache.Hold;
+import dev.tidemark.store.cache.ObjectCache;
+import dev.tidemark.store.cache.Peers;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Reads the inputs of a build from the store, side by side and checksummed. */
+/** Reads the inputs of a build through the cache, side by side and checksummed. */
 final class Fetcher {
-  /** A larger object is mapped from a scratch file, to leave the heap to the build. */
+  /** A larger object is mapped from its file, to leave the heap to the build. */
   private static final long HEAP_BYTES = 1 << 20;
 
   /** And so is any object once a build has this much on the heap. */
@@ -34,19 +38,19 @@ final class Fetcher {
   }
 
   private final ObjectStore store;
+  private final ObjectCache cache;
   private final Threads threads;
-
   private final RecentObjects recent;
-  private final Path scratch;
-  private final KeptInputs kept;
+  private final long keptMs;
 
-  Fetcher(ObjectStore store, Threads threads, RecentObjects recent, Path scratch, KeptInputs kept) {
-    this.kept = kept;
+  /** {@code keptMs} is how long a file stays in the cache after the last build that named it. */
+  Fetcher(
+      ObjectStore store, ObjectCache cache, long keptMs, Threads threads, RecentObjects recent) {
+    this.keptMs = keptMs;
     this.store = store;
+    this.cache = cache;
     this.threads = threads;
-
     this.recent = recent;
-    this.scratch = scratch;
   }
 
   /** Fetches {@code objects} and passes them to {@code use}, which may also ask for others. */
@@ -54,40 +58,70 @@ final class Fetcher {
     return with(objects, List.of(), use);
   }
 
-  /** The same, and those of {@code shared} that it reads are {@link KeptInputs kept} for others. */
+  /**
+   * The same, and all of {@code shared} that it or another job has read stay on the disk, however
+   * small. Each job of a publish looks a few ids up in the same rows, and writers wait for the
+   * last. While each fetched the rows anew, a large collection was never published beside a stream
+   * of patches.
+   */
   <T> T with(List<StoredObject> objects, List<StoredObject> shared, Use<T> use) throws IOException {
-    try (KeptInputs.Lease lease = kept.lease(shared);
-        Arena mappings = Arena.ofShared()) {
-      var source = new Fetched(mappings, lease);
+    try (var source = new Cached(Set.copyOf(shared))) {
+      try {
+        source.prefetch(objects);
+        return use.apply(source);
+      } catch (IOException | RuntimeException e) {
+        source.doubt();
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * As {@link #with(List, Use)}, but every byte is read from the store, to prove that it is there.
+   */
+  <T> T withFromStore(List<StoredObject> objects, Use<T> use) throws IOException {
+    try (var source = new FromStore()) {
       source.prefetch(objects);
       return use.apply(source);
     }
   }
 
+  /** Takes an object off the disk once no job uses it, since no later one will. */
+  void forget(StoredObject object) {
+    try (Hold hold = cache.hold(object)) {
+      hold.keepFor(0);
+    }
+  }
+
   /** What one build has read. */
-  private final class Fetched implements ObjectSource {
-    private final Arena mappings;
-    private final KeptInputs.Lease lease;
+  private abstract class Inputs implements ObjectSource, AutoCloseable {
+    private final Arena mappings = Arena.ofShared();
     private final Map<StoredObject, ByteBuffer> buffers = new ConcurrentHashMap<>();
     private final AtomicLong heapLeft = new AtomicLong(HEAP_BYTES_IN_ALL);
 
-    Fetched(Arena mappings, KeptInputs.Lease lease) {
-      this.lease = lease;
-      this.mappings = mappings;
+    /** The bytes of an object that needs no waiting for. */
+    Optional<byte[]> atHand(StoredObject object) {
+      return Optional.ofNullable(object.logged());
     }
+
+    abstract ByteBuffer fetch(StoredObject object) throws IOException;
 
     @Override
     public void prefetch(List<StoredObject> objects) throws IOException {
       var missing = new LinkedHashSet<StoredObject>();
       for (StoredObject object : objects) {
         if (!buffers.containsKey(object)) {
-          Optional.ofNullable(object.logged())
-              .or(() -> lease.has(object) ? Optional.empty() : recent.get(object))
+          atHand(object)
               .ifPresentOrElse(
                   bytes -> buffers.put(object, ByteBuffer.wrap(bytes)), () -> missing.add(object));
         }
       }
-      threads.map(List.copyOf(missing), this::fetch);
+      threads.map(
+          List.copyOf(missing),
+          object -> {
+            buffers.put(object, fetch(object));
+            return object;
+          });
     }
 
     @Override
@@ -96,40 +130,99 @@ final class Fetcher {
       return Objects.requireNonNull(buffers.get(object)).duplicate();
     }
 
-    /** One that is kept was checked when it came, which takes too long to repeat. */
-    @Override
-    public ByteBuffer readIntact(StoredObject object) throws IOException {
-      return lease.has(object) ? read(object) : ObjectSource.super.readIntact(object);
+    boolean takeHeapFor(StoredObject object) {
+      return object.length() <= HEAP_BYTES && heapLeft.addAndGet(-object.length()) >= 0;
     }
 
-    private ByteBuffer fetch(StoredObject object) throws IOException {
-      ByteBuffer buffer;
-      if (lease.has(object)) {
-        buffer = lease.read(object, (it, arena) -> requireIntact(it, map(it, arena)));
-      } else if (object.length() > HEAP_BYTES || heapLeft.addAndGet(-object.length()) < 0) {
-        buffer = map(object, mappings);
-      } else {
-        byte[] bytes = store.read(object);
-        recent.put(object, bytes);
-        buffer = ByteBuffer.wrap(bytes);
-      }
-      buffers.put(object, buffer);
-      return buffer;
-    }
-  }
-
-  private ByteBuffer map(StoredObject object, Arena mappings) throws IOException {
-    kept.makeRoom(object.length());
-    Path file = Files.createTempFile(scratch, "input-", ".tmp");
-    try {
-      store.download(object, file, _ -> {});
+    ByteBuffer map(StoredObject object, Path file) throws IOException {
       try (FileChannel channel = FileChannel.open(file)) {
         return channel
             .map(FileChannel.MapMode.READ_ONLY, 0, object.length(), mappings)
             .asByteBuffer();
       }
-    } finally {
-      Files.deleteIfExists(file);
+    }
+
+    @Override
+    public void close() {
+      mappings.close();
+    }
+  }
+
+  /** Its files stay for a while after it, for the jobs that follow and for its own next attempt. */
+  private final class Cached extends Inputs {
+    private final Set<StoredObject> shared;
+    private final Map<StoredObject, Hold> holds = new HashMap<>();
+    private boolean closed;
+
+    Cached(Set<StoredObject> shared) {
+      this.shared = shared;
+      shared.forEach(object -> holds.put(object, cache.hold(object)));
+    }
+
+    @Override
+    Optional<byte[]> atHand(StoredObject object) {
+      return super.atHand(object)
+          .or(() -> shared.contains(object) ? Optional.empty() : recent.get(object));
+    }
+
+    @Override
+    ByteBuffer fetch(StoredObject object) throws IOException {
+      if (!shared.contains(object) && takeHeapFor(object)) {
+        byte[] bytes = cache.read(object, Peers.NONE, _ -> {});
+        recent.put(object, bytes);
+        return ByteBuffer.wrap(bytes);
+      }
+      Path file = hold(object).fetch(Peers.NONE, _ -> {});
+      // Linux gives a process 65,530 mappings, and the JVM ends without one.
+      return object.isSmall() && takeHeapFor(object)
+          ? ByteBuffer.wrap(Files.readAllBytes(file))
+          : map(object, file);
+    }
+
+    /** A shared one was checked when it came, which takes too long to repeat. */
+    @Override
+    public ByteBuffer readIntact(StoredObject object) throws IOException {
+      return shared.contains(object) ? read(object) : super.readIntact(object);
+    }
+
+    /** A job that fails does not wait for its other fetches. */
+    private synchronized Hold hold(StoredObject object) throws IOException {
+      if (closed) {
+        throw new InterruptedIOException("its job has ended");
+      }
+      return holds.computeIfAbsent(object, cache::hold);
+    }
+
+    /** A file that has gone bad on the disk must not fail the job's every attempt. */
+    synchronized void doubt() {
+      holds.values().forEach(Hold::doubt);
+    }
+
+    @Override
+    public synchronized void close() {
+      closed = true;
+      for (Hold hold : holds.values()) {
+        hold.keepFor(keptMs);
+        hold.close();
+      }
+      super.close();
+    }
+  }
+
+  private final class FromStore extends Inputs {
+    @Override
+    ByteBuffer fetch(StoredObject object) throws IOException {
+      if (takeHeapFor(object)) {
+        return ByteBuffer.wrap(store.read(object));
+      }
+      cache.makeRoom(object.length());
+      Path file = cache.newTemporary();
+      try {
+        store.download(object, file, _ -> {});
+        return map(object, file);
+      } finally {
+        Files.deleteIfExists(file);
+      }
     }
   }
 }

@@ -11,7 +11,6 @@ import dev.tidemark.wire.PutBack;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,8 +38,15 @@ import org.slf4j.LoggerFactory;
 final class Scrub {
   private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
 
-  private static final long SAMPLE_BYTES = 256 << 20;
-  private static final int SAMPLE_OBJECTS = 200;
+  /** At a round every five minutes, a store of any size is read through in a week. */
+  private static final int ROUNDS_PER_PASS = 2_016;
+
+  /** A small store is read through sooner. */
+  private static final long LEAST_BYTES = 256 << 20;
+
+  /** A request takes as long as so many bytes, which makes the least round 200 small objects. */
+  private static final long REQUEST_BYTES = LEAST_BYTES / 200 + 1;
+
   private static final Comparator<StoredObject> ORDER =
       Comparator.comparing(StoredObject::file)
           .thenComparingLong(StoredObject::offset)
@@ -96,7 +102,7 @@ final class Scrub {
     var unreadable = new HashSet<String>();
     for (StoredObject object : nextToRead(inUse)) {
       try {
-        store.read(object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
+        store.verify(object);
       } catch (LostObjectException _) {
         damaged.add(object);
       } catch (IOException e) {
@@ -138,13 +144,22 @@ final class Scrub {
             : all.stream().takeWhile(each -> ORDER.compare(each, last) <= 0).count();
     var chosen = new ArrayList<StoredObject>();
     long bytes = 0;
-    while (chosen.size() < Math.min(SAMPLE_OBJECTS, all.size()) && bytes < SAMPLE_BYTES) {
+    long share = bytesPerRound(all);
+    while (chosen.size() < all.size() && bytes < share) {
       StoredObject object = all.get((int) ((start + chosen.size()) % all.size()));
       chosen.add(object);
-      bytes += object.length();
+      bytes += weigh(object);
       cursor = object;
     }
     return chosen;
+  }
+
+  static long bytesPerRound(List<StoredObject> all) {
+    return Math.max(LEAST_BYTES, all.stream().mapToLong(Scrub::weigh).sum() / ROUNDS_PER_PASS);
+  }
+
+  private static long weigh(StoredObject object) {
+    return Math.max(REQUEST_BYTES, object.length());
   }
 
   private boolean isRestored(StoredObject object) throws IOException {

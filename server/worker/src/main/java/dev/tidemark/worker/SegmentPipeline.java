@@ -12,6 +12,7 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
+import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.RecentObjects;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
@@ -32,6 +33,7 @@ import java.util.zip.CheckedInputStream;
 public final class SegmentPipeline implements AutoCloseable {
   private final Supplier<BuildRules> rules;
   private final ObjectStore store;
+  private final Path scratch;
   private final ChangeBuilder builder;
 
   /**
@@ -44,12 +46,13 @@ public final class SegmentPipeline implements AutoCloseable {
   public SegmentPipeline(String store, Supplier<BuildRules> rules) throws IOException {
     this.rules = rules;
     this.store = ObjectStore.open(store);
-    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+    this.scratch = Files.createTempDirectory("tidemark-");
     this.builder =
         new ChangeBuilder(
             this.store,
             new FileNames(() -> Wire.NO_CLUSTER),
-            scratch,
+            new ObjectCache(scratch, this.store),
+            0,
             new RecentObjects(0),
             used -> sameCollection(used, rules.get()));
   }
@@ -104,6 +107,7 @@ public final class SegmentPipeline implements AutoCloseable {
   @Override
   public void close() throws IOException {
     builder.close();
+    ObjectCache.delete(scratch);
     store.close();
   }
 

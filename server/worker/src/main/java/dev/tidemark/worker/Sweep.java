@@ -4,12 +4,13 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.UnfinishedUploads;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Gatherers;
 
 /**
@@ -42,25 +43,45 @@ final class Sweep {
     do {
       ObjectStore.Page page = store.list(next, PAGE);
       listed.addAll(page.whole());
-      page.files().stream()
-          .filter(file -> FileName.parse(file).orElseThrow().uploadEpoch() < uploadFloor)
-          .forEach(old::add);
+      old.addAll(below(uploadFloor, page.files()));
       next = page.next();
     } while (next != null);
     // A store that refuses deletes must not keep its losses from being found.
     scrub.run(inUse, listed);
-    deleteUnused(old);
-  }
-
-  private void deleteUnused(Set<String> old) throws IOException {
-    if (claim.isShared()) {
-      old.removeIf(file -> !names.isSurelyOwn(file));
-    }
-    for (List<String> page : old.stream().gather(Gatherers.windowFixed(PAGE)).toList()) {
-      List<String> unused = catalog.call(new Call.Unused(page)).files();
+    for (List<String> page : pagesToJudge(old)) {
+      List<String> unused = unusedOf(page);
       if (!unused.isEmpty()) {
         store.delete(unused);
       }
     }
+    abortAbandonedUploads(uploadFloor);
+  }
+
+  /** Parts go when their file would, had it been completed. */
+  private void abortAbandonedUploads(long uploadFloor) throws IOException {
+    UnfinishedUploads uploads = store.unfinishedUploads();
+    var unused = new HashSet<String>();
+    pagesToJudge(below(uploadFloor, uploads.files()))
+        .forEach(page -> unused.addAll(unusedOf(page)));
+    uploads.abort(unused);
+  }
+
+  private static List<String> below(long uploadFloor, List<String> files) {
+    return files.stream()
+        .filter(file -> FileName.parse(file).orElseThrow().uploadEpoch() < uploadFloor)
+        .toList();
+  }
+
+  /** Leaves out the files that may be another cluster's. */
+  private List<List<String>> pagesToJudge(Collection<String> old) throws IOException {
+    boolean shared = !old.isEmpty() && claim.isShared();
+    return old.stream()
+        .filter(file -> !shared || names.isSurelyOwn(file))
+        .gather(Gatherers.windowFixed(PAGE))
+        .toList();
+  }
+
+  private List<String> unusedOf(List<String> page) {
+    return catalog.call(new Call.Unused(page)).files();
   }
 }

@@ -1,10 +1,12 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.core.protocol.Job;
 import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.StoreConditions;
+import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.CoordinatorLink;
@@ -13,9 +15,6 @@ import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.RecentObjects;
 import dev.tidemark.wire.Wire;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -82,10 +81,11 @@ public final class WorkerProcess implements AutoCloseable {
     var courier = new Courier(wire, link, recent);
     var catalog = new CatalogClient(link);
     var names = new FileNames(wire::cluster);
+    var cache = new ObjectCache(config.dir().resolve("scratch"), store);
+    cache.evictLeftovers();
     ChangeBuilder builder =
         parts.own(
-            new ChangeBuilder(
-                store, names, emptyScratch(config.dir()), recent, catalog::forUpload));
+            new ChangeBuilder(store, names, cache, Job.Carry.KEPT_MS, recent, catalog::forUpload));
     StoreClaim claim = parts.own(new StoreClaim(store, wire, catalog, link));
     var scrub = new Scrub(catalog, store, wire);
     var sweep = new Sweep(catalog, store, claim, names, scrub);
@@ -115,6 +115,9 @@ public final class WorkerProcess implements AutoCloseable {
         Periodic.schedule(
             control, () -> writes.epochIs(link.announced().now().epoch()), 1, 1, TimeUnit.MINUTES);
     var _ = Periodic.schedule(control, courier::forgetOldNodes, 1, 1, TimeUnit.MINUTES);
+    var evictor = Executors.newSingleThreadScheduledExecutor(Threads.named("cache"));
+    parts.<AutoCloseable>own(evictor::shutdownNow);
+    var _ = Periodic.schedule(evictor, cache::evictExpired, 1, 1, TimeUnit.SECONDS);
     LOG.info("Worker {} listens on {}", config.id(), bound);
   }
 
@@ -134,16 +137,6 @@ public final class WorkerProcess implements AutoCloseable {
     } else if (message instanceof ToPeer.Leading(long term, _, _, _) && jobs.enter(term)) {
       control.execute(() -> jobs.beat(address));
     }
-  }
-
-  private static Path emptyScratch(Path dir) throws IOException {
-    Path scratch = Files.createDirectories(dir.resolve("scratch"));
-    try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(scratch, "*.tmp")) {
-      for (Path file : leftovers) {
-        Files.delete(file);
-      }
-    }
-    return scratch;
   }
 
   /** Lets the writes in hand finish, and abandons its jobs, which the planner gives out again. */

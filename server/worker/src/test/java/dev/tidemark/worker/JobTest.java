@@ -18,11 +18,15 @@ import dev.tidemark.model.Segment;
 import dev.tidemark.model.ShardSet;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.WriteToken;
+import dev.tidemark.store.Interruptible;
 import dev.tidemark.store.Payload;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
@@ -208,6 +212,28 @@ class JobTest extends WorkerFixture {
         .doesNotContain("1/1-abandoned");
     run(new Job.Delete(List.of("1/2-young")));
     assertStoreHoldsWhatIsSaved();
+  }
+
+  @Test
+  void theSweepDeletesThePartsOfOnlyOldUploads() throws Exception {
+    var killed = new CompletableFuture<InputStream>();
+    var endless = new Payload(100 << 20, () -> Interruptible.await(killed));
+    try {
+      for (String file : List.of("1/1-abandoned", "1/2-young")) {
+        Thread.ofPlatform()
+            .start(
+                new FutureTask<>(
+                    () -> {
+                      store.put(file, endless);
+                      return file;
+                    }));
+      }
+      await().until(() -> store.unfinishedUploads().files().size() == 2);
+      run(new Job.Sweep(2));
+      assertThat(store.unfinishedUploads().files()).containsExactly("1/2-young");
+    } finally {
+      killed.completeExceptionally(new IOException("killed"));
+    }
   }
 
   @Test

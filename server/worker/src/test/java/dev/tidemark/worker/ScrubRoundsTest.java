@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -62,5 +63,13 @@ class ScrubRoundsTest extends WorkerFixture {
     assertThat(failureOf(SWEEP)).isNull();
     assertThat(failureOf(SWEEP)).isNull();
     await().untilAsserted(() -> assertThat(coordinator.putBack).hasSize(400));
+  }
+
+  @Test
+  void aStoreOfAnySizeIsReadThroughInAWeek() {
+    int roundsInAWeek = 7 * 24 * 12;
+    var segment = new StoredObject("1/1-a", 0, 512 << 20, 0);
+    assertThat(Scrub.bytesPerRound(Collections.nCopies(10 * roundsInAWeek, segment)))
+        .isEqualTo(10 * segment.length());
   }
 }

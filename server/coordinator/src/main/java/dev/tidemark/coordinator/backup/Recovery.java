@@ -11,7 +11,6 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.Payload;
 import dev.tidemark.store.StoreId;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -133,7 +132,7 @@ public final class Recovery {
 
   private Optional<LostObjectException.Reason> lossOf(StoredObject object) throws IOException {
     try {
-      store.read(object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream()));
+      store.verify(object);
       return Optional.empty();
     } catch (LostObjectException e) {
       return Optional.of(e.reason());

@@ -3,12 +3,12 @@ package dev.tidemark.node.load;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.cache.Hold;
+import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.RecentObjects;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What workers have sent ahead, until a load takes it. Small objects wait on the heap, as part of
- * the fixed allowance. Larger ones wait in files, and are charged to the part of the budget that is
- * free: they are refused without it, and dropped as soon as a load needs it. Both are also dropped
- * after a while, since their change may never be saved, or their load may have gone to the store.
+ * the fixed allowance. Larger ones wait in the cache, and are charged to the part of the budget
+ * that is free: they are refused without it, and dropped as soon as a load needs it. Both are also
+ * dropped after a while, since their change may never be saved, or their load may have gone to the
+ * store.
  */
 final class Deliveries {
   static final long KEPT_MS = 10_000;
@@ -33,23 +34,23 @@ final class Deliveries {
   private static final int SMALL_BYTES = 2 << 20;
   private static final long MAX_FILED_BYTES = 64 << 20;
 
-  /** An object's file, from its first parcel on. */
+  /** A large object, from its first parcel or the start of its load on. */
   private static final class Arriving {
-    final Path file;
+    final Hold hold;
     final long begunAtMs;
-    final CompletableFuture<Path> whole = new CompletableFuture<>();
-    long missing;
 
-    Arriving(Path file, long length, long nowMs) {
-      this.file = file;
-      this.missing = length;
+    /** The write of its latest parcel. The cache takes bytes only in order. */
+    CompletableFuture<?> written = CompletableFuture.completedFuture(null);
+
+    Arriving(Hold hold, long nowMs) {
+      this.hold = hold;
       this.begunAtMs = nowMs;
     }
   }
 
   private record Came(StoredObject object, long atMs) {}
 
-  private final DiskCache cache;
+  private final ObjectCache cache;
   private final RecentObjects small = new RecentObjects(SMALL_BYTES);
 
   // Guarded by this.
@@ -65,7 +66,7 @@ final class Deliveries {
   private long roomBytes;
   private long nowMs;
 
-  Deliveries(DiskCache cache) {
+  Deliveries(ObjectCache cache) {
     this.cache = cache;
   }
 
@@ -76,8 +77,7 @@ final class Deliveries {
       if (parcel.object().isSmall()) {
         keepSmall(parcel);
       } else {
-        Arriving arriving = admit(parcel);
-        writes.add(CompletableFuture.runAsync(() -> write(arriving, parcel), threads));
+        writes.add(keepLarge(parcel, threads));
       }
     }
     return CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new));
@@ -88,7 +88,7 @@ final class Deliveries {
     came.add(new Came(parcel.object(), nowMs));
   }
 
-  private synchronized Arriving admit(Delivery.Parcel parcel) {
+  private synchronized CompletableFuture<?> keepLarge(Delivery.Parcel parcel, Executor threads) {
     StoredObject object = parcel.object();
     Arriving arriving = files.getOrDefault(object, taken.get(object));
     if (arriving == null) {
@@ -96,31 +96,20 @@ final class Deliveries {
         throw new TidemarkException(
             ErrorCode.OVERLOADED, "the node keeps no more of this delivery");
       }
-      arriving = new Arriving(cache.newPartial(), object.length(), nowMs);
+      arriving = new Arriving(cache.hold(object), nowMs);
       files.put(object, arriving);
       filedBytes += object.length();
     }
-    return arriving;
+    Hold hold = arriving.hold;
+    arriving.written = arriving.written.thenRunAsync(() -> write(hold, parcel), threads);
+    return arriving.written;
   }
 
-  private static void write(Arriving arriving, Delivery.Parcel parcel) {
-    boolean last;
-    synchronized (arriving) {
-      if (arriving.whole.isDone()) {
-        return;
-      }
-      try (var file = new RandomAccessFile(arriving.file.toFile(), "rw")) {
-        file.seek(parcel.offset());
-        file.write(parcel.bytes());
-      } catch (IOException e) {
-        arriving.whole.cancel(false);
-        throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node's disk is failing", e);
-      }
-      arriving.missing -= parcel.bytes().length;
-      last = arriving.missing == 0;
-    }
-    if (last) {
-      arriving.whole.complete(arriving.file);
+  private static void write(Hold hold, Delivery.Parcel parcel) {
+    try {
+      hold.offer(parcel.offset(), parcel.bytes());
+    } catch (IOException e) {
+      throw new TidemarkException(ErrorCode.UNAVAILABLE, "the node's disk is failing", e);
     }
   }
 
@@ -132,28 +121,26 @@ final class Deliveries {
   }
 
   /**
-   * The file of a large object, which is not verified and may never come. Its charge is now the
-   * load's, which must {@link #release} it.
+   * A large object's load has begun, and has its charge. It takes parcels until {@link #release}.
    */
-  synchronized CompletableFuture<Path> take(StoredObject object) {
+  synchronized void take(StoredObject object) {
     Arriving arriving = files.remove(object);
     if (arriving == null) {
-      arriving = new Arriving(cache.newPartial(), object.length(), nowMs);
+      arriving = new Arriving(cache.hold(object), nowMs);
     } else {
       filedBytes -= object.length();
     }
     taken.put(object, arriving);
-    return arriving.whole;
   }
 
-  /** Deletes what was taken, unless the load has moved its file. It may wait for the disk. */
+  /** The load has ended, and still has its own hold. */
   void release(StoredObject object) {
     Arriving arriving;
     synchronized (this) {
       arriving = taken.remove(object);
     }
     if (arriving != null) {
-      delete(arriving);
+      arriving.hold.close();
     }
   }
 
@@ -168,14 +155,7 @@ final class Deliveries {
         && (filedBytes > roomBytes || nowMs - files.firstEntry().getValue().begunAtMs > KEPT_MS)) {
       Map.Entry<StoredObject, Arriving> oldest = files.pollFirstEntry();
       filedBytes -= oldest.getKey().length();
-      threads.execute(() -> delete(oldest.getValue()));
-    }
-  }
-
-  private static void delete(Arriving arriving) {
-    synchronized (arriving) {
-      arriving.whole.cancel(false);
-      DiskCache.delete(arriving.file);
+      threads.execute(oldest.getValue().hold::close);
     }
   }
 }

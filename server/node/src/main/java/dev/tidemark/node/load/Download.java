@@ -5,24 +5,19 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
 
 /** A request to the store that can be ended at once, even if it hangs and ignores interrupts. */
 final class Download<T> {
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final FutureTask<?> task;
 
-  /** {@code discard} gets what the request brings after it was cancelled. */
-  Download(Callable<T> request, Consumer<T> discard) {
-    task = new FutureTask<>(() -> run(request, discard), null);
+  Download(Callable<T> request) {
+    task = new FutureTask<>(() -> run(request), null);
   }
 
-  private void run(Callable<T> request, Consumer<T> discard) {
+  private void run(Callable<T> request) {
     try {
-      T brought = request.call();
-      if (!result.complete(brought)) {
-        discard.accept(brought);
-      }
+      result.complete(request.call());
     } catch (Exception e) {
       result.completeExceptionally(e);
     }
@@ -31,13 +26,6 @@ final class Download<T> {
   CompletableFuture<T> start(Executor threads) {
     threads.execute(task);
     return result;
-  }
-
-  /** Ends it with what has come another way, unless it has ended. */
-  void overtake(T brought) {
-    if (result.complete(brought)) {
-      task.cancel(true);
-    }
   }
 
   void cancel() {

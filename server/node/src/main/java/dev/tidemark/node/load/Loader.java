@@ -10,13 +10,15 @@ import dev.tidemark.model.TidemarkException;
 import dev.tidemark.node.load.ObjectMemory.Held;
 import dev.tidemark.node.load.ObjectMemory.Home;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.cache.Hold;
+import dev.tidemark.store.cache.ObjectCache;
+import dev.tidemark.store.cache.Peers;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Faults;
 import dev.tidemark.wire.NodeEvent.Kind;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +32,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -51,7 +52,9 @@ public final class Loader implements AutoCloseable {
 
   static final String DISK_FULL = "disk_full";
 
-  /** The share of deliveries that are lost, so that their loads go to the store. */
+  /**
+   * The share of deliveries that are lost, and of loads that find no peer, and so need the store.
+   */
   static final String DELIVERY_LOSS = "delivery_loss";
 
   /** A broken store fails every load at each retry, so one failure is logged in this long. */
@@ -59,14 +62,24 @@ public final class Loader implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Loader.class);
 
-  /** An object that is loaded or was built from patches, and the engine that has it. */
-  private record Resident(ServingEngine engine, Held held, boolean patched) {}
+  /** How long the bytes of a load that has failed or was cancelled wait for its next attempt. */
+  private static final long RESUME_MS = 30_000;
+
+  private static final long EVICT_EVERY_MS = 1_000;
+
+  /**
+   * An object that is loaded or was built from patches, and the engine that has it.
+   *
+   * @param file null for a small object
+   */
+  private record Resident(ServingEngine engine, Held held, @Nullable Hold file, boolean patched) {}
 
   private final Engines engines;
   private final ObjectStore store;
-  private final DiskCache cache;
+  private final ObjectCache cache;
   private final SmallFiles smallFiles;
-  private final PinnedFiles pinned;
+  private final ParkedMarks marks;
+  private final ObjectServer server;
   private final Faults faults;
   private final EventLog events;
   private final Deliveries deliveries;
@@ -76,6 +89,10 @@ public final class Loader implements AutoCloseable {
   private final Map<Load, CompletableFuture<Boolean>> running = new ConcurrentHashMap<>();
 
   private final Map<StoredObject, Resident> resident = new ConcurrentHashMap<>();
+
+  /** The objects that pinned cursors keep on the disk, since they were first freed. */
+  private final Map<StoredObject, Hold> pinned = new ConcurrentHashMap<>();
+
   private final Restorer restorer;
   private final ExecutorService loads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("load-", 0).factory());
@@ -83,15 +100,17 @@ public final class Loader implements AutoCloseable {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("free").factory());
   private final ExecutorService chores =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("cache").factory());
+  private long evictAtMs = Long.MIN_VALUE;
   private long quietUntilNanos = System.nanoTime();
 
   public Loader(Engines engines, ObjectStore store, Path cacheDir, Faults faults, EventLog events)
       throws IOException {
     this.engines = engines;
     this.store = store;
-    this.cache = new DiskCache(cacheDir);
+    this.cache = new ObjectCache(cacheDir, store);
     this.smallFiles = new SmallFiles(cache);
-    this.pinned = new PinnedFiles(cacheDir.resolveSibling("pinned"));
+    this.server = new ObjectServer(cache, this::smallBytes);
+    this.marks = new ParkedMarks(cacheDir.resolveSibling("pinned"));
     this.deliveries = new Deliveries(cache);
     this.restorer = new Restorer(store, cache, chores);
     this.faults = faults;
@@ -99,23 +118,20 @@ public final class Loader implements AutoCloseable {
   }
 
   /** Starts a load, and gives {@code ended} null or why it failed, perhaps before it returns. */
-  public void load(Load load, Consumer<@Nullable Throwable> ended) {
+  public void load(Load load, Peers others, Consumer<@Nullable Throwable> ended) {
     StoredObject object = load.object();
     events.log(Kind.LOAD, object);
     running.put(load, new CompletableFuture<>());
-    CompletableFuture<Path> kept = pinned.find(object);
-    CompletableFuture<Held> loaded =
-        kept == null
-            ? loadAnew(load)
-            : kept.thenApplyAsync(file -> reopen(load, file), loads)
-                .exceptionallyCompose(_ -> loadAnew(load));
+    Peers peers = faults.strikes(DELIVERY_LOSS) ? Peers.NONE : others;
+    CompletableFuture<Resident> loaded =
+        object.isSmall() ? loadSmall(load, peers) : loadLarge(load, peers);
     var _ =
         loaded.whenComplete(
-            (held, failure) -> {
+            (opened, failure) -> {
               running.remove(load);
               Throwable cause = failure == null ? null : Failures.unwrap(failure);
               if (cause == null) {
-                hold(object, new Resident(engines.of(load.spec()), held, false));
+                enter(object, opened);
               } else if (!(cause instanceof CancellationException)) {
                 warn(object, cause);
               }
@@ -124,25 +140,9 @@ public final class Loader implements AutoCloseable {
             });
   }
 
-  private void hold(StoredObject object, Resident loaded) {
+  private void enter(StoredObject object, Resident loaded) {
     resident.put(object, loaded);
     chargedHeapBytes.addAndGet(heapCharge(object, loaded.held()));
-  }
-
-  /** Opens a file that pinned cursors have kept. They may let go of it while it is open. */
-  private Held reopen(Load load, Path kept) {
-    StoredObject object = load.object();
-    ObjectMemory memory = engines.builtIn.memory;
-    load.fetched();
-    try {
-      return object.isSmall()
-          ? openSmall(object, Files.readAllBytes(kept), false)
-          : memory.open(object, Files.createLink(cache.fileOf(object), kept), true);
-    } catch (IOException | RuntimeException e) {
-      load.progress(0);
-      DiskCache.delete(cache.fileOf(object));
-      throw new CompletionException(e);
-    }
   }
 
   /**
@@ -153,9 +153,9 @@ public final class Loader implements AutoCloseable {
     var open = new ArrayList<OpenObject>();
     try {
       for (StoredObject object : objects) {
-        Held held = openPatched(object, built.get(open.size()));
-        hold(object, new Resident(engines.builtIn, held, true));
-        open.add(held.open());
+        Resident opened = openPatched(object, built.get(open.size()));
+        enter(object, opened);
+        open.add(opened.held().open());
       }
       return open;
     } catch (IOException | RuntimeException e) {
@@ -164,136 +164,107 @@ public final class Loader implements AutoCloseable {
     }
   }
 
-  private Held openPatched(StoredObject object, byte[] bytes) throws IOException {
+  private Resident openPatched(StoredObject object, byte[] bytes) throws IOException {
+    ObjectMemory memory = engines.builtIn.memory;
     if (object.isSmall()) {
-      return engines.builtIn.memory.open(object, bytes);
+      return new Resident(engines.builtIn, memory.open(object, bytes), null, true);
     }
-    cache.adopt(object); // An earlier run may have left one of this name.
-    Path file = cache.fileOf(object);
+    Hold hold = cache.hold(object);
     try {
-      return engines.builtIn.memory.open(object, Files.write(file, bytes), true);
+      hold.keepFor(0); // An earlier run may have left one of this name.
+      return new Resident(
+          engines.builtIn, memory.open(object, hold.write(bytes), true), hold, true);
     } catch (IOException | RuntimeException e) {
-      DiskCache.delete(file);
+      hold.close();
       throw e;
     }
   }
 
-  private CompletableFuture<Held> loadAnew(Load load) {
-    return load.object().isSmall() ? loadSmall(load) : loadLarge(load);
-  }
-
-  private CompletableFuture<Held> loadSmall(Load load) {
+  private CompletableFuture<Resident> loadSmall(Load load, Peers peers) {
     StoredObject object = load.object();
-    if (SmallFiles.covers(object) && cache.adopt(object)) {
-      return CompletableFuture.supplyAsync(() -> smallFiles.read(object), loads)
-          .thenCompose(
-              left ->
-                  left.isEmpty()
-                      ? loadSmall(load)
-                      : CompletableFuture.completedFuture(openSmall(object, left.get(), true)));
-    }
     byte[] atHand = object.inLog() ? object.logged() : deliveries.takeSmall(object);
     CompletableFuture<byte[]> bytes =
         atHand != null
             ? CompletableFuture.completedFuture(atHand)
-            : download(
-                    load,
-                    () -> store.read(object, load::progress, InputStream::readAllBytes),
-                    _ -> {})
-                .start(loads);
-    return bytes.thenApply(fetched -> openSmall(object, fetched, false));
+            : download(load, () -> cache.read(object, peers, load::progress));
+    return bytes.thenApply(fetched -> openSmall(object, fetched));
   }
 
-  private Held openSmall(StoredObject object, byte[] bytes, boolean hasFile) {
+  private Resident openSmall(StoredObject object, byte[] bytes) {
     try {
       Held held = engines.builtIn.memory.open(object, bytes);
-      if (SmallFiles.covers(object) && !hasFile) {
+      if (SmallFiles.covers(object)) {
         smallFiles.keep(object, bytes);
       }
-      return held;
+      return new Resident(engines.builtIn, held, null, false);
     } catch (IOException e) {
       throw new CompletionException(e);
     }
   }
 
-  private CompletableFuture<Held> loadLarge(Load load) {
-    StoredObject object = load.object();
-    if (cache.adopt(object)) {
-      return CompletableFuture.completedFuture(cache.fileOf(object))
-          .thenComposeAsync(file -> openUnverified(load, file), loads);
-    }
-    CompletableFuture<Path> delivered = deliveries.take(object);
-    CompletableFuture<Path> file = delivered;
-    if (delivered.state() != Future.State.SUCCESS) {
-      // It may never come, so it races the store.
-      Download<Path> download = download(load, () -> fetch(load), DiskCache::delete);
-      var _ = delivered.thenAccept(download::overtake);
-      file = download.start(loads);
-    }
-    return file.thenComposeAsync(
-            path ->
-                delivered.state() == Future.State.SUCCESS && path.equals(delivered.resultNow())
-                    ? openUnverified(load, path)
-                    : open(load, path),
-            loads)
-        .whenComplete((_, _) -> deliveries.release(object));
-  }
-
-  /** A bad file that did not come from the store says nothing about the store. */
-  private CompletableFuture<Held> openUnverified(Load load, Path file) {
-    return open(load, file)
-        .exceptionallyCompose(
-            failure -> {
-              LOG.warn(
-                  "The local copy of {} is bad, and is fetched again: {}",
-                  load.object().id(),
-                  failure.toString());
-              load.progress(0);
-              return loadLarge(load);
+  private CompletableFuture<Resident> loadLarge(Load load, Peers peers) {
+    Hold hold = cache.hold(load.object());
+    deliveries.take(load.object());
+    return download(load, () -> fetch(load, hold, peers))
+        .thenApplyAsync(_ -> open(load, hold, peers), loads)
+        .thenApply(held -> new Resident(engines.of(load.spec()), held, hold, false))
+        .whenComplete(
+            (_, failure) -> {
+              hold.keepFor(failure == null ? 0 : RESUME_MS);
+              deliveries.release(load.object());
+              if (failure != null) {
+                hold.close();
+              }
             });
   }
 
-  private <T> Download<T> download(Load load, Callable<T> request, Consumer<T> discard) {
-    var download = new Download<>(request, discard);
+  private <T> CompletableFuture<T> download(Load load, Callable<T> request) {
+    var download = new Download<>(request);
     var _ = Objects.requireNonNull(running.get(load)).thenRun(download::cancel);
-    return download;
+    return download.start(loads);
   }
 
-  private Path fetch(Load load) throws IOException {
-    StoredObject object = load.object();
-    Path file = cache.newPartial();
-    try {
-      if (faults.strikes(DISK_FULL)) {
-        throw new IOException("No space left on device");
+  private Path fetch(Load load, Hold hold, Peers peers) throws IOException {
+    if (hold.hasFile()) {
+      load.fetched();
+      if (hold.check()) {
+        return hold.file();
       }
-      store.download(object, file, load::progress);
-      return file;
-    } catch (IOException e) {
-      DiskCache.delete(file);
-      cache.makeRoomFor(object);
-      throw e;
+      load.progress(0);
     }
+    if (faults.strikes(DISK_FULL)) {
+      throw new IOException("No space left on device");
+    }
+    return hold.fetch(peers, load::progress);
   }
 
-  private CompletableFuture<Held> open(Load load, Path file) {
+  private Held open(Load load, Hold hold, Peers peers) {
     StoredObject object = load.object();
     load.fetched();
     try {
-      return CompletableFuture.completedFuture(
-          engines
-              .of(load.spec())
-              .load(load.spec(), object, cache.keep(object, file), () -> refetch(object)));
+      // Each page of a pinned cursor opens its files anew, and must not read them through.
+      return pinned.containsKey(object)
+          ? engines.builtIn.memory.open(object, hold.file(), true)
+          : engines.of(load.spec()).load(load.spec(), object, hold.file(), () -> mend(hold, peers));
     } catch (IOException | RuntimeException e) {
-      DiskCache.delete(file);
-      DiskCache.delete(cache.fileOf(object));
-      return CompletableFuture.failedFuture(e);
+      // A file that has gone bad on this disk says nothing about the store's, or about the engine.
+      throw new CompletionException(
+          isStillWhole(hold) ? e : new IOException("its local copy was bad", e));
     }
   }
 
-  private void refetch(StoredObject object) throws IOException {
-    Path file = cache.newPartial();
-    store.download(object, file, _ -> {});
-    cache.keep(object, file);
+  private static boolean isStillWhole(Hold hold) {
+    hold.doubt();
+    try {
+      return hold.check();
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static void mend(Hold hold, Peers peers) throws IOException {
+    hold.doubt();
+    hold.fetch(peers, _ -> {});
   }
 
   private synchronized void warn(StoredObject object, Throwable failure) {
@@ -317,14 +288,20 @@ public final class Loader implements AutoCloseable {
     return deliveries.receive(wanted, loads).thenApply(_ -> new byte[0]);
   }
 
-  /** Says how much of the budget is free, which is all that deliveries may use. */
-  public void trimDeliveries(long freeBytes, long nowMs) {
+  /**
+   * Drops what has waited too long, and the deliveries that pass the budget's {@code freeBytes}.
+   */
+  public void trim(long freeBytes, long nowMs) {
     deliveries.trim(freeBytes, nowMs, chores);
+    if (nowMs >= evictAtMs) {
+      evictAtMs = nowMs + EVICT_EVERY_MS;
+      chores.execute(cache::evictExpired);
+    }
   }
 
   /** Whether the store says that it lacks an object. */
   public CompletableFuture<Boolean> isMissing(StoredObject object) {
-    var probe = new Download<>(() -> store.isMissing(object), _ -> {});
+    var probe = new Download<>(() -> store.isMissing(object));
     return probe
         .start(loads)
         .copy()
@@ -361,11 +338,8 @@ public final class Loader implements AutoCloseable {
     Resident loaded = resident(object);
     Consumer<Kind> log = loaded.patched() ? _ -> {} : kind -> events.log(kind, object);
     log.accept(Kind.FREE);
-    Runnable keep =
-        keepFile
-            ? pinned.keep(
-                object, object.isSmall() ? loaded.held().bytes() : null, cache.fileOf(object))
-            : null;
+    boolean pins = keepFile && !pinned.containsKey(object);
+    Hold keep = pins ? pinned.computeIfAbsent(object, cache::hold) : null;
     Executor thread =
         switch (loaded.held().home()) {
           case HEAP -> keep == null ? Runnable::run : frees;
@@ -374,13 +348,29 @@ public final class Loader implements AutoCloseable {
         };
     thread.execute(
         () -> {
-          if (keep != null) {
-            keep.run();
+          if (keep != null && object.isSmall()) {
+            writeForPins(object, keep);
           }
           boolean freed = !faults.strikes(FREE_FAILURE) && tryFree(object);
           log.accept(freed ? Kind.FREED : Kind.FREE_FAILED);
           ended.accept(freed);
         });
+  }
+
+  /** A file that cannot be written only ends the pins that need it. */
+  private void writeForPins(StoredObject object, Hold hold) {
+    byte[] bytes = new byte[(int) object.length()];
+    Objects.requireNonNull(smallBytes(object)).get(0, bytes);
+    try {
+      hold.write(bytes);
+    } catch (IOException e) {
+      LOG.warn("Cannot keep {} for pinned cursors: {}", object.id(), e.toString());
+    }
+  }
+
+  /** Lets go of the file that a free has kept for pinned cursors, or is about to. */
+  public void unpin(StoredObject object) {
+    frees.execute(Objects.requireNonNull(pinned.remove(object))::close);
   }
 
   private boolean tryFree(StoredObject object) {
@@ -394,8 +384,8 @@ public final class Loader implements AutoCloseable {
     Resident freed = resident(object);
     resident.remove(object);
     chargedHeapBytes.addAndGet(-heapCharge(object, held));
-    if (!object.isSmall()) {
-      DiskCache.delete(cache.fileOf(object));
+    if (freed.file() != null) {
+      freed.file().close();
     } else if (SmallFiles.covers(object) && !freed.patched()) {
       smallFiles.delete(object);
     }
@@ -409,18 +399,27 @@ public final class Loader implements AutoCloseable {
   }
 
   public ParkedSlices parkedSlices() {
-    return new ParkedSlices(this, pinned, engines.builtIn);
+    return new ParkedSlices(this, marks, engines.builtIn);
   }
 
   /** Puts an object back into the store if this node has it. */
   public void restore(StoredObject object) {
+    restorer.restore(object, smallBytes(object));
+  }
+
+  public ObjectServer server() {
+    return server;
+  }
+
+  /** The bytes of a small object that is resident. */
+  private @Nullable ByteBuffer smallBytes(StoredObject object) {
     Resident loaded = resident.get(object);
-    restorer.restore(object, loaded != null && object.isSmall() ? loaded.held().bytes() : null);
+    return loaded != null && object.isSmall() ? loaded.held().bytes() : null;
   }
 
   /** Deletes what an earlier run cached and this one has not asked for. */
-  public void trimCache() {
-    chores.execute(cache::trim);
+  public void evictLeftovers() {
+    chores.execute(cache::evictLeftovers);
   }
 
   /** The part of the resident objects' charges that is for the heap. */
@@ -436,7 +435,8 @@ public final class Loader implements AutoCloseable {
       threads.close();
     }
     smallFiles.close();
-    pinned.close();
+    marks.close();
+    server.close();
     engines.close();
     for (Map.Entry<StoredObject, Resident> each : resident.entrySet()) {
       each.getValue().engine().free(each.getKey(), each.getValue().held());

@@ -2,6 +2,7 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.cache.ObjectCache;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -67,6 +68,6 @@ final class MarksFile {
   }
 
   void delete() {
-    DiskCache.delete(file);
+    ObjectCache.delete(file);
   }
 }

@@ -4,7 +4,6 @@ import dev.tidemark.core.keeper.ParkedSlice;
 import dev.tidemark.engine.HeapAllowance;
 import dev.tidemark.engine.Searchable;
 import dev.tidemark.model.Piece;
-import dev.tidemark.model.StoredObject;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -12,10 +11,10 @@ import java.util.function.Function;
 /** Puts the built-in engine's slices on the disk for pinned cursors, and opens them in parts. */
 public final class ParkedSlices {
   private final Loader loader;
-  private final PinnedFiles files;
+  private final ParkedMarks files;
   private final BuiltInEngine builtIn;
 
-  ParkedSlices(Loader loader, PinnedFiles files, BuiltInEngine builtIn) {
+  ParkedSlices(Loader loader, ParkedMarks files, BuiltInEngine builtIn) {
     this.loader = loader;
     this.files = files;
     this.builtIn = builtIn;
@@ -28,10 +27,6 @@ public final class ParkedSlices {
 
   public void unpark(ParkedSlice slice) {
     files.unpark(slice);
-  }
-
-  public void delete(StoredObject object) {
-    files.delete(object);
   }
 
   public boolean opensInParts() {

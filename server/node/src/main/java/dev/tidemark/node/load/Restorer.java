@@ -2,6 +2,7 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.cache.ObjectCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -18,11 +19,11 @@ final class Restorer {
   private static final Logger LOG = LoggerFactory.getLogger(Restorer.class);
 
   private final ObjectStore store;
-  private final DiskCache cache;
+  private final ObjectCache cache;
   private final Executor thread;
   private final Set<StoredObject> underWay = ConcurrentHashMap.newKeySet();
 
-  Restorer(ObjectStore store, DiskCache cache, Executor thread) {
+  Restorer(ObjectStore store, ObjectCache cache, Executor thread) {
     this.store = store;
     this.cache = cache;
     this.thread = thread;
@@ -52,11 +53,11 @@ final class Restorer {
   private void putBack(StoredObject object, ByteBuffer bytes) throws IOException {
     var copy = new byte[bytes.remaining()];
     bytes.get(0, copy);
-    Path file = cache.newPartial();
+    Path file = cache.newTemporary();
     try {
       putBack(object, Files.write(file, copy));
     } finally {
-      DiskCache.delete(file);
+      ObjectCache.delete(file);
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.tidemark.node.load;
 
 import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.cache.Hold;
+import dev.tidemark.store.cache.ObjectCache;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives small objects, which live on the heap, a file in the {@link DiskCache} too. A node that has
- * restarted could otherwise neither serve nor put back one that the store has lost
+ * Gives small objects, which live on the heap, a file in the {@link ObjectCache} too. A node that
+ * has restarted could otherwise neither serve nor put back one that the store has lost
  * (NodeProcessTest). No load or free waits for the disk, and at most one step waits for each
  * object.
  */
@@ -32,33 +32,22 @@ final class SmallFiles implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Steps are never compared.
   private record Step(byte @Nullable [] bytes, boolean mayExist) {}
 
-  private final DiskCache cache;
+  private final ObjectCache cache;
   private final Map<StoredObject, Step> steps = new LinkedHashMap<>();
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("small-files").factory());
   private boolean working;
 
-  SmallFiles(DiskCache cache) {
+  /** Confined to its thread. */
+  private final Map<StoredObject, Hold> holds = new HashMap<>();
+
+  SmallFiles(ObjectCache cache) {
     this.cache = cache;
   }
 
   /** The coordinators' log has the others, and no store can lose them. */
   static boolean covers(StoredObject object) {
     return object.isSmall() && !object.inLog();
-  }
-
-  /** What an earlier run left, if that is whole. */
-  Optional<byte[]> read(StoredObject object) {
-    try {
-      byte[] bytes = Files.readAllBytes(cache.fileOf(object));
-      if (StoredObject.checksum(ByteBuffer.wrap(bytes)) == object.crc32c()) {
-        return Optional.of(bytes);
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot read the local copy of {}: {}", object.id(), e.toString());
-    }
-    DiskCache.delete(cache.fileOf(object));
-    return Optional.empty();
   }
 
   synchronized void keep(StoredObject object, byte[] bytes) {
@@ -93,7 +82,7 @@ final class SmallFiles implements AutoCloseable {
     for (var next = next(); next != null; next = next()) {
       byte[] bytes = next.getValue().bytes();
       if (bytes == null) {
-        DiskCache.delete(cache.fileOf(next.getKey()));
+        Optional.ofNullable(holds.remove(next.getKey())).ifPresent(Hold::close);
       } else {
         write(next.getKey(), bytes);
       }
@@ -101,12 +90,12 @@ final class SmallFiles implements AutoCloseable {
   }
 
   private void write(StoredObject object, byte[] bytes) {
-    Path partial = cache.newPartial();
+    Hold hold = holds.computeIfAbsent(object, cache::hold);
+    hold.keepFor(0);
     try {
-      cache.keep(object, Files.write(partial, bytes));
+      hold.write(bytes);
     } catch (IOException e) {
       LOG.debug("Cannot keep {} on the disk: {}", object.id(), e.toString());
-      DiskCache.delete(partial);
     }
   }
 

@@ -5,28 +5,39 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.store.LostObjectException;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.cache.Hold;
+import dev.tidemark.store.cache.ObjectCache;
+import dev.tidemark.store.cache.Peers;
 import dev.tidemark.wire.Delivery;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeliveriesTest {
   private static final int BYTES = 2 * Delivery.MAX_BYTES;
-  private static final StoredObject OBJECT = new StoredObject("1/1-a", 0, BYTES, 0);
+  private static final StoredObject OBJECT =
+      new StoredObject("1/1-a", 0, BYTES, StoredObject.checksum(ByteBuffer.allocate(BYTES)));
   private static final List<Delivery> HALVES = Delivery.of(Map.of(OBJECT, new byte[BYTES]));
 
   @TempDir Path dir;
+  @AutoClose private ObjectStore emptyStore;
+  private ObjectCache cache;
   private Deliveries deliveries;
 
   @BeforeEach
-  void start() throws IOException {
-    deliveries = new Deliveries(new DiskCache(dir));
+  void start(@TempDir Path store) throws IOException {
+    emptyStore = ObjectStore.open(store.toString());
+    cache = new ObjectCache(dir, emptyStore);
+    deliveries = new Deliveries(cache);
     deliveries.trim(BYTES, 0, Runnable::run);
   }
 
@@ -35,14 +46,16 @@ class DeliveriesTest {
   }
 
   @Test
-  void aLoadGetsWhatWasStillOnItsWay() {
+  void aLoadGetsWhatWasStillOnItsWay() throws IOException {
     receive(0);
-    CompletableFuture<Path> file = deliveries.take(OBJECT);
-    deliveries.trim(0, 1, Runnable::run);
-    assertThat(file).isNotDone();
-    receive(1);
-    assertThat(file.resultNow()).hasSize(BYTES);
-    deliveries.release(OBJECT);
+    try (Hold load = cache.hold(OBJECT)) {
+      deliveries.take(OBJECT);
+      deliveries.trim(0, 1, Runnable::run);
+      assertThat(load.check()).isFalse();
+      receive(1);
+      assertThat(load.fetch(Peers.NONE, _ -> {})).hasSize(BYTES);
+      deliveries.release(OBJECT);
+    }
     assertThat(dir).isEmptyDirectory();
   }
 
@@ -52,7 +65,10 @@ class DeliveriesTest {
     receive(1);
     deliveries.trim(BYTES, Deliveries.KEPT_MS + 1, Runnable::run);
     assertThat(dir).isEmptyDirectory();
-    assertThat(deliveries.take(OBJECT)).isNotDone();
+    try (Hold load = cache.hold(OBJECT)) {
+      assertThatThrownBy(() -> load.fetch(Peers.NONE, _ -> {}))
+          .isInstanceOf(LostObjectException.class);
+    }
   }
 
   @Test

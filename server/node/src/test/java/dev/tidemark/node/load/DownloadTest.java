@@ -10,24 +10,21 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class DownloadTest {
   @Test
-  void aRequestThatHangsIsCancelledAtOnceAndWhatItBringsLaterIsDiscarded() {
+  void aRequestThatHangsIsCancelledAtOnce() {
     var started = new Semaphore(0);
     var hang = new Semaphore(0);
-    var discarded = new CompletableFuture<String>();
     var download =
         new Download<>(
             () -> {
               started.release();
               hang.acquireUninterruptibly();
               return "file";
-            },
-            discarded::complete);
+            });
     CompletableFuture<String> result = download.start(Thread::startVirtualThread);
     started.acquireUninterruptibly();
 
     download.cancel();
     assertThat(result).isCancelled();
     hang.release();
-    assertThat(discarded.join()).isEqualTo("file");
   }
 }

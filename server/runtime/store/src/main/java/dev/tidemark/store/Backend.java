@@ -20,6 +20,8 @@ interface Backend extends Closeable {
    */
   void put(String key, Payload payload) throws IOException;
 
+  Multipart multipart();
+
   /** Throws if repeating a {@link #put} could harm what the first one saved. It may write. */
   default void requireSafeRetries() throws IOException {}
 

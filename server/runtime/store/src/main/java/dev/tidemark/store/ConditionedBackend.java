@@ -1,5 +1,6 @@
 package dev.tidemark.store;
 
+import dev.tidemark.store.StoreObserver.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
@@ -38,21 +39,37 @@ final class ConditionedBackend implements Backend {
 
   @Override
   public void put(String key, Payload payload) throws IOException {
-    StoreConditions conditions = awaitFirstByte();
-    boolean fails = happens(conditions.error());
-    if (!fails || happens(0.5)) {
-      var request = new Pacer();
-      for (long left = payload.length(); left > 0; left -= TURN_BYTES) {
-        pace(request, uplink, Math.min(left, TURN_BYTES));
-      }
-      backend.put(key, payload);
+    write(
+        Request.PUT,
+        key,
+        payload.length(),
+        () -> {
+          backend.put(key, payload);
+          return key;
+        });
+  }
+
+  private <T> T write(Request unusedKind, String unusedKey, long bytes, Hedger.Attempt<T> call)
+      throws IOException {
+    boolean fails = happens(awaitFirstByte().error());
+    failIf(fails && happens(0.5));
+    var request = new Pacer();
+    for (long left = bytes; left > 0; left -= TURN_BYTES) {
+      pace(request, uplink, Math.min(left, TURN_BYTES));
     }
+    T result = call.make();
     failIf(fails);
+    return result;
   }
 
   @Override
   public void requireSafeRetries() throws IOException {
     backend.requireSafeRetries();
+  }
+
+  @Override
+  public Multipart multipart() {
+    return backend.multipart().through(this::write);
   }
 
   @Override

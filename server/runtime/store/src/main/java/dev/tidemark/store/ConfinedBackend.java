@@ -77,6 +77,11 @@ final class ConfinedBackend implements Backend {
   }
 
   @Override
+  public Multipart multipart() {
+    return backend.multipart();
+  }
+
+  @Override
   public Optional<InputStream> open(String key, long offset, long length) throws IOException {
     Optional<InputStream> range = backend.open(key, offset, length);
     if (range.isPresent() || source == null) {

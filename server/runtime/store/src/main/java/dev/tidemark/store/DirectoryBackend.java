@@ -1,5 +1,6 @@
 package dev.tidemark.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -7,6 +8,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -77,26 +80,87 @@ final class DirectoryBackend implements Backend {
 
   @Override
   public void put(String key, Payload payload) throws IOException {
-    Path target = root.resolve(key);
     Path upload = uploads.resolve(UUID.randomUUID() + ".tmp");
     try {
-      try (FileChannel out = FileChannel.open(upload, CREATE_NEW, WRITE);
-          InputStream in = payload.opener().open()) {
-        if (in.transferTo(Channels.newOutputStream(out)) != payload.length()) {
-          throw new IOException("the bytes for " + key + " changed during the upload");
-        }
-        out.force(true);
+      try (FileChannel out = FileChannel.open(upload, CREATE_NEW, WRITE)) {
+        write(key, payload, out);
       }
-      Path folder = parent(target);
-      if (!Files.isDirectory(folder)) {
-        Files.createDirectories(folder);
-      }
-      // This fails, and is retried, if another process has just deleted the folder as empty.
-      Files.move(upload, target, StandardCopyOption.ATOMIC_MOVE);
-      sync(folder);
-      makeDurable(folder);
+      Files.move(upload, placeFor(key), StandardCopyOption.ATOMIC_MOVE);
+      syncName(key);
     } finally {
       Files.deleteIfExists(upload);
+    }
+  }
+
+  private static void write(String key, Payload payload, FileChannel out) throws IOException {
+    try (InputStream in = payload.opener().open()) {
+      if (in.transferTo(Channels.newOutputStream(out)) != payload.length()) {
+        throw new IOException("the bytes for " + key + " changed during the upload");
+      }
+    }
+    out.force(true);
+  }
+
+  /** A move there fails, and is retried, if another process has just deleted the empty folder. */
+  private Path placeFor(String key) throws IOException {
+    Path target = root.resolve(key);
+    if (!Files.isDirectory(parent(target))) {
+      Files.createDirectories(parent(target));
+    }
+    return target;
+  }
+
+  private void syncName(String key) throws IOException {
+    Path folder = parent(root.resolve(key));
+    sync(folder);
+    makeDurable(folder);
+  }
+
+  /** Parts are written to their places in one temporary file, whose name has the key. */
+  private final class Parts implements Multipart {
+    private static final char AFTER_KEY = '@';
+
+    @Override
+    public Upload begin(String key) throws IOException {
+      String name = URLEncoder.encode(key, UTF_8) + AFTER_KEY + UUID.randomUUID() + ".tmp";
+      Files.createFile(uploads.resolve(name));
+      return new Upload(key, name, Instant.now());
+    }
+
+    @Override
+    public Receipt put(Upload upload, Part part) throws IOException {
+      try (FileChannel out = FileChannel.open(uploads.resolve(upload.id()), WRITE)) {
+        write(upload.key(), part.bytes(), out.position(part.offset()));
+      }
+      return new Receipt(part.number(), "", "");
+    }
+
+    @Override
+    public void complete(Upload upload, List<Receipt> parts) throws IOException {
+      Path file = uploads.resolve(upload.id());
+      Path target = placeFor(upload.key());
+      if (Files.exists(file) || !Files.exists(target)) {
+        Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+      }
+      syncName(upload.key());
+    }
+
+    @Override
+    public void abort(Upload upload) throws IOException {
+      Files.deleteIfExists(uploads.resolve(upload.id()));
+    }
+
+    /** Their ages are not told, since {@link #STALE} ones are deleted anyway. */
+    @Override
+    public List<Upload> unfinished() throws IOException {
+      return sortedNames(uploads, "", "").stream()
+          .filter(name -> name.indexOf(AFTER_KEY) > 0)
+          .map(name -> new Upload(keyOf(name), name, Instant.now()))
+          .toList();
+    }
+
+    private static String keyOf(String name) {
+      return URLDecoder.decode(name.substring(0, name.indexOf(AFTER_KEY)), UTF_8);
     }
   }
 
@@ -110,6 +174,11 @@ final class DirectoryBackend implements Backend {
       }
       durableFolders.add(folder);
     }
+  }
+
+  @Override
+  public Multipart multipart() {
+    return new Parts();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.store;
 
+import dev.tidemark.store.StoreObserver.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -38,6 +39,10 @@ final class HedgedBackend implements Backend {
 
   @Override
   public void put(String key, Payload payload) throws IOException {
+    if (UploadInParts.suits(payload)) {
+      UploadInParts.run(multipart(), key, payload);
+      return;
+    }
     puts.run(
         key,
         payload.length(),
@@ -56,6 +61,25 @@ final class HedgedBackend implements Backend {
           backend.requireSafeRetries();
           return true;
         });
+  }
+
+  @Override
+  public Multipart multipart() {
+    return backend.multipart().through(this::retried);
+  }
+
+  /**
+   * None of these is hedged, since a second beginning would leave an upload behind. A part shares
+   * the link with the others, so it has the time of them all before it is taken to hang.
+   */
+  private <T> T retried(Request kind, String key, long bytes, Hedger.Attempt<T> request)
+      throws IOException {
+    return switch (kind) {
+      case PUT ->
+          puts.run(key, Hedger.UNHEDGED_BYTES + Streams.PER_OBJECT * bytes, request, _ -> {});
+      case DELETE -> deletes.runPatiently(key, request);
+      case GET, LIST -> lists.runPatiently(key, request);
+    };
   }
 
   @Override

@@ -5,19 +5,16 @@ import dev.tidemark.model.FileName;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException.Reason;
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,11 +40,6 @@ public final class ObjectStore implements Closeable {
   /** A running cluster renews its claim this often, should it have been deleted. */
   public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
 
-  /** With fewer, damage on the way would too often hit the same byte of a short object. */
-  private static final int BAD_READS = 4;
-
-  private static final int WRITE_BYTES = 128 << 10;
-
   private final ConditionedBackend conditioned;
   private final Backend plain;
   private final HedgedBackend unconfined;
@@ -57,11 +49,6 @@ public final class ObjectStore implements Closeable {
   /** Passes, or throws. It may block. */
   public interface Check {
     void run() throws IOException;
-  }
-
-  /** Consumes an object's bytes, to their end. It is called anew if they turn out to be corrupt. */
-  public interface Reader<T> {
-    T read(InputStream bytes) throws IOException;
   }
 
   /**
@@ -82,7 +69,7 @@ public final class ObjectStore implements Closeable {
 
   /**
    * Opens a directory, which is created if need be, or {@code s3://bucket/prefix} with the options
-   * {@code ?endpoint=URL&region=NAME&credentials=SOURCE}.
+   * {@code ?endpoint=URL&region=NAME&credentials=SOURCE&kms_key=KEY}.
    *
    * @throws IllegalArgumentException if the location is malformed
    */
@@ -201,93 +188,67 @@ public final class ObjectStore implements Closeable {
   }
 
   public byte[] read(StoredObject object) throws IOException {
-    return read(object, _ -> {}, InputStream::readAllBytes);
+    checked(object);
+    byte[] bytes = new byte[Math.toIntExact(object.length())];
+    complete(Transfer.into(object, bytes));
+    return bytes;
+  }
+
+  /** Throws unless the store has the object whole. It reads all of it, and keeps nothing. */
+  public void verify(StoredObject object) throws IOException {
+    complete(new Transfer(object, (_, _) -> {}));
   }
 
   /**
    * Writes an object to {@code target}, which is not synced, and is deleted on failure.
    *
-   * @param progress as for {@link #read(StoredObject, LongConsumer, Reader)}
+   * @param progress see {@link Transfer#reportTo}
    */
   public void download(StoredObject object, Path target, LongConsumer progress) throws IOException {
     try {
-      read(object, progress, in -> copy(in, object.length(), target));
+      Files.deleteIfExists(target);
+      Transfer transfer = Transfer.into(object, Files.createFile(target));
+      transfer.reportTo(progress);
+      complete(transfer);
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(target);
       throw e;
     }
   }
 
-  /** The kernel takes twice as long over the small writes of {@link Files#copy}. */
-  private static long copy(InputStream in, long length, Path target) throws IOException {
-    Files.deleteIfExists(target);
-    int chunk = Math.clamp(length, 1, WRITE_BYTES);
-    try (var out = new BufferedOutputStream(Files.newOutputStream(target), chunk)) {
-      return in.transferTo(out);
-    }
-  }
-
   /**
-   * Streams an object, verified as {@link Checksums#verifying} describes. An object is corrupt only
-   * if several reads all give the same bad bytes. Reads that differ were damaged on the way, which
-   * is the store's failure and says nothing of the object.
-   *
-   * @param progress is told the number of bytes that the present attempt has read
+   * Reads what a transfer lacks, and returns once it is whole. If this fails, it can be repeated.
    */
-  public <T> T read(StoredObject object, LongConsumer progress, Reader<T> reader)
-      throws IOException {
+  public void complete(Transfer transfer) throws IOException {
+    StoredObject object = transfer.object;
     byte[] logged = object.logged();
     if (logged != null) {
-      return reader.read(Checksums.verifying(object, new ByteArrayInputStream(logged), progress));
+      transfer.completeFrom(
+          (from, length) -> new ByteArrayInputStream(logged, (int) from, (int) length));
+      return;
     }
-    return persistently(object, () -> readEitherCopy(object, progress, reader));
-  }
-
-  private interface Read<T> {
-    T run() throws IOException;
-  }
-
-  private static <T> T persistently(StoredObject object, Read<T> read) throws IOException {
-    var damage = new HashSet<String>();
-    for (int reads = 1; ; reads++) {
-      try {
-        return read.run();
-      } catch (LostObjectException e) {
-        damage.add(e.getMessage());
-        if (e.reason() == Reason.MISSING || (reads == BAD_READS && damage.size() == 1)) {
-          throw e;
-        }
-        if (reads == BAD_READS) {
-          throw new IOException(
-              "each read of object " + object.id() + " arrives damaged otherwise");
-        }
-      }
-    }
-  }
-
-  private <T> T readEitherCopy(StoredObject object, LongConsumer progress, Reader<T> reader)
-      throws IOException {
     try {
-      return readFrom(checked(object), object.offset(), object, progress, reader);
+      transfer.completeFrom(copyOf(object, checked(object), object.offset()));
     } catch (LostObjectException original) {
       try {
-        return readFrom(restoredKey(object), 0, object, progress, reader);
+        transfer.completeFrom(copyOf(object, restoredKey(object), 0));
       } catch (LostObjectException restored) {
         throw restored.reason() == Reason.MISSING ? original : restored;
       }
     }
   }
 
-  private <T> T readFrom(
-      String key, long offset, StoredObject object, LongConsumer progress, Reader<T> reader)
-      throws IOException {
-    try (InputStream range =
+  private Source copyOf(StoredObject object, String key, long start) {
+    return (offset, length) ->
         backend
-            .open(key, offset, object.length())
+            .open(key, start + offset, length)
             .orElseThrow(
-                () -> new LostObjectException(object, Reason.MISSING, "is not in the store"))) {
-      return reader.read(Checksums.verifying(object, range, progress));
-    }
+                () -> new LostObjectException(object, Reason.MISSING, "is not in the store"));
+  }
+
+  public UnfinishedUploads unfinishedUploads() throws IOException {
+    prove();
+    return new UnfinishedUploads(backend.multipart());
   }
 
   /**
@@ -301,11 +262,7 @@ public final class ObjectStore implements Closeable {
     }
     String key = restoredKey(object);
     try {
-      persistently(
-          object,
-          () ->
-              readFrom(
-                  key, 0, object, _ -> {}, in -> in.transferTo(OutputStream.nullOutputStream())));
+      new Transfer(object, (_, _) -> {}).completeFrom(copyOf(object, key, 0));
     } catch (LostObjectException earlier) {
       if (earlier.reason() != Reason.MISSING) {
         backend.delete(List.of(key));
@@ -421,7 +378,7 @@ public final class ObjectStore implements Closeable {
     return RESTORED + checked(object).replace('/', '_') + "." + object.offset();
   }
 
-  private static String fileOf(String key) {
+  static String fileOf(String key) {
     int dot = key.lastIndexOf('.');
     return key.startsWith(RESTORED) && dot > 0
         ? key.substring(RESTORED.length(), dot).replace('_', '/')

@@ -8,10 +8,6 @@ import java.util.Optional;
 
 /** Times another backend's requests. */
 record ObservedBackend(Backend backend, StoreObserver observer) implements Backend {
-  private interface Call<T> {
-    T make() throws IOException;
-  }
-
   @Override
   public void put(String key, Payload payload) throws IOException {
     timed(
@@ -26,6 +22,11 @@ record ObservedBackend(Backend backend, StoreObserver observer) implements Backe
   @Override
   public void requireSafeRetries() throws IOException {
     backend.requireSafeRetries();
+  }
+
+  @Override
+  public Multipart multipart() {
+    return backend.multipart().through(this::timed);
   }
 
   @Override
@@ -54,7 +55,12 @@ record ObservedBackend(Backend backend, StoreObserver observer) implements Backe
     backend.close();
   }
 
-  private <T> T timed(Request request, long bytes, Call<T> call) throws IOException {
+  private <T> T timed(Request request, String unusedKey, long bytes, Hedger.Attempt<T> call)
+      throws IOException {
+    return timed(request, bytes, call);
+  }
+
+  private <T> T timed(Request request, long bytes, Hedger.Attempt<T> call) throws IOException {
     long start = System.nanoTime();
     boolean succeeded = false;
     try {

@@ -2,31 +2,20 @@ package dev.tidemark.store;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.ContentStreamProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /** A prefix of an S3 bucket. */
 final class S3Backend implements Backend {
@@ -37,41 +26,33 @@ final class S3Backend implements Backend {
 
   private static final int SERVICE_UNAVAILABLE = 503;
   private static final int BEING_WRITTEN = 409;
-  private static final int ALREADY_THERE = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
-
-  /** A socket has no timeout for writing, so an upload slower than this is given up. */
-  private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
 
   private final S3Client s3;
   private final String bucket;
   private final String prefix;
-  private final @Nullable String kmsKey;
-  private final @Nullable ServerSideEncryption encryption;
+  private final S3Location location;
+  private final S3Uploads uploads;
 
   S3Backend(S3Location location) {
     s3 = S3Clients.create(location);
     bucket = location.bucket();
     prefix = location.prefix();
-    kmsKey = location.kmsKey();
-    encryption = kmsKey == null ? null : ServerSideEncryption.AWS_KMS;
+    this.location = location;
+    uploads = new S3Uploads(s3, location);
   }
 
-  /**
-   * Never overwrites. Some servers undo an overwrite that is cut short by deleting the object, so a
-   * hedge that lost its race could destroy what the winner saved.
-   */
   @Override
   public void put(String key, Payload payload) throws IOException {
-    var _ = create(key, payload);
+    var _ = uploads.create(key, payload);
   }
 
   @Override
   public void requireSafeRetries() throws IOException {
     Payload note =
         Payload.of("This file must refuse to be overwritten.\n".getBytes(StandardCharsets.UTF_8));
-    for (int uploads = 0; uploads < 2; uploads++) {
-      if (!create(OVERWRITE_PROBE, note)) {
+    for (int tries = 0; tries < 2; tries++) {
+      if (!uploads.create(OVERWRITE_PROBE, note)) {
         return;
       }
     }
@@ -79,54 +60,9 @@ final class S3Backend implements Backend {
         "the S3 server ignores If-None-Match, so a repeated upload could destroy a saved file. Use a server that has conditional writes");
   }
 
-  /** False if the key was there already. */
-  private boolean create(String key, Payload payload) throws IOException {
-    String checksum = checksum(payload);
-    var timeout = Duration.ofSeconds(30 + payload.length() / SLOWEST_BYTES_PER_SECOND);
-    var opened = new CopyOnWriteArrayList<InputStream>();
-    ContentStreamProvider body =
-        () -> {
-          try {
-            opened.add(payload.opener().open());
-            return opened.getLast();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        };
-    try {
-      Interruptible.call(
-          () ->
-              s3.putObject(
-                  request ->
-                      request
-                          .bucket(bucket)
-                          .key(prefix + key)
-                          .ifNoneMatch("*")
-                          .serverSideEncryption(encryption)
-                          .ssekmsKeyId(kmsKey)
-                          .checksumCRC32C(checksum)
-                          .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeout)),
-                  RequestBody.fromContentProvider(
-                      body, payload.length(), "application/octet-stream")));
-      return true;
-    } catch (SdkException | UncheckedIOException e) {
-      if (!(e instanceof S3Exception refusal && refusal.statusCode() == ALREADY_THERE)) {
-        throw failure("write " + key, e);
-      }
-      return false;
-    } finally {
-      for (InputStream stream : opened) {
-        stream.close();
-      }
-    }
-  }
-
-  private static String checksum(Payload payload) throws IOException {
-    try (var in = new CheckedInputStream(payload.opener().open(), new CRC32C())) {
-      in.transferTo(OutputStream.nullOutputStream());
-      int crc = (int) in.getChecksum().getValue();
-      return Base64.getEncoder().encodeToString(ByteBuffer.allocate(4).putInt(crc).array());
-    }
+  @Override
+  public Multipart multipart() {
+    return uploads;
   }
 
   @Override
@@ -143,7 +79,7 @@ final class S3Backend implements Backend {
       if (e instanceof S3Exception refusal && refusal.statusCode() == RANGE_NOT_SATISFIABLE) {
         return Optional.of(InputStream.nullInputStream());
       }
-      throw failure("read " + key, e);
+      throw failure(location, "read " + key, e);
     }
   }
 
@@ -164,7 +100,7 @@ final class S3Backend implements Backend {
                             r -> r.bucket(bucket).delete(d -> d.objects(batch).quiet(true))))
                 .errors());
       } catch (SdkException | UncheckedIOException e) {
-        throw failure("delete files", e);
+        throw failure(location, "delete files", e);
       }
     }
     if (!errors.isEmpty()) {
@@ -198,7 +134,7 @@ final class S3Backend implements Backend {
                   .map(object -> object.key().substring(prefix.length()))
                   .toList());
     } catch (SdkException | UncheckedIOException e) {
-      throw failure("list files", e);
+      throw failure(location, "list files", e);
     }
   }
 
@@ -207,9 +143,16 @@ final class S3Backend implements Backend {
     s3.close();
   }
 
-  private IOException failure(String action, RuntimeException cause) {
+  static IOException failure(S3Location location, String action, RuntimeException cause) {
     String message =
-        "cannot " + action + " in s3://" + bucket + "/" + prefix + ": " + cause.getMessage();
+        "cannot "
+            + action
+            + " in s3://"
+            + location.bucket()
+            + "/"
+            + location.prefix()
+            + ": "
+            + cause.getMessage();
     return switch (cause) {
       case S3Exception e when e.isThrottlingException() || e.statusCode() == SERVICE_UNAVAILABLE ->
           new SlowDownException(message, cause);
@@ -243,7 +186,7 @@ final class S3Backend implements Backend {
         left -= Math.max(read, 0);
         return read;
       } catch (SdkException e) {
-        throw failure("read a file", e);
+        throw failure(location, "read a file", e);
       }
     }
 

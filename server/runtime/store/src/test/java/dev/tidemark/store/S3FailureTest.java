@@ -233,15 +233,17 @@ class S3FailureTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anInterruptEndsARequestThatHangsAndClosesItsSocket(boolean midway) throws Exception {
+  void anInterruptEndsARequestThatHangsAndClosesItsSocket(boolean midway, @TempDir Path dir)
+      throws Exception {
     try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         ObjectStore store = openAt("http://127.0.0.1:" + listener.getLocalPort())) {
       var reading = new CountDownLatch(midway ? 1 : 0);
       var read =
           new FutureTask<>(
-              () ->
-                  store.read(
-                      StoreContract.ROWS, _ -> reading.countDown(), InputStream::readAllBytes));
+              () -> {
+                store.download(StoreContract.ROWS, dir.resolve("rows"), _ -> reading.countDown());
+                return true;
+              });
       Thread reader = Thread.ofPlatform().start(read);
       try (Socket socket = listener.accept()) {
         if (midway) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.model.StoredObject;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.store.LostObjectException.Reason;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,64 @@ abstract class StoreContract {
     assertThat(store.read(ROWS)).isEqualTo(bytesOf(ROWS));
     assertThat(temp.resolve("index")).hasBinaryContent(bytesOf(INDEX));
     assertThat(progress).isSorted().hasSizeGreaterThan(1).endsWith(INDEX.length());
+  }
+
+  private static byte[] severalParts() {
+    byte[] bytes = new byte[(int) (2 * UploadInParts.PART_BYTES) + 5];
+    new SplittableRandom(2).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Test
+  void aLargeFileGoesUpInPartsAndComesBackInRanges() throws IOException {
+    byte[] bytes = severalParts();
+    int crc32c = StoredObject.checksum(ByteBuffer.wrap(bytes, 7, bytes.length - 7));
+    store.put("12/7-large", Payload.of(Files.write(temp.resolve("large"), bytes)));
+
+    byte[] read = store.read(new StoredObject("12/7-large", 7, bytes.length - 7, crc32c));
+    assertThat(Arrays.mismatch(read, 0, read.length, bytes, 7, bytes.length)).isEqualTo(-1);
+  }
+
+  @Test
+  void anUploadThatFailsLeavesNoPart() throws Exception {
+    byte[] bytes = severalParts();
+    var shrunk = new Payload(2L * bytes.length, Payload.of(bytes).opener());
+    assertThatThrownBy(() -> store.put("12/7-large", shrunk)).isInstanceOf(IOException.class);
+
+    for (int looks = 0; looks < 600 && !store.unfinishedUploads().files().isEmpty(); looks++) {
+      Thread.sleep(100);
+    }
+    assertThat(store.unfinishedUploads().files()).isEmpty();
+    assertThat(listAll(10)).containsExactly(FILE);
+  }
+
+  @Test
+  void anUploadThatWasAbortedUnderItIsNeverConfirmed() throws Exception {
+    byte[] bytes = severalParts();
+    var begun = new CompletableFuture<Boolean>();
+    var resumed = new CompletableFuture<Boolean>();
+    Payload.Opener paused =
+        () -> {
+          begun.complete(true);
+          Interruptible.await(resumed);
+          return new ByteArrayInputStream(bytes);
+        };
+    var upload =
+        new FutureTask<>(
+            () -> {
+              store.put("12/7-large", new Payload(bytes.length, paused));
+              return true;
+            });
+    Thread.ofPlatform().daemon().start(upload);
+    begun.join();
+
+    store.unfinishedUploads().abort(List.of("12/7-other"));
+    assertThat(store.unfinishedUploads().files()).containsExactly("12/7-large");
+    store.unfinishedUploads().abort(List.of("12/7-large"));
+    assertThat(store.unfinishedUploads().files()).isEmpty();
+    resumed.complete(true);
+    assertThatThrownBy(upload::get).hasCauseInstanceOf(IOException.class);
+    assertThat(listAll(10)).containsExactly(FILE);
   }
 
   private void damage(byte[] wrong) throws IOException {

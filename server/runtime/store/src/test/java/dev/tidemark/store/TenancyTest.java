@@ -26,6 +26,11 @@ class TenancyTest {
     }
 
     @Override
+    public Multipart multipart() {
+      return backend.multipart();
+    }
+
+    @Override
     public Optional<InputStream> open(String key, long offset, long length) throws IOException {
       return backend.open(key, offset, length);
     }

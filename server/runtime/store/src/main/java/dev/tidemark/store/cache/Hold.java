@@ -1,0 +1,119 @@
+package dev.tidemark.store.cache;
+
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.Transfer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+
+/**
+ * Keeps one object in the {@link ObjectCache}, or as much of it as has arrived, until it is closed.
+ *
+ * <p>Any thread may call it. A call that touches the disk has a hold of its own, since one that was
+ * cancelled may outlast its caller's.
+ */
+public final class Hold implements AutoCloseable {
+  private final ObjectCache cache;
+  private final ObjectCache.Entry entry;
+  private final StoredObject object;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  Hold(ObjectCache cache, ObjectCache.Entry entry, StoredObject object) {
+    this.cache = cache;
+    this.entry = entry;
+    this.object = object;
+  }
+
+  /** Where the object is, once {@link #check}, {@link #fetch} or {@link #write} has said so. */
+  public Path file() {
+    return entry.file.path;
+  }
+
+  /** Whether there is a file, which may yet turn out bad. It never waits. */
+  public boolean hasFile() {
+    return entry.file.exists();
+  }
+
+  /** Whether the disk has the object whole. A file that this run has not verified is read first. */
+  public boolean check() throws IOException {
+    try (Hold own = cache.hold(object)) {
+      return own.entry.file.check(object);
+    }
+  }
+
+  /** Says that the file may have gone bad, so that it is verified again before its next use. */
+  public void doubt() {
+    entry.file.doubt();
+  }
+
+  /** The bytes of its file, if it has one and they are right. */
+  Optional<byte[]> read() {
+    if (!hasFile()) {
+      return Optional.empty();
+    }
+    try {
+      byte[] bytes = Files.readAllBytes(file());
+      if (object.matches(ByteBuffer.wrap(bytes))) {
+        return Optional.of(bytes);
+      }
+    } catch (IOException _) {
+      // A file that cannot be read is as bad as one that is wrong.
+    }
+    doubt();
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the object's file, verified. What the disk lacks, and is not {@link #offer offered},
+   * comes from the store or a peer: see {@link Fetch}. After a failure or an interrupt, the next
+   * call goes on where this one stopped.
+   *
+   * @param progress see {@link Transfer#reportTo}
+   */
+  public Path fetch(Peers peers, LongConsumer progress) throws IOException {
+    try (Hold own = cache.hold(object)) {
+      own.entry.file.complete(
+          object,
+          transfer -> {
+            transfer.reportTo(progress);
+            cache.fetch(transfer, peers);
+          });
+    }
+    return file();
+  }
+
+  /** Takes bytes that were sent unasked, in order, and may be wrong. A fetch makes use of them. */
+  public void offer(long offset, byte[] bytes) throws IOException {
+    try (Hold own = cache.hold(object)) {
+      own.entry.file.offer(object, offset, ByteBuffer.wrap(bytes));
+    }
+  }
+
+  /** Returns the file of an object whose bytes this process has built or verified. */
+  public Path write(byte[] bytes) throws IOException {
+    try (Hold own = cache.hold(object)) {
+      cache.makeRoom(bytes.length);
+      own.entry.file.write(bytes);
+    }
+    return file();
+  }
+
+  /** Has the object stay for this long from now and no longer, if there is room, without a hold. */
+  public void keepFor(long ms) {
+    try (Hold own = cache.hold(object)) {
+      cache.keep(own.entry, object.length(), ms);
+    }
+  }
+
+  /** It waits for the disk only if it is the last hold on a file that is not kept. */
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      cache.release(entry);
+    }
+  }
+}
