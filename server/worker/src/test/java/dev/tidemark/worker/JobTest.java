@@ -141,7 +141,9 @@ class JobTest extends WorkerFixture {
     var again =
         (Change.Fold) run(new Job.Convert(rules, rules.spec(), patch, false, true, carry, true));
     assertThat(again.outputs()).extracting(Content::editCount).containsExactly(1);
-    assertThat(failureOf(new Job.Convert(rules, rules.spec(), patch, false, true, carry, false)))
+    restart("");
+    assertThat(failureOf(new Job.Convert(rules, rules.spec(), patch, false, true, carry, true)))
+        .as("without the cache")
         .isNotNull();
   }
 
@@ -229,7 +231,8 @@ class JobTest extends WorkerFixture {
                     }));
       }
       await().until(() -> store.unfinishedUploads().files().size() == 2);
-      run(new Job.Sweep(2));
+      give(new Job.Sweep(2));
+      assertThat(next(coordinator.ended).failure()).isNull();
       assertThat(store.unfinishedUploads().files()).containsExactly("1/2-young");
     } finally {
       killed.completeExceptionally(new IOException("killed"));
