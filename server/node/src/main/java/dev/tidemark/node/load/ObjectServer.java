@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ObjectServer implements AutoCloseable {
   public static final Method<Chunk, byte[]> READ =
-      new Method<>(70, Codec.cbor(Chunk.class), Codec.BYTES);
+      new Method<>(61, Codec.of(Chunk.class), Codec.BYTES);
 
   static final int MAX_CHUNK_BYTES = Delivery.MAX_BYTES;
 
