@@ -49,7 +49,7 @@ class TransferTest {
 
   /** Each range has dice of its own, so the order of the threads does not matter. */
   private InputStream damagedOnTheWay(long offset, long length, double share) {
-    SplittableRandom random = dice.computeIfAbsent(offset, SplittableRandom::new);
+    SplittableRandom random = dice.computeIfAbsent(offset, seed -> new SplittableRandom(seed));
     byte[] bytes = Arrays.copyOfRange(BYTES, (int) offset, (int) (offset + length));
     if (random.nextDouble() >= share) {
       return new ByteArrayInputStream(bytes);

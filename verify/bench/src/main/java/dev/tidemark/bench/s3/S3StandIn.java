@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tidemark.wire.DurableFiles;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
@@ -33,12 +35,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The four calls of S3 that Tidemark makes, with one bucket and no signatures. Each key has one
- * keeper, by its hash, and any stand-in passes a call on to it. Nothing is replicated.
+ * The calls of S3 that Tidemark makes, with one bucket and no signatures. Each key has one keeper,
+ * by its hash, and any stand-in passes a call on to it. Nothing is replicated.
  */
 public final class S3StandIn implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(S3StandIn.class);
   private static final Pattern KEY = Pattern.compile("<Key>([^<]*)</Key>");
+  private static final Pattern PART = Pattern.compile("<PartNumber>");
   private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-(\\d{1,18})");
 
   /** Marks a call that has been passed on, and concerns only the receiver's own files. */
@@ -111,9 +114,11 @@ public final class S3StandIn implements AutoCloseable {
       refuse(call, 400, "InvalidArgument");
     } else if (!key.isEmpty() && !passedOn && !keeperOf(key).equals(self)) {
       passOn(call, keeperOf(key));
+    } else if (query(call).containsKey("uploads") || query(call).containsKey("uploadId")) {
+      uploadInParts(call, key);
     } else {
       switch (call.getRequestMethod() + (key.isEmpty() ? " bucket" : " key")) {
-        case "PUT key" -> put(call, key);
+        case "PUT key" -> created(call, shelf.put(key, bodyOf(call)));
         case "GET key" -> get(call, key);
         case "GET bucket" -> list(call, passedOn ? List.of(self) : keepers);
         case "POST bucket" -> delete(call);
@@ -128,19 +133,38 @@ public final class S3StandIn implements AutoCloseable {
     return keepers.get((int) (hash.getValue() % keepers.size()));
   }
 
-  private void put(HttpExchange call, String key) throws IOException {
+  /** Unfinished uploads are not listed. Their parts go when their keeper restarts. */
+  private void uploadInParts(HttpExchange call, String key) throws IOException {
+    Map<String, List<String>> query = query(call);
+    UUID upload = UUID.fromString(parameter(query, "uploadId", UUID.randomUUID().toString()));
+    switch (call.getRequestMethod() + (query.containsKey("uploads") ? " uploads" : " upload")) {
+      case "GET uploads" -> reply(call, 200, "<ListMultipartUploadsResult/>");
+      case "POST uploads" ->
+          reply(call, 200, "<Result><UploadId>" + upload + "</UploadId></Result>");
+      case "PUT upload" -> {
+        shelf.putPart(upload, Integer.parseInt(parameter(query, "partNumber", "")), bodyOf(call));
+        reply(call, 200, "");
+      }
+      case "POST upload" -> {
+        String listed = new String(call.getRequestBody().readAllBytes(), UTF_8);
+        created(call, shelf.complete(key, upload, PART.matcher(listed).results().count()));
+      }
+      case "DELETE upload" -> {
+        shelf.deleteParts(upload);
+        reply(call, 204, "");
+      }
+      default -> refuse(call, 501, "NotImplemented");
+    }
+  }
+
+  private static DurableFiles.Writer bodyOf(HttpExchange call) {
     InputStream body = call.getRequestBody();
-    boolean chunked = call.getRequestHeaders().containsKey(DECODED_LENGTH);
-    boolean created =
-        shelf.put(
-            key,
-            file -> {
-              if (chunked) {
-                unchunk(body, file);
-              } else {
-                body.transferTo(file);
-              }
-            });
+    return call.getRequestHeaders().containsKey(DECODED_LENGTH)
+        ? file -> unchunk(body, file)
+        : body::transferTo;
+  }
+
+  private static void created(HttpExchange call, boolean created) throws IOException {
     if (created) {
       reply(call, 200, "");
     } else {
@@ -183,7 +207,7 @@ public final class S3StandIn implements AutoCloseable {
   }
 
   private void list(HttpExchange call, List<String> asked) throws IOException {
-    Map<String, List<String>> query = new QueryStringDecoder(call.getRequestURI()).parameters();
+    Map<String, List<String>> query = query(call);
     String prefix = parameter(query, "prefix", "");
     String after = parameter(query, "continuation-token", parameter(query, "start-after", ""));
     int most = Math.clamp(Long.parseLong(parameter(query, "max-keys", "1000")), 1, MAX_KEYS);
@@ -200,6 +224,10 @@ public final class S3StandIn implements AutoCloseable {
             : "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>"
                 .formatted(page.getLast());
     reply(call, 200, "<ListBucketResult>" + more + xmlOf(page) + "</ListBucketResult>");
+  }
+
+  private static Map<String, List<String>> query(HttpExchange call) {
+    return new QueryStringDecoder(call.getRequestURI()).parameters();
   }
 
   private static String parameter(Map<String, List<String>> query, String name, String otherwise) {
@@ -254,7 +282,7 @@ public final class S3StandIn implements AutoCloseable {
         onward.setRequestProperty(name, call.getRequestHeaders().getFirst(name));
       }
     }
-    if (call.getRequestMethod().equals("PUT")) {
+    if (List.of("PUT", "POST").contains(call.getRequestMethod())) {
       long length = Long.parseLong(call.getRequestHeaders().getFirst("Content-Length"));
       onward.setDoOutput(true);
       onward.setFixedLengthStreamingMode(length);

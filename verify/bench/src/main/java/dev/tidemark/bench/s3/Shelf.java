@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.UUID;
@@ -61,6 +62,40 @@ final class Shelf {
     // A writer takes "there already" as confirmation, and the first may not have synced yet.
     sync(dir);
     return created;
+  }
+
+  /** A part that is sent twice at once is still whole. */
+  void putPart(UUID upload, int number, DurableFiles.Writer content) throws IOException {
+    Path arriving = partOf(upload, UUID.randomUUID());
+    try (OutputStream out = Files.newOutputStream(arriving)) {
+      content.writeTo(out);
+    }
+    Files.move(arriving, partOf(upload, number), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Joins an upload's parts, as {@link #put} would save them. */
+  boolean complete(String key, UUID upload, long parts) throws IOException {
+    DurableFiles.Writer joined =
+        out -> {
+          for (int number = 1; number <= parts; number++) {
+            Files.copy(partOf(upload, number), out);
+          }
+        };
+    boolean created = put(key, keys.contains(key) ? _ -> {} : joined);
+    deleteParts(upload);
+    return created;
+  }
+
+  void deleteParts(UUID upload) throws IOException {
+    try (var parts = Files.newDirectoryStream(dir, PART + upload + ".*")) {
+      for (Path part : parts) {
+        Files.deleteIfExists(part);
+      }
+    }
+  }
+
+  private Path partOf(UUID upload, Object name) {
+    return dir.resolve(PART + upload + "." + name);
   }
 
   FileChannel open(String key) throws IOException {

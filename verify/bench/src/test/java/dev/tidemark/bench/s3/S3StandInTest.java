@@ -3,6 +3,9 @@ package dev.tidemark.bench.s3;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.local.Ports;
+import dev.tidemark.model.StoredObject;
+import dev.tidemark.store.ObjectStore;
+import dev.tidemark.store.Payload;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -11,10 +14,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +92,23 @@ class S3StandInTest {
     assertThat(call(0, "GET", "/b?prefix=cell%2F&continuation-token=cell%2F6", "").body())
         .contains("<IsTruncated>false", "cell/7")
         .doesNotContain("other", "cell/6");
+  }
+
+  @Test
+  void itTakesTheStoresUploadsInParts() throws IOException {
+    byte[] bytes = new byte[17 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    List<String> keys = List.of("aws.accessKeyId", "aws.secretAccessKey");
+    keys.forEach(key -> System.setProperty(key, "test"));
+    try (var store = ObjectStore.open("s3://b?endpoint=http://127.0.0.1:" + ports.get(2))) {
+      store.put("1/1-a", Payload.of(bytes));
+      store.verify(
+          new StoredObject(
+              "1/1-a", 0, bytes.length, StoredObject.checksum(ByteBuffer.wrap(bytes))));
+      assertThat(store.unfinishedUploads().files()).isEmpty();
+    } finally {
+      keys.forEach(System::clearProperty);
+    }
   }
 
   private HttpResponse<String> call(int at, String method, String path, String body, String... head)
