@@ -50,6 +50,7 @@ import picocli.CommandLine.Parameters;
       StoreBenchCommand.class,
       FeedBenchCommand.class,
       PlannerBenchCommand.class,
+      TypingBenchCommand.class,
       ProtocolBenchCommand.class,
       BenchCommand.Merge.class,
       BenchCommand.Peer.class,
