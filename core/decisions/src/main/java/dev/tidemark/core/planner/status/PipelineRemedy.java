@@ -5,6 +5,7 @@ import dev.tidemark.core.catalog.Step;
 import dev.tidemark.core.catalog.Waiting;
 import dev.tidemark.model.Segment;
 import dev.tidemark.model.StoredObject;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Says how a pipeline gets rid of a file that its engine refuses, or that the store has lost. */
@@ -48,6 +49,6 @@ record PipelineRemedy(CollectionState state, StoredObject object) {
   }
 
   private String engine() {
-    return state.spec().engine();
+    return Objects.requireNonNull(state.spec().engine());
   }
 }
