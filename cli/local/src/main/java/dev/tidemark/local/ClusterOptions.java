@@ -18,6 +18,7 @@ public final class ClusterOptions {
   int nodes = 3;
   long memoryBytes = 256L << 20;
   String store;
+  private @Nullable String storeOfNodes;
   @Nullable Share share;
   @Nullable Release release;
   boolean faultHooks;
@@ -84,6 +85,12 @@ public final class ClusterOptions {
     return this;
   }
 
+  /** Gives the nodes another way to the same store, such as a proxy. */
+  public ClusterOptions nodesReachStoreAt(String location) {
+    this.storeOfNodes = location;
+    return this;
+  }
+
   /** Runs one machine's share of a larger cluster, in place of a whole one. */
   public ClusterOptions share(Share share) {
     this.share = share;
@@ -142,8 +149,16 @@ public final class ClusterOptions {
     return jvmFlags.getOrDefault(role, List.of());
   }
 
-  /** Every cell but the first keeps its files in a folder of its own. */
   String storeOf(String cell) {
+    return folderOf(cell, store);
+  }
+
+  String storeOfNodesIn(String cell) {
+    return folderOf(cell, storeOfNodes == null ? store : storeOfNodes);
+  }
+
+  /** Every cell but the first keeps its files in a folder of its own. */
+  private static String folderOf(String cell, String store) {
     return cell.equals(Member.FIRST_CELL)
         ? store
         : store.replaceFirst(store.contains("://") ? "/?(?=\\?|$)" : "/?$", "/" + cell);

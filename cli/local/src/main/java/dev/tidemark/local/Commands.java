@@ -117,11 +117,15 @@ final class Commands {
       return options.share.topology().argumentsOf(options.share.machine(), member.role());
     }
     String group = "--coordinators=" + join(member.cell(), Member::address);
-    String store = "--store=" + options.storeOf(member.cell());
     return switch (member.role()) {
       case COORDINATOR -> coordinatorOf(member.cell());
-      case WORKER -> List.of(group, store);
-      case NODE -> List.of(group, store, "--memory=" + memoryBytes, "--machine=" + member.id());
+      case WORKER -> List.of(group, "--store=" + options.storeOf(member.cell()));
+      case NODE ->
+          List.of(
+              group,
+              "--store=" + options.storeOfNodesIn(member.cell()),
+              "--memory=" + memoryBytes,
+              "--machine=" + member.id());
     };
   }
 

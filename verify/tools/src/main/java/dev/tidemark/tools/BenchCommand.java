@@ -48,6 +48,7 @@ import picocli.CommandLine.Parameters;
       StorageBenchCommand.class,
       RelevanceBenchCommand.class,
       StoreBenchCommand.class,
+      BigBenchCommand.class,
       FeedBenchCommand.class,
       PlannerBenchCommand.class,
       TypingBenchCommand.class,

@@ -46,6 +46,11 @@ public final class ProcessWatch {
     return entries(pid, "fd");
   }
 
+  /** How many bytes it has written, to files and sockets, likewise. */
+  public static long writtenBytes(long pid) {
+    return ProcessHandle.of(pid).map(it -> numberOf(proc(it, "io"), "wchar:")).orElse(0L);
+  }
+
   private static int entries(long pid, String folder) {
     String[] names = Path.of("/proc", Long.toString(pid), folder).toFile().list();
     return names == null ? 0 : names.length;
@@ -96,9 +101,13 @@ public final class ProcessWatch {
   }
 
   private static long bytesOf(List<String> status, String key) {
-    return status.stream()
+    return numberOf(status, key) << 10;
+  }
+
+  private static long numberOf(List<String> lines, String key) {
+    return lines.stream()
         .filter(line -> line.startsWith(key))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
   }
 
