@@ -61,7 +61,7 @@ public final class Allocator {
     this.runtimes = runtimes;
     this.ledgers = ledgers;
     this.adviser = adviser;
-    handover = new Handover(planner, runtimes, ledgers);
+    handover = new Handover(planner, runtimes, ledgers, new AbsentCopies());
     placement = new PlacementAdviser(planner.settings().replaceAfterMs());
     runtimes.withoutDrafts().forEach(changed::add);
   }
@@ -74,6 +74,7 @@ public final class Allocator {
 
   public void forget(CollectionRuntime runtime) {
     changed.remove(runtime);
+    handover.absent().forget(runtime.replicas());
     dropped.add(runtime.name());
     verdicts.remove(runtime.name());
   }

@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Sees moves through: load the new copy, switch the route, and only then release the old one. */
-record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
+record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers, AbsentCopies absent) {
   /**
    * Has nodes serve other shards. A copy for heat that is dropped waits for no replacement. As a
    * moving copy it would be kept, and its node would refuse writes ({@code HeadroomTest}).
@@ -30,6 +30,7 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     ReplicaSet collection = runtime.replicas();
     List<ReplicaState> changed =
         assignments.stream().map(copy -> collection.on(planner.node(copy.node()))).toList();
+    absent.note(collection, assignments);
     Placement after = collection.placement().assign(assignments);
     ShardSet stillServed =
         Copy.shardsOf(collection.routable().stream().filter(after.serving()::contains).toList());
@@ -48,6 +49,12 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
     ReplicaSet collection = runtime.replicas();
     if (collection.isDraft()) {
       placeBesideOwner(runtime);
+    }
+    absent.review(collection);
+    List<Copy> wayBack = absent.wayBack(collection);
+    if (!wayBack.isEmpty()) {
+      begin(runtime, wayBack);
+      return;
     }
     Placement before = collection.placement();
     if (before.moving().isEmpty() && before.leaving().isEmpty()) {
@@ -70,7 +77,10 @@ record Handover(PlannerState planner, Runtimes runtimes, Ledgers ledgers) {
             before.serving().stream().filter(copy -> !isLost(collection.of(copy).node())).toList());
     for (Copy copy : before.moving()) {
       NodeState node = collection.of(copy).node();
-      boolean useless = !routable.contains(copy) && (node.isLive() || isLost(node));
+      boolean useless =
+          !routable.contains(copy)
+              && (node.isLive() || isLost(node))
+              && !absent.mayReturn(collection, copy);
       if (isReplaced(collection, copy, ready, useless ? new Coverage() : awaited)) {
         after = after.leave(copy);
       } else if (ledgers.of(node).stuckMs() >= Allocator.STUCK_MS) {
