@@ -947,6 +947,41 @@ paths:
         '200': {$ref: '#/components/responses/CollectionStatus'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/upgrade:
+    get:
+      operationId: upgrade_status
+      tags: [Cluster]
+      summary: Show the feature level, and which levels each process supports
+      security: [{token: [monitor]}, {token: [admin]}]
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/UpgradeStatus'}
+        default: {$ref: '#/components/responses/Error'}
+
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalize_upgrade
+      tags: [Cluster]
+      summary: Raise the feature level to the newest, after which the old release cannot come back
+      description: >-
+        Gets 409 while `waiting_for` names a process. It changes nothing if the level is the newest
+        already, so it may be repeated.
+      security: [{token: [admin]}]
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/UpgradeStatus'}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/cells/{cell}:
     parameters:
       - $ref: '#/components/parameters/cell'
@@ -2043,6 +2078,33 @@ components:
           cell: {$ref: '#/components/schemas/CellName'}
           message: {type: string}
 
+    UpgradeStatus:
+      description: With several cells, each id follows its cell's name and a slash.
+      type: object
+      required: [level, newest_level, waiting_for, processes]
+      properties:
+        level: {type: integer, description: "The cluster's feature level, or its cells' lowest."}
+        newest_level: {type: integer, description: The highest that any running process supports.}
+        waiting_for:
+          description: The processes that do not support a newer level, or are absent.
+          type: array
+          items: {type: string}
+        processes:
+          description: The coordinators, query nodes and running workers. An absent one has only its id.
+          type: array
+          items:
+            type: object
+            required: [id]
+            properties:
+              id: {type: string}
+              release: {type: string}
+              levels:
+                type: object
+                required: [lowest, highest]
+                properties:
+                  lowest: {type: integer}
+                  highest: {type: integer}
+
     ClusterStatus:
       description: >-
         With several cells the counts are sums, and the coordinators are those of the first cell
@@ -2050,7 +2112,7 @@ components:
       type: object
       required:
         [leader, term, coordinators, nodes_up, nodes_down, workers, collections, rolling, blocked,
-         freshness, recent_freshness, health]
+         freshness, recent_freshness, health, feature_level, newest_feature_level]
       properties:
         leader: {type: string}
         term: {$ref: '#/components/schemas/Count'}
@@ -2083,6 +2145,10 @@ components:
               description: The first ten of each kind, the most serious kind first.
               type: array
               items: {$ref: '#/components/schemas/Problem'}
+        feature_level: {type: integer, description: "The cluster's feature level, or its cells' lowest."}
+        newest_feature_level:
+          type: integer
+          description: Above `feature_level` while an upgrade has yet to be finalized.
         releases:
           description: >-
             The ids of the running processes, by their release. With several cells, each id follows

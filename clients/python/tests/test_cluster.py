@@ -59,6 +59,11 @@ class ClusterTest(unittest.TestCase):
         both = self.client.searches(self.name, [{"query": "tabel"}, {"text": "chair"}])
         self.assertEqual([answer["total"] for answer in both], [25, 0])
 
+    def test_finalizing_without_an_upgrade_changes_nothing(self) -> None:
+        status = self.client.upgrade_status()
+        self.assertIn("c1", [each["id"] for each in status["processes"]])
+        self.assertEqual(self.client.finalize_upgrade()["level"], status["level"])
+
     def test_saves_a_key_once_and_follows_a_new_collection_of_the_name(self) -> None:
         first = self.client.write(self.name, [{"id": "a"}], key="k")
         self.assertEqual(self.client.write(self.name, [{"id": "a"}], key="k"), first)

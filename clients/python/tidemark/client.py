@@ -176,6 +176,14 @@ class Tidemark:
         changes: list[Json] = self.call("GET", "/v1/changes/slow")["changes"]
         return changes
 
+    def upgrade_status(self) -> Json:
+        """The cluster's feature level, and which levels each process supports."""
+        return self.call("GET", "/v1/upgrade")
+
+    def finalize_upgrade(self) -> Json:
+        """Raises the feature level for good, if every process supports the new one."""
+        return self.call("POST", "/v1/upgrade/finalize", {})
+
     def call(self, method: str, path: str, body: Any = None) -> Json:
         """Any other call of the HTTP interface, with the same retries."""
         data = None if body is None else _json(body)

@@ -317,6 +317,16 @@ export class Tidemark {
     return (await this.#call<Schemas["NodeList"]>("GET", "/v1/nodes")).nodes;
   }
 
+  /** The cluster's feature level, and which levels each process supports. */
+  async upgradeStatus(): Promise<Schemas["UpgradeStatus"]> {
+    return this.#call("GET", "/v1/upgrade");
+  }
+
+  /** Raises the feature level for good, if every process supports the new one. */
+  async finalizeUpgrade(): Promise<Schemas["UpgradeStatus"]> {
+    return this.#call("POST", "/v1/upgrade/finalize", {});
+  }
+
   async #redefine(
     collection: string,
     method: Call["method"],

@@ -23,6 +23,8 @@ test("writes, searches and pages on a real cluster, and outlives a node", async 
   await client.write<Product>("shop", rows);
   const change = await client.write<Product>("shop", [{ id: "p0", _delete: true }]);
 
+  assert.equal((await client.finalizeUpgrade()).level, (await client.upgradeStatus()).level);
+
   const prices: number[] = [];
   for await (const page of client.pages<Product>("shop", {
     text: "oak",

@@ -8,6 +8,7 @@ export function clusterView(cluster) {
   const coordinators = (cluster.cells ?? [cluster]).flatMap((cell) => cell.coordinators);
   const members = coordinators.length;
   const membersUp = coordinators.filter((member) => member.up).length;
+  const { feature_level: level, newest_feature_level: newest } = cluster;
   const { counts } = cluster.health;
   const refusing = REFUSALS.reduce((sum, kind) => sum + (counts[kind] ?? 0), 0);
   const blocked = counts.blocked ?? 0; // With drafts.
@@ -30,6 +31,11 @@ export function clusterView(cluster) {
       ["Rolling", count(cluster.rolling), cluster.rolling > 0 && "rolling"],
       ["Blocked", count(blocked), blocked > 0 && "blocked"],
       ["Refusing writes", count(refusing), refusing > 0 && "trouble"],
+      [
+        "Feature level",
+        newest > level ? `${level}, upgrading to ${newest}` : `${level}`,
+        newest > level && "rolling",
+      ],
     ]),
   ];
 }

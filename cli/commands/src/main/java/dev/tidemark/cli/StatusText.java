@@ -29,6 +29,10 @@ final class StatusText {
             : "Collections with two copies of a shard on one machine or in one zone: %d.\n"
                 .formatted(cluster.crowded()))
         + releases(cluster.releases())
+        + (cluster.newestFeatureLevel() > cluster.featureLevel()
+            ? "Feature level %d. The upgrade to %d is not finalized: see 'tidemark upgrade status'.\n"
+                .formatted(cluster.featureLevel(), cluster.newestFeatureLevel())
+            : "Feature level %d.\n".formatted(cluster.featureLevel()))
         + HealthText.of(cluster.health());
   }
 

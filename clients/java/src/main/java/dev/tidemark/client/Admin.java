@@ -31,6 +31,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.SlowChanges;
+import dev.tidemark.model.status.UpgradeStatus;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -240,6 +241,16 @@ public final class Admin {
 
   public ClusterStatus cluster() {
     return calls.get("/v1/cluster", ClusterStatus.class);
+  }
+
+  /** The cluster's feature level, and which levels each process supports. */
+  public UpgradeStatus upgradeStatus() {
+    return calls.get("/v1/upgrade", UpgradeStatus.class);
+  }
+
+  /** Raises the feature level for good. It is refused unless every process supports the new one. */
+  public UpgradeStatus finalizeUpgrade() {
+    return calls.change("POST", "/v1/upgrade/finalize", Map.of(), UpgradeStatus.class);
   }
 
   public List<NodeStatus> nodes() {

@@ -11,7 +11,9 @@ import dev.tidemark.core.catalog.Counters;
 import dev.tidemark.core.catalog.Restore;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.wire.DurableFiles;
+import dev.tidemark.wire.Health;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /** This member's copy of the committed catalog. */
@@ -36,10 +39,16 @@ final class CatalogReplica implements Replica {
   private Catalog catalog = new Catalog();
   private final AtomicLong restores = new AtomicLong();
   private Optional<Cells> announced = Optional.empty();
+  private IntConsumer levelWatcher = _ -> {};
 
   /** {@code announce} is told of each change of the cells, before the entry counts as applied. */
   CatalogReplica(Consumer<Cells> announce) {
     this.announce = announce;
+  }
+
+  /** From now on, {@code watcher} hears the feature level before an entry counts as applied. */
+  synchronized void watchLevel(IntConsumer watcher) {
+    levelWatcher = watcher;
   }
 
   /** Encodes an entry that this member is about to append. */
@@ -63,6 +72,7 @@ final class CatalogReplica implements Replica {
     LogEntry decoded = decode(entry);
     synchronized (this) {
       boolean accepted = apply(decoded, Format.of(entry));
+      announceLevel();
       announceCells();
       return accepted;
     }
@@ -88,6 +98,20 @@ final class CatalogReplica implements Replica {
         yield true;
       }
     };
+  }
+
+  /** A release that read on would skip the fields that it does not know, and its catalog differ. */
+  private void announceLevel() {
+    if (catalog.level() > FeatureLevels.SUPPORTED.highest()) {
+      throw new IllegalStateException(
+          "the cluster was finalized at feature level %d, and release %s supports %s. Start the later release"
+              .formatted(catalog.level(), Health.RELEASE, FeatureLevels.SUPPORTED));
+    }
+    levelWatcher.accept(catalog.level());
+  }
+
+  synchronized int level() {
+    return catalog.level();
   }
 
   private void announceCells() {
@@ -160,6 +184,7 @@ final class CatalogReplica implements Replica {
     var restored = new Catalog(Format.unpack(snapshot, CatalogImage.class));
     synchronized (this) {
       catalog = restored;
+      announceLevel();
       announceCells();
     }
   }

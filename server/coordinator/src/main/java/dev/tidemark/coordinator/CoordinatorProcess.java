@@ -30,6 +30,7 @@ import dev.tidemark.core.protocol.Timing;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionStatus;
+import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
 import dev.tidemark.wire.Handlers;
@@ -122,6 +123,7 @@ public final class CoordinatorProcess implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_NETWORK_THREADS);
         wire = parts.own(new Wire(config.id(), threads, config.wire()));
         wire.advertise(roster.self().address());
+        replica.watchLevel(wire::learnLevel);
         health = new HealthReports(wire, peers, roster::others);
         log =
             parts.own(
@@ -137,7 +139,7 @@ public final class CoordinatorProcess implements AutoCloseable {
                     replica,
                     new LogNews()));
         notes.complete(roster.isAlone() ? keepTally() : peers::exchangeNotes);
-        wire.health().warn(log::warning);
+        wire.health().requireRelease(this::releaseConflict).warn(log::warning);
         PlannerLoop planner =
             parts.own(
                 new PlannerLoop(
@@ -226,6 +228,18 @@ public final class CoordinatorProcess implements AutoCloseable {
     peers.announce(cells);
   }
 
+  /** It is the odd one out if it is not ready, and no member that it can talk to answers. */
+  private Optional<String> releaseConflict() {
+    return roster.others().stream()
+        .flatMap(member -> wire.releaseConflict(member.address()).stream())
+        .findFirst()
+        .filter(
+            _ ->
+                !log.isReady()
+                    && roster.others().stream()
+                        .noneMatch(member -> log.poller().isUp(member.id())));
+  }
+
   /** Whoever starts nodes only once the coordinators are ready must not wait for ever. */
   private boolean isReady() {
     if (failed) {
@@ -285,7 +299,7 @@ public final class CoordinatorProcess implements AutoCloseable {
         roster.members().stream()
             .map(m -> new ClusterStatus.Member(m.id(), m.address(), log.poller().isUp(m.id())))
             .toList();
-    return health.addTo(status, members, recent);
+    return health.addTo(status, members, recent, replica.level());
   }
 
   private final class LogNews implements ReplicatedLog.Listener {
@@ -349,6 +363,8 @@ public final class CoordinatorProcess implements AutoCloseable {
                     inbox
                         .call(new Call.Join(join.report(), join.base(), roster.coordinators()))
                         .thenApply(type::cast));
+        case Call.Upgrade upgrade ->
+            fence.guard(call, () -> upgrade(upgrade).thenApply(type::cast));
         case Call.Trace trace -> tracer.trace(trace).thenApply(type::cast);
         case Call.ListSlow _ -> tracer.slowest().thenApply(type::cast);
         case Call.Confirm read -> fence.guard(call, () -> confirm(read).thenApply(type::cast));
@@ -363,6 +379,20 @@ public final class CoordinatorProcess implements AutoCloseable {
                                 .thenApplyAsync(found -> type.cast(health.writes().addTo(found)))
                             : CompletableFuture.completedFuture(reply));
       };
+    }
+
+    /** A process that goes back to the old release after this check is refused at its hello. */
+    private CompletableFuture<UpgradeStatus> upgrade(Call.Upgrade call) {
+      return inbox
+          .call(Call.Upgrade.STATUS)
+          .thenCompose(
+              before -> {
+                health.addTo(before).requireSupportFor(call.level());
+                return call.level() > before.level()
+                    ? inbox.call(call)
+                    : CompletableFuture.completedFuture(before);
+              })
+          .thenApply(health::addTo);
     }
 
     private <R> CompletableFuture<R> plan(Call<R> call) {

@@ -3,18 +3,24 @@ package dev.tidemark.coordinator;
 import dev.tidemark.coordinator.cells.CellHeartbeat;
 import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.coordinator.trace.LastMinute;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.status.ClusterHealth;
 import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.Problem;
+import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.Health;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Periodic;
 import dev.tidemark.wire.Wire;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gathers every process's release, warnings and failed writes for the cluster's status. */
 final class HealthReports {
@@ -23,11 +29,13 @@ final class HealthReports {
 
   private final Wire wire;
   private final PeerServer peers;
+  private final Supplier<List<Member>> others;
 
   /** Starts to tell the other members of this one, since any of them may come to lead. */
   HealthReports(Wire wire, PeerServer peers, Supplier<List<Member>> others) {
     this.wire = wire;
     this.peers = peers;
+    this.others = others;
     Runnable tell =
         () ->
             others
@@ -39,7 +47,26 @@ final class HealthReports {
     var _ = Periodic.schedule(wire.eventLoop(), tell, 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
-  ClusterStatus addTo(ClusterStatus status, List<ClusterStatus.Member> members, LastMinute recent) {
+  /**
+   * Adds the coordinators and workers to the planner's query nodes, and says what each supports.
+   */
+  UpgradeStatus addTo(UpgradeStatus planned) {
+    var processes = new ArrayList<>(peers.releases());
+    processes.add(new UpgradeStatus.Member(wire.id(), Health.RELEASE, FeatureLevels.SUPPORTED));
+    processes.removeIf(each -> CellHeartbeat.isAnotherCell(each.id()));
+    Set<String> present =
+        processes.stream().map(UpgradeStatus.Member::id).collect(Collectors.toSet());
+    Stream.concat(
+            others.get().stream().map(member -> UpgradeStatus.Member.absent(member.id())),
+            planned.processes().stream())
+        .filter(each -> !present.contains(each.id()))
+        .forEach(processes::add);
+    processes.sort(Comparator.comparing(UpgradeStatus.Member::id));
+    return UpgradeStatus.of(planned.level(), processes);
+  }
+
+  ClusterStatus addTo(
+      ClusterStatus status, List<ClusterStatus.Member> members, LastMinute recent, int level) {
     var reports = new TreeMap<>(peers.reports());
     reports.put(wire.id(), wire.health().report());
     reports.keySet().removeIf(CellHeartbeat::isAnotherCell);
@@ -68,7 +95,8 @@ final class HealthReports {
         releases,
         warnings.stream().limit(MAX_WARNINGS).toList(),
         recent.all(),
-        ClusterHealth.of(problems.stream()));
+        ClusterHealth.of(problems.stream()),
+        addTo(UpgradeStatus.of(level, List.of())));
   }
 
   WriteProblems writes() {

@@ -47,6 +47,7 @@ public final class Catalog {
   private final CellDirectory directory;
   private final Revisions revisions;
   private Provenance provenance;
+  private int level;
   private long loggedBytes;
 
   public Catalog() {
@@ -67,6 +68,7 @@ public final class Catalog {
     directory = new CellDirectory(image.directory());
     revisions = new Revisions(image.revisions());
     provenance = image.provenance();
+    level = image.level();
     loggedBytes = image.collections().stream().mapToLong(CollectionState::loggedBytes).sum();
   }
 
@@ -84,7 +86,8 @@ public final class Catalog {
         directory.image(),
         revisions.image(),
         skippedEpochs,
-        provenance);
+        provenance,
+        level);
   }
 
   /**
@@ -148,6 +151,7 @@ public final class Catalog {
           nodes.put(node.info().id(), new Registration(node.info(), node.draining(), ++revision));
       case CatalogRecord.NodeForgotten(String node) -> nodes.remove(node);
       case CatalogRecord.FloorRaised raised -> floor = raised.floor();
+      case CatalogRecord.LevelRaised raised -> level = raised.level();
       case CatalogRecord.StoreMarked(long store) -> provenance = provenance.inStore(store);
       case CatalogRecord.StoreStamped(long stamp) -> provenance = provenance.stamped(stamp);
       case CatalogRecord.OfCells r -> directory.replay(r);
@@ -367,6 +371,11 @@ public final class Catalog {
 
   public long floor() {
     return floor;
+  }
+
+  /** The feature level, which decides how records are replayed, whatever the release. */
+  public int level() {
+    return level;
   }
 
   public Provenance provenance() {

@@ -2,6 +2,7 @@ package dev.tidemark.core.catalog;
 
 import dev.tidemark.core.protocol.CellId;
 import dev.tidemark.core.protocol.Cells;
+import dev.tidemark.model.FeatureLevels;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory null unless the cluster is one of several cells
  * @param revisions null until a call has changed something
  * @param skippedEpochs the upload epochs that restores have jumped over
+ * @param level the cluster's {@link FeatureLevels feature level}
  */
 public record CatalogImage(
     long position,
@@ -31,9 +33,11 @@ public record CatalogImage(
     CellDirectory.@Nullable Image directory,
     Revisions.@Nullable Image revisions,
     long skippedEpochs,
-    Provenance provenance) {
+    Provenance provenance,
+    int level) {
   public CatalogImage {
     provenance = Objects.requireNonNullElse(provenance, Provenance.NONE); // Formats 1 to 3.
+    level = Math.max(level, FeatureLevels.FIRST); // Formats 1 to 4.
   }
 
   /** What a backup keeps: no nodes, no revisions, and these collections and receipts. */
@@ -51,7 +55,8 @@ public record CatalogImage(
         directory,
         null,
         skippedEpochs,
-        provenance);
+        provenance,
+        level);
   }
 
   /** A first cell's backup, as it is restored in the place of those groups. */
@@ -83,10 +88,24 @@ public record CatalogImage(
         cells,
         revisions,
         skippedEpochs,
-        other);
+        other,
+        level);
   }
 
   public static final CatalogImage EMPTY =
       new CatalogImage(
-          0, 0, 0, 0, 0, 0, List.of(), List.of(), List.of(), null, null, 0, Provenance.NONE);
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          null,
+          null,
+          0,
+          Provenance.NONE,
+          FeatureLevels.FIRST);
 }

@@ -42,6 +42,9 @@ public sealed interface CatalogRecord {
   /** Has the numbers of collections that are created from now on start above this one. */
   record FloorRaised(long floor) implements CatalogRecord {}
 
+  /** An upgrade is finalized. No release that lacks this feature level may read on. */
+  record LevelRaised(int level) implements CatalogRecord {}
+
   /** From now on, only a store with this mark is the cluster's. */
   record StoreMarked(long store) implements CatalogRecord {}
 

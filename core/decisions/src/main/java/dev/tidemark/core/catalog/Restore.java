@@ -63,6 +63,11 @@ public final class Restore {
     if (base <= Math.max(highest(live), highest(backup))) {
       return Optional.of("this machine's clock is behind that of an earlier restore");
     }
+    if (backup.level() > live.level()) {
+      return Optional.of(
+          "the backup is of feature level %d, and this cluster is at %d: upgrade it, and finalize"
+              .formatted(backup.level(), live.level()));
+    }
     return CellDirectory.obstacle(live, backup);
   }
 
@@ -125,7 +130,8 @@ public final class Restore {
         CellDirectory.restored(live, backup, base),
         null,
         backup.skippedEpochs() + base - backup.uploadEpoch(),
-        live.provenance().restoredFrom(backup.provenance()));
+        live.provenance().restoredFrom(backup.provenance()),
+        live.level());
   }
 
   private static CollectionState renumbered(

@@ -163,6 +163,7 @@ final class Calls {
           Call.InUse _,
           Call.LookUp _ ->
           true;
+      case Call.Upgrade upgrade -> upgrade.equals(Call.Upgrade.STATUS);
       case Call.WhichStore(long proposed) -> proposed == 0;
       case Call.Restamp(long expected, long proposed) -> expected == proposed;
       default -> false;
@@ -337,6 +338,7 @@ final class Calls {
       }
       case Call.WhichStore c -> store(c.proposed());
       case Call.Restamp c -> restamp(c);
+      case Call.Upgrade c -> Upgrades.raise(planner, c.level());
       case Call.Enrol c -> membership.enrol(c.id());
       case Call.NoteReplaced c -> membership.noteReplaced(c.groups());
       case Call.ReportCell c -> membership.report(c);

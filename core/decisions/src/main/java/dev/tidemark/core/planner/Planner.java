@@ -81,6 +81,7 @@ public final class Planner {
     state.record(new CatalogRecord.TermStarted());
     state.record(new CatalogRecord.VersionsSkipped());
     Breaks.age(committed).ifPresent(state::record);
+    Upgrades.begin(state, committed.position() == 0);
     var ledgers = new Ledgers(state);
     var workers = new Workers(state);
     runtimes = new Runtimes(state, ledgers, workers);

@@ -23,6 +23,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.NodeStatus;
 import dev.tidemark.model.status.SlowChanges;
+import dev.tidemark.model.status.UpgradeStatus;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -231,6 +232,20 @@ public sealed interface Call<R> {
   record Forget(String node) implements OnNodes {}
 
   record Nodes(List<NodeStatus> nodes) {}
+
+  /**
+   * Raises the feature level to {@code level}, unless it is that high. The planner lists the query
+   * nodes as absent, and the coordinator process knows and checks what each process supports.
+   */
+  record Upgrade(int level) implements Call<UpgradeStatus> {
+    /** Changes nothing. */
+    public static final Upgrade STATUS = new Upgrade(0);
+
+    @Override
+    public Class<UpgradeStatus> replyType() {
+      return UpgradeStatus.class;
+    }
+  }
 
   /** Whether a node is forgotten, or has been silent for so long that its pins are void. */
   record ArePinsVoid(String node) implements Call<Boolean> {

@@ -41,7 +41,8 @@ class AgeTest implements Planner.Io {
                 null,
                 null,
                 skippedEpochs,
-                Provenance.NONE));
+                Provenance.NONE,
+                1));
     for (int i = 0; i < EPOCHS; i++) {
       catalog.replay(new CatalogRecord.EpochStarted());
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.model.status;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.model.FeatureLevels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.TreeMap;
  * @param cells those that answered, or none for a cluster on its own
  * @param releases the ids of the running processes, by their release
  * @param warnings what they say needs an operator, each beginning with a process's id
+ * @param newestFeatureLevel above {@code featureLevel} while an upgrade has yet to be finalized
  */
 public record ClusterStatus(
     String leader,
@@ -36,7 +38,9 @@ public record ClusterStatus(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Cell> cells,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Unreachable> unreachable,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> releases,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings,
+    int featureLevel,
+    int newestFeatureLevel) {
   public ClusterStatus {
     releases = Objects.requireNonNullElse(releases, Map.of());
     warnings = Objects.requireNonNullElse(warnings, List.of());
@@ -75,7 +79,9 @@ public record ClusterStatus(
         List.of(),
         List.of(),
         Map.of(),
-        List.of());
+        List.of(),
+        FeatureLevels.FIRST,
+        FeatureLevels.FIRST);
   }
 
   /** With what the planner does not know, and its process does. */
@@ -85,7 +91,8 @@ public record ClusterStatus(
       Map<String, List<String>> byRelease,
       List<String> allWarnings,
       RecentFreshness recent,
-      ClusterHealth more) {
+      ClusterHealth more,
+      UpgradeStatus upgrade) {
     return new ClusterStatus(
         self,
         term,
@@ -103,7 +110,9 @@ public record ClusterStatus(
         cells,
         unreachable,
         byRelease,
-        allWarnings);
+        allWarnings,
+        upgrade.level(),
+        upgrade.newestLevel());
   }
 
   /** The status of a service, of which at least one cell has answered. */
@@ -146,7 +155,9 @@ public record ClusterStatus(
         cells.entrySet().stream().map(cell -> cell.getValue().asCell(cell.getKey())).toList(),
         unreachable,
         releases,
-        warnings);
+        warnings,
+        all.stream().mapToInt(ClusterStatus::featureLevel).min().orElseThrow(),
+        all.stream().mapToInt(ClusterStatus::newestFeatureLevel).max().orElseThrow());
   }
 
   public Cell asCell(String name) {

@@ -155,7 +155,7 @@ public final class Poller {
   public static TidemarkException nobodyAnswers(Collection<String> addresses) {
     return new TidemarkException(
         ErrorCode.UNAVAILABLE,
-        "no coordinator answers at %s. Give their cluster ports, and --tls-dir if they use TLS"
+        "no coordinator answers at %s. Give their cluster ports, and --tls-dir if they use TLS. Use the release that they run"
             .formatted(addresses));
   }
 }

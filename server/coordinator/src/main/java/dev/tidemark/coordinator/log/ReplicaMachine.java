@@ -91,7 +91,9 @@ final class ReplicaMachine extends BaseStateMachine {
     try {
       accepted = apply(entry);
     } catch (RuntimeException e) {
-      listener.failed(new IOException("could not apply log entry " + entry.getIndex(), e));
+      listener.failed(
+          new IOException(
+              "could not apply log entry " + entry.getIndex() + ": " + e.getMessage(), e));
       throw e;
     }
     mark.raiseTo(entry.getIndex());

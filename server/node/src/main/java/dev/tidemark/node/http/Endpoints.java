@@ -128,6 +128,13 @@ final class Endpoints {
         Endpoint.of("add_field", "PUT " + COLLECTION + "/fields/{field}", MANAGE, this::addField),
         Endpoint.of("compact", "POST " + COLLECTION + "/compact", MANAGE, this::compact),
         Endpoint.of("cluster", "GET /v1/cluster", CLUSTER_STATUS, overview::cluster),
+        Endpoint.of(
+            "upgrade_status", "GET /v1/upgrade", CLUSTER_STATUS, _ -> overview.upgradeStatus()),
+        Endpoint.of(
+            "finalize_upgrade",
+            "POST /v1/upgrade/finalize",
+            MANAGE_CLUSTER,
+            overview::finalizeUpgrade),
         Endpoint.of("nodes", "GET /v1/nodes", CLUSTER_STATUS, overview::nodes),
         Endpoint.of(
             "drain",

@@ -17,6 +17,7 @@ import dev.tidemark.model.status.ClusterStatus;
 import dev.tidemark.model.status.CollectionSummary;
 import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.Unreachable;
+import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.Failures;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,6 +103,38 @@ final class Overview {
             parts.byCell().containsKey(ALONE)
                 ? parts.byCell().get(ALONE)
                 : ClusterStatus.of(parts.byCell(), parts.unreachable()));
+  }
+
+  CompletableFuture<Reply> upgradeStatus() {
+    return upgrade(Call.Upgrade.STATUS).thenApply(Reply::json);
+  }
+
+  /** Cells call each other, so none is raised until the processes of all support the level. */
+  CompletableFuture<Reply> finalizeUpgrade(Request request) {
+    var _ = request.withoutKeys();
+    return upgrade(Call.Upgrade.STATUS)
+        .thenCompose(
+            status -> {
+              status.requireSupportFor(status.newestLevel());
+              return upgrade(new Call.Upgrade(status.newestLevel()));
+            })
+        .thenApply(Reply::json);
+  }
+
+  private CompletableFuture<UpgradeStatus> upgrade(Call.Upgrade call) {
+    return gather(call, HttpService.timeoutMs(call))
+        .thenApply(
+            parts -> {
+              if (!parts.unreachable().isEmpty()) {
+                throw parts.refusal();
+              }
+              return UpgradeStatus.of(
+                  parts.byCell().values().stream()
+                      .mapToInt(UpgradeStatus::level)
+                      .min()
+                      .orElseThrow(),
+                  parts.items(UpgradeStatus::processes, UpgradeStatus.Member::in).toList());
+            });
   }
 
   /** Drains or forgets a node in whichever cell has it, whether or not the others answer. */

@@ -109,6 +109,7 @@ class OpenApiTest {
           Map.entry("publish", new PublishRequest(41L, 0.5, true)),
           Map.entry("rollback", new RollbackRequest("monday")),
           Map.entry("forget_cell", new ForgetCellRequest(true)),
+          Map.entry("finalize_upgrade", Map.of()),
           Map.entry("compact", Map.of()));
 
   @AutoClose private final TestServer server = new TestServer(new SampleService());

@@ -19,6 +19,7 @@ import dev.tidemark.core.write.Arrival;
 import dev.tidemark.model.BuildRules;
 import dev.tidemark.model.CollectionSpec;
 import dev.tidemark.model.Content;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import dev.tidemark.model.Index;
@@ -43,6 +44,7 @@ import dev.tidemark.model.status.SlowChanges;
 import dev.tidemark.model.status.Stage;
 import dev.tidemark.model.status.State;
 import dev.tidemark.model.status.Target;
+import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.model.status.Wait;
 import dev.tidemark.node.relay.Submission;
 import dev.tidemark.node.search.ClientSearch;
@@ -205,6 +207,12 @@ class SampleService implements HttpService {
           case Call.ListCollections _ ->
               new Call.Summaries(List.of(summary("shop", WAIT), summary("other", null)));
           case Call.Trace _ -> TRACE;
+          case Call.Upgrade _ ->
+              UpgradeStatus.of(
+                  1,
+                  List.of(
+                      new UpgradeStatus.Member("c1", "0.6.0", new FeatureLevels(1, 1)),
+                      UpgradeStatus.Member.absent("n1")));
           case Call.ListSlow _ -> new SlowChanges(List.of(TRACE));
           case Call.Cluster _ ->
               new ClusterStatus(

@@ -37,12 +37,14 @@ public final class Connection {
   private volatile Frame.@Nullable Hello hello;
   private volatile long heardNanos = System.nanoTime();
   private volatile @Nullable TidemarkException ending;
+  private volatile @Nullable String releaseConflict;
 
   // Confined to the event loop.
   private final PendingCalls pending = new PendingCalls(this);
   private final Map<Integer, Requester> serving = new HashMap<>();
   private final Liveness liveness = new Liveness();
   private long saidCluster;
+  private int saidLevel;
 
   /** {@code meant} gives the address that the other process must advertise, once that is known. */
   Connection(
@@ -174,8 +176,10 @@ public final class Connection {
     onLoop(
         () -> {
           if (channel.isActive()) {
-            Frame.Hello own = self.hello(serial, handlers.topics.keySet(), meant.get());
+            learnLevel();
+            Frame.Hello own = ownHello();
             saidCluster = own.cluster();
+            saidLevel = own.level();
             liveness.sent(false);
             var _ =
                 channel.writeAndFlush(
@@ -184,13 +188,39 @@ public final class Connection {
         });
   }
 
+  private Frame.Hello ownHello() {
+    return self.hello(serial, handlers.topics.keySet(), meant.get());
+  }
+
+  private boolean owesHello() {
+    return saidCluster != self.cluster() || saidLevel != self.level();
+  }
+
+  private void learnLevel() {
+    if (greeted() && isOwnCluster()) {
+      self.learnLevel(hello().level());
+    }
+  }
+
+  /** Why it ended, if that was because the two releases cannot talk. */
+  @Nullable String releaseConflict() {
+    return releaseConflict;
+  }
+
   /**
-   * While DNS lags, a name leads to whichever process has taken over its last IP address. Such a
+   * Ends the connection if the other process is of a release that cannot join, or is not the one
+   * that was dialled.
+   *
+   * <p>While DNS lags, a name leads to whichever process has taken over its last IP address. Such a
    * connection carries nothing and ends, so that the name is looked up again (WrongAnswererTest).
    */
-  private boolean endIfMisdialled(Frame.Hello said) {
+  private boolean endIfUnfit(Frame.Hello said) {
     String wanted = meant.get();
-    if (wanted != null && !wanted.equals(said.address())) {
+    String conflict = ownHello().conflictWith(said);
+    if (conflict != null) {
+      releaseConflict = conflict;
+      end(conflict);
+    } else if (wanted != null && !wanted.equals(said.address())) {
       end("%s answered there, whose address is %s".formatted(said.id(), said.address()));
     } else if (said.meant() != null && !said.meant().equals(self.address())) {
       end("it meant to dial " + said.meant());
@@ -199,21 +229,25 @@ public final class Connection {
   }
 
   void greetedBy(Frame.Hello said) {
-    if (endIfMisdialled(said)) {
+    if (endIfUnfit(said)) {
       return;
     }
     peer = said.id();
     hello = said;
-    if (saidCluster != self.cluster()) {
+    learnLevel();
+    if (owesHello()) {
       introduce();
     }
     outbox.open(said.id());
     handlers.greeted.accept(this);
   }
 
-  /** The peer always hears of this process's cluster before any frame that follows from it. */
+  /**
+   * The peer always hears of this process's cluster and level before any frame that follows from
+   * them.
+   */
   private void write(ByteBuf frame) {
-    if (saidCluster != self.cluster() && greeted()) {
+    if (owesHello() && greeted()) {
       introduce();
     }
     liveness.sent(frame.getByte(Frame.LENGTH_BYTES) == Frame.ACKNOWLEDGEMENT);
@@ -238,7 +272,7 @@ public final class Connection {
   }
 
   void pulse() {
-    if (greeted() && endIfMisdialled(hello())) {
+    if (greeted() && endIfUnfit(hello())) {
       return;
     }
     switch (liveness.pulse(handlers.watching || isCalling() || !greeted())) {

@@ -80,6 +80,7 @@ public final class CoordinatorLink implements AutoCloseable {
     this.wire = wire;
     this.belonging = new Belonging(wire, coordinators);
     coordinators.forEach(this::dial);
+    wire.health().requireRelease(this::releaseConflict);
     redialling = Periodic.schedule(loop, this::tick, 0, REDIAL_MS, TimeUnit.MILLISECONDS);
   }
 
@@ -151,7 +152,7 @@ public final class CoordinatorLink implements AutoCloseable {
   private Optional<String> absentMembers() {
     List<String> silent =
         dialers.entrySet().stream()
-            .filter(each -> !isOpen(each.getValue().connection()))
+            .filter(each -> !each.getValue().isOpen())
             .map(Map.Entry::getKey)
             .map(
                 address ->
@@ -166,8 +167,14 @@ public final class CoordinatorLink implements AutoCloseable {
                 .formatted(who, String.join(", ", silent)));
   }
 
-  private static boolean isOpen(Connection connection) {
-    return connection.greeted() && !connection.isClosed();
+  /** One coordinator of a wrong release must not make every node unready during an election. */
+  private Optional<String> releaseConflict() {
+    List<String> conflicts =
+        dialers.values().stream().flatMap(dialer -> dialer.releaseConflict().stream()).toList();
+    return isConnected()
+            || conflicts.size() < dialers.values().stream().filter(Dialer::isOpen).count()
+        ? Optional.empty()
+        : conflicts.stream().findFirst();
   }
 
   private void tick() {

@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ final class Dialer {
 
   private final Supplier<Connection> dial;
   private volatile @Nullable Connection connection;
+  private volatile @Nullable Connection previous;
   private long dialledAt;
 
   Dialer(Supplier<Connection> dial) {
@@ -21,6 +23,18 @@ final class Dialer {
   Connection connection() {
     Connection known = connection;
     return known != null && !known.isClosed() ? known : redial();
+  }
+
+  boolean isOpen() {
+    Connection known = connection;
+    return known != null && known.greeted() && !known.isClosed();
+  }
+
+  /** Why the latest attempt that has an outcome failed, if the two releases cannot talk. */
+  Optional<String> releaseConflict() {
+    Connection known = connection;
+    boolean opening = known != null && !known.greeted() && !known.isClosed();
+    return Optional.ofNullable(opening ? previous : known).map(Connection::releaseConflict);
   }
 
   /** Closes it unless a call awaits its reply, and says whether it did. */
@@ -44,6 +58,7 @@ final class Dialer {
     Connection known = connection;
     long now = System.nanoTime();
     if (known == null || (known.isClosed() && (known.greeted() || now - dialledAt > RETRY_NANOS))) {
+      previous = known;
       known = dial.get();
       connection = known;
       dialledAt = now;

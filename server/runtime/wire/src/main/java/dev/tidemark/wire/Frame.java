@@ -1,6 +1,7 @@
 package dev.tidemark.wire;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
 import dev.tidemark.model.WriteToken;
 import io.netty.buffer.ByteBuf;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * method or topic (2), the number that pairs a reply with its request (4), and the payload.
  */
 final class Frame {
-  /** Rises when a release can no longer talk to the one before. */
+  /** Rises only if frames themselves change. Any other change is gated by a feature level. */
   static final int PROTOCOL_VERSION = 5;
 
   static final int MAX_BYTES = 128 << 20;
@@ -43,13 +44,16 @@ final class Frame {
   static final Codec<Refusal> REFUSAL_CODEC = Codec.of(Refusal.class);
 
   /**
-   * The first frame in each direction. It is sent again once its sender has learned its cluster.
+   * The first frame in each direction. It is sent again once its sender has learned its cluster, or
+   * a higher feature level.
    *
    * @param incarnation differs for every start of the process
    * @param connection rises with each connection that the process makes
    * @param topics those that its sender receives
    * @param address the one that its sender advertises, if it listens
    * @param meant the address that the receiver must advertise, or null if any process will do
+   * @param levels those that its sender supports
+   * @param level that of its sender's cluster, as far as it has heard
    */
   record Hello(
       int protocol,
@@ -59,7 +63,31 @@ final class Frame {
       long connection,
       Set<Integer> topics,
       @Nullable String address,
-      @Nullable String meant) {}
+      @Nullable String meant,
+      String release,
+      FeatureLevels levels,
+      int level) {
+    /** Why its sender's release cannot talk with the other's, or null if it can. */
+    @Nullable String conflictWith(Hello other) {
+      if (protocol != other.protocol) {
+        return "%s is of a release that speaks protocol %d, and %s speaks %d"
+            .formatted(other.id, other.protocol, id, protocol);
+      } else if (!levels.overlaps(other.levels)) {
+        return runs() + ", and " + other.runs();
+      } else if (!supportsLevelOf(other)) {
+        return runs() + ", and the cluster is at level " + other.level;
+      }
+      return other.supportsLevelOf(this) ? null : other.conflictWith(this);
+    }
+
+    private boolean supportsLevelOf(Hello other) {
+      return other.level == Identity.NO_LEVEL || levels.contains(other.level);
+    }
+
+    private String runs() {
+      return "%s runs release %s, which supports %s".formatted(id, release, levels);
+    }
+  }
 
   /** A {@link TidemarkException} in transit. */
   record Refusal(ErrorCode code, String message, @Nullable WriteToken freshToken) {

@@ -37,6 +37,14 @@ public final class Health {
     return warn(obstacle);
   }
 
+  /** Like {@link #require}, for a process whose release cannot join. That explains all else. */
+  public Health requireRelease(Supplier<Optional<String>> conflict) {
+    Supplier<Optional<String>> obstacle =
+        () -> conflict.get().map("this release cannot join the cluster: "::concat);
+    requirements.addFirst(obstacle);
+    return warn(obstacle);
+  }
+
   public Health warn(Supplier<Optional<String>> warning) {
     warnings.add(warning);
     return this;

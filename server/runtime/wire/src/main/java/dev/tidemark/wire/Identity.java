@@ -1,7 +1,9 @@
 package dev.tidemark.wire;
 
+import dev.tidemark.model.FeatureLevels;
 import java.security.SecureRandom;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -10,13 +12,18 @@ import org.jspecify.annotations.Nullable;
  * id to another process, so neither alone says who is at the other end.
  */
 final class Identity {
+  static final int NO_LEVEL = 0;
+
   private final String id;
+  private final FeatureLevels supported;
+  private final AtomicInteger level = new AtomicInteger(NO_LEVEL);
   private final long incarnation = new SecureRandom().nextLong();
   private final AtomicLong connections = new AtomicLong();
   private final AtomicLong cluster = new AtomicLong(Wire.NO_CLUSTER);
   private volatile @Nullable String address;
 
-  Identity(String id) {
+  Identity(String id, FeatureLevels supported) {
+    this.supported = supported;
     this.id = id;
   }
 
@@ -44,12 +51,33 @@ final class Identity {
     }
   }
 
+  int level() {
+    return level.get();
+  }
+
+  /** A replay of the log may pass through levels that this release has left behind. */
+  void learnLevel(int committed) {
+    if (committed > level() && supported.contains(committed)) {
+      level.accumulateAndGet(committed, Math::max);
+    }
+  }
+
   long nextConnection() {
     return connections.incrementAndGet();
   }
 
   Frame.Hello hello(long connection, Set<Integer> topics, @Nullable String meant) {
     return new Frame.Hello(
-        Frame.PROTOCOL_VERSION, id, cluster(), incarnation, connection, topics, address, meant);
+        Frame.PROTOCOL_VERSION,
+        id,
+        cluster(),
+        incarnation,
+        connection,
+        topics,
+        address,
+        meant,
+        Health.RELEASE,
+        supported,
+        level());
   }
 }

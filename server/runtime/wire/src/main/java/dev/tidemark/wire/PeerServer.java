@@ -6,6 +6,7 @@ import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.TidemarkException;
+import dev.tidemark.model.status.UpgradeStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +99,15 @@ public final class PeerServer {
     var byId = new HashMap<String, Health.Report>();
     reports.forEach((from, report) -> byId.put(from.peer(), report));
     return byId;
+  }
+
+  /** The release and levels of each process that is connected. An id may be there twice. */
+  public synchronized List<UpgradeStatus.Member> releases() {
+    return Stream.concat(reports.keySet().stream(), seats.all().stream())
+        .map(Connection::hello)
+        .map(said -> new UpgradeStatus.Member(said.id(), said.release(), said.levels()))
+        .distinct()
+        .toList();
   }
 
   /** The peers that are connected now, for a new planner to be told of. */

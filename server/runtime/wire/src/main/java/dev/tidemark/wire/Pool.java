@@ -3,6 +3,7 @@ package dev.tidemark.wire;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -42,6 +43,10 @@ final class Pool {
     Pooled found = pooled.computeIfAbsent(address, dial);
     found.idleSweeps = 0;
     return found.dialer.connection();
+  }
+
+  Optional<String> releaseConflict(String address) {
+    return Optional.ofNullable(pooled.get(address)).flatMap(each -> each.dialer.releaseConflict());
   }
 
   /** To be called by one thread, every {@link #SWEEP_SECONDS}. */

@@ -1,5 +1,6 @@
 package dev.tidemark.wire;
 
+import dev.tidemark.model.FeatureLevels;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -76,11 +77,16 @@ public final class Wire implements AutoCloseable {
    * @param id what this process is called in handshakes, unique within the cluster
    */
   public Wire(String id, int threads, WireOptions options) {
-    this(id, threads, options, InetAddress::getAllByName);
+    this(id, threads, options, InetAddress::getAllByName, FeatureLevels.SUPPORTED);
   }
 
-  Wire(String id, int threads, WireOptions options, NameResolvers.LookUp lookUp) {
-    this.self = new Identity(id);
+  Wire(
+      String id,
+      int threads,
+      WireOptions options,
+      NameResolvers.LookUp lookUp,
+      FeatureLevels supported) {
+    this.self = new Identity(id, supported);
     this.resolvers = new NameResolvers(lookUp);
     this.options = options;
     clientTls = tls().map(Tls::client).orElse(null);
@@ -152,6 +158,24 @@ public final class Wire implements AutoCloseable {
   /** From now on this process talks only to that cluster's. It can never join another. */
   public void joinCluster(long cluster) {
     self.join(cluster);
+  }
+
+  /**
+   * The cluster's feature level, as far as this process has heard. It hears of a level before any
+   * message that was sent under it, and every process that it can talk to supports that level.
+   */
+  public int level() {
+    return Math.max(self.level(), FeatureLevels.SUPPORTED.lowest());
+  }
+
+  /** For a coordinator, whose log has committed it. The others learn it from hellos. */
+  public void learnLevel(int level) {
+    self.learnLevel(level);
+  }
+
+  /** Why a {@link #callApart} to that address last failed, if the two releases cannot talk. */
+  public Optional<String> releaseConflict(String address) {
+    return linkPool.releaseConflict(address);
   }
 
   public WireOptions options() {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import dev.tidemark.model.TidemarkException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,11 @@ final class Processes implements AfterEachCallback {
 
   Wire start(String id, WireOptions options) {
     wires.add(new Wire(id, 1, options));
+    return wires.getLast();
+  }
+
+  Wire start(String id, FeatureLevels supported) {
+    wires.add(new Wire(id, 1, WireOptions.DEFAULT, InetAddress::getAllByName, supported));
     return wires.getLast();
   }
 

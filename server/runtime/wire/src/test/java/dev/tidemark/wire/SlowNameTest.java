@@ -6,6 +6,7 @@ import static dev.tidemark.wire.Processes.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,7 @@ class SlowNameTest {
           }
           return new InetAddress[] {InetAddress.getLoopbackAddress()};
         };
-    try (var wire = new Wire("c1", 1, WireOptions.DEFAULT, lookUp)) {
+    try (var wire = new Wire("c1", 1, WireOptions.DEFAULT, lookUp, FeatureLevels.SUPPORTED)) {
       var slow = wire.call("slow:" + port, ECHO, "", PATIENCE_MS);
       assertThat(wire.call("quick:" + port, ECHO, "a", PATIENCE_MS).join()).isEqualTo("a");
       assertThat(slow).isNotDone();

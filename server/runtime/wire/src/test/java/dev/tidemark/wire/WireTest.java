@@ -162,8 +162,8 @@ class WireTest {
               Frame.HELLO,
               0,
               0,
-              Frame.HELLO_CODEC,
-              new Frame.Hello(99, "later", 0, 0, 0, Set.of(), null, null));
+              Codec.BYTES,
+              Cbor.write(Map.of("protocol", 99, "id", "later")));
       try (Socket socket = later.accept()) {
         socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
         hello.release();

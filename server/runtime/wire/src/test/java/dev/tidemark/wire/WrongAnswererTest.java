@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.ErrorCode;
+import dev.tidemark.model.FeatureLevels;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +44,12 @@ class WrongAnswererTest implements PeerServer.Events {
 
   @AutoClose
   private final Wire caller =
-      new Wire("n1", 1, WireOptions.DEFAULT, _ -> InetAddress.getAllByName(resolved));
+      new Wire(
+          "n1",
+          1,
+          WireOptions.DEFAULT,
+          _ -> InetAddress.getAllByName(resolved),
+          FeatureLevels.SUPPORTED);
 
   private final Wire wrong = processes.start("wrong");
   private final Wire right = processes.start("right");

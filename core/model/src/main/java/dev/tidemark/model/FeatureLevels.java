@@ -1,0 +1,29 @@
+package dev.tidemark.model;
+
+/**
+ * The feature levels at which a release can run. The catalog holds the cluster's level, and nothing
+ * of a higher one is sent or stored, so the release before can run beside this one and come back.
+ * journal/feature-levels.md says how to gate a change.
+ */
+public record FeatureLevels(int lowest, int highest) {
+  /** All that release 0.6.0 does, and the level of whatever was stored before it. */
+  public static final int FIRST = 1;
+
+  /** Of this release. One that adds a level also supports the highest of the release before. */
+  public static final FeatureLevels SUPPORTED = new FeatureLevels(FIRST, FIRST);
+
+  public boolean contains(int level) {
+    return lowest <= level && level <= highest;
+  }
+
+  public boolean overlaps(FeatureLevels other) {
+    return lowest <= other.highest && other.lowest <= highest;
+  }
+
+  @Override
+  public String toString() {
+    return lowest == highest
+        ? "feature level " + lowest
+        : "feature levels " + lowest + " to " + highest;
+  }
+}
