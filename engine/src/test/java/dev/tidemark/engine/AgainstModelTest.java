@@ -51,6 +51,7 @@ class AgainstModelTest {
     batchRows = seed % 3 == 0 && spec.shards() < 70 ? 600 : 30;
     edits = seed % 7 >= 4 && Engine.configured().takesEdits();
     samples = new Samples(random, spec, edits ? batchRows : 3 * batchRows);
+    var browsing = new Samples(new SplittableRandom(~seed), spec, 1);
     var rules =
         new BuildRules(spec, 0, seed % 5 == 0 ? 110_000 : 1 << 20, 120_000)
             .keepingDeletes(keepsDeletes);
@@ -81,6 +82,9 @@ class AgainstModelTest {
         assertThat(part.liveRows().counts(some)).isEqualTo(whole.liveRows().counts(some));
         for (int i = 0; i < 8; i++) {
           check(samples.search(), whole, part, some);
+        }
+        for (int i = 0; i < 4; i++) {
+          check(browsing.browse(), whole, part, i == 0 ? some : ShardSet.EMPTY);
         }
       }
     }
@@ -163,6 +167,9 @@ class AgainstModelTest {
       assertThat(page.hits()).as("%s", request).isEqualTo(expected.all().subList(from, to));
       assertThat(page.total()).as("%s", request).isEqualTo(expected.all().size());
       assertThat(page.facets()).as("%s", request).isEqualTo(expected.facets());
+      for (String field : request.stats()) {
+        assertThat(page.stats()).as("%s", request).containsEntry(field, model.stats(first, field));
+      }
       if (page.cursor() == null) {
         assertThat(to == expected.all().size() || request.limit() == 0 || request.vector() != null)
             .isTrue();

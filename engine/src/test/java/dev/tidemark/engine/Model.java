@@ -9,6 +9,7 @@ import dev.tidemark.api.Row;
 import dev.tidemark.api.RowParser;
 import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.Sort;
+import dev.tidemark.api.Stats;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -90,6 +91,19 @@ final class Model {
         facets);
   }
 
+  /** Of a number. */
+  Stats stats(SearchRequest request, String field) {
+    List<Object> values =
+        rows.values().stream()
+            .filter(row -> matches(row, request))
+            .flatMap(row -> valuesOf(row, field).stream())
+            .sorted(Model::compare)
+            .toList();
+    return values.isEmpty()
+        ? new Stats(null, null)
+        : new Stats(values.getFirst(), values.getLast());
+  }
+
   private static boolean matches(Row row, SearchRequest request) {
     return (request.ids() == null || request.ids().contains(row.id()))
         && (request.vector() == null || isNear(row, request))
@@ -106,6 +120,12 @@ final class Model {
   static boolean passes(Row row, Filter filter) {
     if (filter.any() != null) {
       return filter.any().stream().anyMatch(part -> passes(row, part));
+    }
+    if (filter.all() != null) {
+      return filter.all().stream().allMatch(part -> passes(row, part));
+    }
+    if (filter.not() != null) {
+      return !passes(row, filter.not());
     }
     List<Object> values = valuesOf(row, filter.field());
     return values.isEmpty()
@@ -152,6 +172,16 @@ final class Model {
       float[] a = unit(request.vector().values());
       float[] b = unit((float[]) row.values().get(request.vector().field()));
       return (float) dot(a, b);
+    }
+    if (request.boost() != null && words(request.text()).isEmpty()) {
+      double value =
+          valuesOf(row, request.boost().field()).stream()
+              .mapToDouble(each -> ((Number) each).doubleValue())
+              .max()
+              .orElse(0);
+      double lift =
+          request.boost().weight() / 4 * Math.signum(value) * StrictMath.log10(1 + Math.abs(value));
+      return (float) (lift >= 0 ? 1 + lift : 1 / (1 - lift));
     }
     long sum = words(request.text()).stream().distinct().mapToLong(w -> weight(row, w)).sum();
     return (float) (sum / 1000.0);

@@ -1,5 +1,6 @@
 package dev.tidemark.engine;
 
+import dev.tidemark.api.Boost;
 import dev.tidemark.api.DateValue;
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.Filter;
@@ -152,6 +153,29 @@ final class Samples {
     return search
         .sort(some(3, () -> new Sort(pick(COLUMNS), pick(List.of(Sort.Order.values())))))
         .build();
+  }
+
+  /** A search without words, whose filters may be joined, and which may have a boost. */
+  SearchRequest browse() {
+    var boost = new Boost(pick(List.of("price", "rev")), pick(List.of(1.0, 3.0, -1.0, 0.0)));
+    return SearchRequest.builder()
+        .filter(Stream.generate(() -> joined(2)).limit(random.nextInt(3)).toList())
+        .facets(some(3, () -> pick(COLUMNS)))
+        .facetSize(1000)
+        .stats(some(1, () -> pick(List.of("price", "rev"))))
+        .limit(pick(List.of(0, 1, 10, 10, 300)))
+        .sort(some(2, () -> new Sort(pick(COLUMNS), pick(List.of(Sort.Order.values())))))
+        .boost(random.nextInt(3) == 0 ? boost : null)
+        .build();
+  }
+
+  private Filter joined(int depth) {
+    return switch (depth == 0 ? -1 : random.nextInt(8)) {
+      case 0 -> Filter.anyOf(List.of(joined(depth - 1), joined(depth - 1)));
+      case 1 -> Filter.allOf(some(2, () -> joined(depth - 1)));
+      case 2 -> Filter.except(joined(depth - 1));
+      default -> filter();
+    };
   }
 
   private Filter filter() {

@@ -41,6 +41,16 @@ final class Block {
     return from + count;
   }
 
+  /** Adds an unscored row for each bit of a word, of which it has room for all. */
+  void addMarked(int first, long word) {
+    int end = size + Long.bitCount(word);
+    long left = word;
+    for (int i = size; i < end; i++, left &= left - 1) {
+      rows[i] = first + Long.numberOfTrailingZeros(left);
+    }
+    size = end;
+  }
+
   void drop(BitSet dead) {
     if (dead.isEmpty()) {
       return;

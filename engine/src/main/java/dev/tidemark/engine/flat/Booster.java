@@ -38,13 +38,25 @@ final class Booster {
     Arrays.fill(ordinals, -1);
   }
 
+  /** That of the present segment. */
+  Column column() {
+    return Objects.requireNonNull(column);
+  }
+
+  /** Whether a higher value never has a lower factor. Otherwise it never has a higher one. */
+  boolean rises() {
+    return weight >= 0;
+  }
+
   /** Over 0, and 1 for a row whose value is 0 or missing. Of several values the highest counts. */
   float factor(int row) {
-    Column values = Objects.requireNonNull(column);
-    int ordinal = values.highest(row);
+    return factorOf(column().highest(row));
+  }
+
+  float factorOf(int ordinal) {
     int slot = ordinal % SLOTS;
     if (ordinals[slot] != ordinal) {
-      byte[] bytes = values.value(ordinal);
+      byte[] bytes = column().value(ordinal);
       double value = bytes == null ? 0 : ((Number) SortableBytes.value(type, bytes)).doubleValue();
       double lift =
           weight * PER_TENFOLD * Math.signum(value) * StrictMath.log10(1 + Math.abs(value));

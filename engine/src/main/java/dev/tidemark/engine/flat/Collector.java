@@ -25,6 +25,11 @@ final class Collector {
   /** A filter supplies the candidates if it passes under one row in this many. */
   private static final int SELECTIVE = 3;
 
+  /** Matches are found by masks, and not one by one, if they may be over one row in this many. */
+  private static final int BROAD = 16;
+
+  private static final int LEAST_MASKED_ROWS = 256;
+
   /** Takes the present segment's candidates in order, and is to be flushed when full. */
   final Block block = new Block();
 
@@ -40,6 +45,10 @@ final class Collector {
   private final TopHits top;
   private final IdMerge byId;
   private final @Nullable NearestRows nearest;
+
+  /** Whether groups or {@code min_similarity} need every match put through {@link #block}. */
+  private final boolean readsEachMatch;
+
   private FixedBitSet marks = new FixedBitSet(1);
   private boolean anyPasses;
   private long passed;
@@ -52,7 +61,7 @@ final class Collector {
     context.filters.forEach(this::require);
     counts = FacetCounts.forSearch(query.facets().size());
     for (int f = 0; f < counts.size(); f++) {
-      facets.add(new FacetCounter(placeOf(query.facets().get(f)), counts.get(f), context.heap));
+      facets.add(new FacetCounter(placeOf(query.facets().get(f)), counts.get(f), context));
     }
     query.stats().forEach(field -> ranges.add(new RangeFinder(placeOf(field))));
     String groupBy = query.request().groupBy();
@@ -63,31 +72,13 @@ final class Collector {
     top = new TopHits(context);
     byId = new IdMerge(query);
     VectorQuery vector = query.request().vector();
+    readsEachMatch = groupBy != null || (vector != null && vector.minSimilarity() != null);
     if (vector == null || query.isHybrid()) {
       nearest = null;
     } else {
       nearest = query.request().sort().isEmpty() ? new NearestRows(context, vector, top) : null;
       require(RowFilter.of(Filter.exists(vector.field(), true), query.spec()));
     }
-  }
-
-  /** Takes a segment whose every row is a candidate, if it can without reading them all. */
-  boolean tookAll(OpenSegment segment, ShardSet shards, BitSet dead) {
-    boolean can =
-        plain.isEmpty()
-            && joined.isEmpty()
-            && ranges.isEmpty()
-            && query.request().groupBy() == null
-            && query.request().boost() == null
-            && (facets.isEmpty() || segment.isAllIn(shards));
-    if (can) {
-      RowsObject rows = segment.rows;
-      total += segment.liveRows(shards, dead);
-      new AllRows(query, rows, shards, dead).offerTo(top.enter(segment), byId, block);
-      passed = total;
-      facets.forEach(facet -> facet.countAll(rows, dead));
-    }
-    return can;
   }
 
   /** Starts on a segment, unless it has already. */
@@ -107,21 +98,58 @@ final class Collector {
     }
   }
 
-  /** Puts the filters in order of rarity, and lets the rarest supply the rows if that pays. */
-  RowSource narrowest() {
+  /**
+   * Plans the present segment, where every row of these shards is a candidate. Returns those that
+   * are yet to be put through {@link #block}, which are none if it has taken the matches at once.
+   */
+  RowSource plan(ShardSet shards, @Nullable Booster booster) throws IOException {
     Pass present = Objects.requireNonNull(pass);
     int rows = present.segment.rows.size();
     List<ColumnFilter> all = present.filters();
     all.removeIf(filter -> filter.count() == rows);
     all.sort((a, b) -> a.count() - b.count());
-    if (all.isEmpty() || all.getFirst().count() > rows / SELECTIVE) {
-      return RowSource.ALL;
+    int most = all.isEmpty() ? rows : all.getFirst().count();
+    if (most == 0) {
+      return RowSource.NONE;
     }
-    if (all.getFirst().count() == 0) {
-      return (_, _, to) -> to;
+    boolean whole = present.segment.isAllIn(shards);
+    boolean masks = whole && rows >= LEAST_MASKED_ROWS && most > rows / BROAD;
+    boolean unfiltered = all.isEmpty() && joined.isEmpty() && nearest == null;
+    if (masks
+        || (unfiltered && !readsEachMatch && (whole || (facets.isEmpty() && ranges.isEmpty())))) {
+      var matches = new PassingRows(present.segment, shards, present.dead, all, joined);
+      if (readsEachMatch || (masks && matches.count() <= rows / BROAD)) {
+        return present.filteredAlready(matches.mask());
+      }
+      takeAtOnce(present, shards, matches, booster);
+      return RowSource.NONE;
+    }
+    if (all.isEmpty() || most > rows / SELECTIVE) {
+      return RowSource.ALL;
     }
     marks = FixedBitSet.ensureCapacity(marks, rows);
     return all.removeFirst().rows(marks);
+  }
+
+  private void takeAtOnce(
+      Pass present, ShardSet shards, PassingRows matches, @Nullable Booster booster)
+      throws IOException {
+    passed += matches.count();
+    total += matches.count();
+    facets.forEach(facet -> facet.countAll(matches, block));
+    ranges.forEach(range -> range.addAll(matches));
+    if (nearest != null) {
+      nearest.admitAll(present.segment, matches);
+      return;
+    }
+    TopHits.InSegment ranking = top.enter(present.segment);
+    if (!query.ordering().keys().isEmpty()) {
+      new OrderedWalk(matches, ranking, booster).offerBest(block);
+    } else if (matches.isUnfiltered()) {
+      byId.add(matches.rows, shards, present.dead, ranking);
+    } else {
+      new OrderedWalk(matches, ranking, null).offerFirst(query.after());
+    }
   }
 
   void flush() throws IOException {
@@ -156,6 +184,7 @@ final class Collector {
 
   Matches finish() {
     byId.offerPage(block);
+    facets.forEach(FacetCounter::finish);
     List<Range> found =
         ranges.isEmpty() ? List.of() : ranges.stream().map(RangeFinder::range).toList();
     return new Matches(
@@ -256,6 +285,13 @@ final class Collector {
         ranking = ranking == null ? top.enter(segment) : ranking;
         ranking.offer(block);
       }
+    }
+
+    /** Gives the rows of a mask, which have passed all filters. */
+    RowSource filteredAlready(FixedBitSet mask) {
+      filters = List.of();
+      joinedFilters = List.of();
+      return RowSource.of(mask);
     }
 
     List<ColumnFilter> filters() {

@@ -2,6 +2,9 @@ package dev.tidemark.engine.flat;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +116,47 @@ final class Column {
     return block.scratch;
   }
 
+  /**
+   * Reads every ordinal of a block's rows, with {@link #MISSING} for a value that its row has had
+   * already. It may overwrite the block's scratch space.
+   */
+  void distinctOrdinals(Block block, IntsRef into) {
+    if (firsts == null) {
+      into.ints = ArrayUtil.growNoCopy(into.ints, block.size);
+      ordinals.gather(block.rows, 0, block.size, into.ints);
+      into.length = block.size;
+      return;
+    }
+    int[] indexes = into.ints;
+    firsts.gather(block.rows, 0, block.size, block.scratch);
+    int length = 0;
+    for (int i = 0; i < block.size; i++) {
+      int first = block.scratch[i];
+      int count = firsts.get(block.rows[i] + 1) - first;
+      indexes = ArrayUtil.grow(indexes, length + count + 4);
+      // How many values a row has is hard to predict, so four are written whatever it has.
+      indexes[length] = first;
+      indexes[length + 1] = first + 1;
+      indexes[length + 2] = first + 2;
+      indexes[length + 3] = first + 3;
+      for (int more = 4; more < count; more++) {
+        indexes[length + more] = first + more;
+      }
+      length += count;
+    }
+    all.gather(indexes, 0, length, indexes);
+    for (int i = 0; i < length; i++) {
+      indexes[i] = (indexes[i] >>> 1) & ((indexes[i] & 1) - 1);
+    }
+    into.ints = indexes;
+    into.length = length;
+  }
+
+  /** The rows whose lowest ordinal is in a range of its own. It must have a value. */
+  FixedBitSet rowsBetween(int lowest, int highest) {
+    return RangeMask.of(ordinals, rows, lowest, highest);
+  }
+
   /** Where the rows of an ordinal start in the list. */
   int start(int ordinal) {
     return starts.get(ordinal);
@@ -121,6 +165,11 @@ final class Column {
   /** A row of the list. Those of one ordinal are in order. */
   int listed(int index) {
     return byOrdinal.get(index);
+  }
+
+  /** The first place in a part of one ordinal's list whose row is at least {@code row}. */
+  int placeOf(int row, int from, int to) {
+    return new RowList(byOrdinal, from, to).placeOf(row);
   }
 
   /** The rows of one ordinal. */

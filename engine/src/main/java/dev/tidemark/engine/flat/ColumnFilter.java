@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class ColumnFilter {
   private static final int FEW_ROWS = 16;
 
+  /** To mark a row from the column's list takes as long as to test this many side by side. */
+  private static final int TESTS_PER_MARK = 12;
+
   private final Condition condition;
   private final Column column;
   private boolean resolved;
@@ -38,6 +41,19 @@ final class ColumnFilter {
     return column.isMulti() ? (count == column.rows() ? count + 1 : count) : count;
   }
 
+  /** No row that passes has a better rank than this. */
+  int bestRank(SortKey key) {
+    resolve();
+    return countsRows() && key.column().equals(column) && lowest != Column.MISSING
+        ? Math.min(key.ofOrdinal(lowest), key.ofOrdinal(highest))
+        : Integer.MIN_VALUE;
+  }
+
+  /** Whether {@link #count} is of rows. */
+  boolean countsRows() {
+    return !column.isMulti();
+  }
+
   /** The rows that pass, at a cost set by their number. It may overwrite {@code marks}. */
   RowSource rows(FixedBitSet marks) {
     resolve();
@@ -45,6 +61,27 @@ final class ColumnFilter {
       return column.rowsOf(lowest);
     }
     marks.clear();
+    return RowSource.of(markPassing(marks));
+  }
+
+  /** A new mask of the rows that pass, live or not. */
+  FixedBitSet mask() {
+    resolve();
+    if (count == 0) {
+      return new FixedBitSet(column.rows());
+    }
+    int from = listed == null ? lowest : listed.nextSetBit(0);
+    int to = listed == null ? highest : listed.length() - 1;
+    boolean oneRange = listed == null || listed.nextClearBit(from) > to;
+    return oneRange
+            && countsRows()
+            && column.distinct() > 0
+            && count > column.rows() / TESTS_PER_MARK
+        ? column.rowsBetween(from, to)
+        : markPassing(new FixedBitSet(column.rows()));
+  }
+
+  private FixedBitSet markPassing(FixedBitSet marks) {
     if (listed == null) {
       mark(marks, lowest, highest);
     } else {
@@ -52,7 +89,7 @@ final class ColumnFilter {
         mark(marks, each, each);
       }
     }
-    return RowSource.of(marks);
+    return marks;
   }
 
   /** Drops the rows that fail. */
@@ -80,21 +117,26 @@ final class ColumnFilter {
     block.size = kept;
   }
 
-  /** A row passes if any one of its values does. */
   private void applyToArrays(Block block) {
-    resolve();
     int kept = 0;
     for (int i = 0; i < block.size; i++) {
-      int at = column.first(block.rows[i]);
-      int end = at + column.count(block.rows[i]);
-      boolean passes = at == end && passes(Column.MISSING);
-      for (; at < end && !passes; at++) {
-        passes = passes(column.ordinalAt(at));
-      }
+      boolean passes = passesRow(block.rows[i]);
       block.move(i, kept);
       kept += passes ? 1 : 0;
     }
     block.size = kept;
+  }
+
+  /** A row passes if any one of its values does. */
+  boolean passesRow(int row) {
+    resolve();
+    int at = column.first(row);
+    int end = at + column.count(row);
+    boolean passes = at == end && passes(Column.MISSING);
+    for (; at < end && !passes; at++) {
+      passes = passes(column.ordinalAt(at));
+    }
+    return passes;
   }
 
   private boolean passes(int ordinal) {

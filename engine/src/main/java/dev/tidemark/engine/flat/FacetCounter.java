@@ -2,55 +2,98 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.FacetCounts;
 import dev.tidemark.engine.HeapAllowance;
-import java.util.BitSet;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
-/** Counts one field by ordinal, and looks up only the values that occurred in each segment. */
+/**
+ * Counts one field by ordinal. A segment's counts are added up by their {@link SharedOrdinals}
+ * where it has those, and otherwise by the values that occurred.
+ */
 final class FacetCounter {
+  /** Sums by shared number pay from when a segment's matches have one in this many of them. */
+  private static final int NUMBERS_PER_LOOKUP = 512;
+
+  /** About what a value takes in {@link #counts}. */
+  private static final int VALUE_BYTES = 48;
+
   private final int field;
   private final FacetCounts counts;
   private final HeapAllowance heap;
+  private final @Nullable SharedOrdinals shared;
 
   /** All zero between segments. */
   private int[] byOrdinal = {};
 
   private int[] seen = {};
   private int seenCount;
+  private long[] byNumber = {};
+  private long sharedValues;
+  private long takenBytes;
+  private final IntsRef ordinals = new IntsRef();
   private long[] words = new long[4];
 
-  FacetCounter(int field, FacetCounts counts, HeapAllowance heap) {
-    this.heap = heap;
+  FacetCounter(int field, FacetCounts counts, SearchContext context) {
     this.counts = counts;
     this.field = field;
+    heap = context.heap;
+    shared = context.facets.of(field);
+    takenBytes = counts.heapBytes();
   }
 
+  /** A row counts once for each of its distinct values. */
   void count(RowsObject rows, Block block) {
     Column column = rows.column(field);
     byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
-    if (column.isMulti()) {
-      countArrays(column, block);
-      return;
-    }
-    int[] ordinals = column.ordinals(block);
-    seen = ArrayUtil.grow(seen, seenCount + block.size);
+    column.distinctOrdinals(block, ordinals);
+    seen = ArrayUtil.grow(seen, seenCount + ordinals.length);
     int next = seenCount;
-    for (int i = 0; i < block.size; i++) {
+    for (int i = 0; i < ordinals.length; i++) {
       // Whether a value is new is hard to predict, so nothing branches on it.
-      seen[next] = ordinals[i];
-      next += (byOrdinal[ordinals[i]]++ - 1) >>> 31;
+      int ordinal = ordinals.ints[i];
+      seen[next] = ordinal;
+      next += (byOrdinal[ordinal]++ - 1) >>> 31;
     }
     seenCount = next;
   }
 
-  /** A row counts once for each of its distinct values. */
-  private void countArrays(Column column, Block block) {
-    for (int i = 0; i < block.size; i++) {
-      int count = column.count(block.rows[i]);
-      seen = ArrayUtil.grow(seen, seenCount + count);
-      for (int at = column.first(block.rows[i]), end = at + count; at < end; at++) {
-        int ordinal = column.distinctAt(at);
-        seen[seenCount] = ordinal;
-        seenCount += byOrdinal[ordinal]++ == 0 ? 1 : 0;
+  /**
+   * Counts many rows of a segment, through an empty block. If they are most of it, it reads only
+   * the others, and takes those from the counts that the column has of all.
+   */
+  void countAll(PassingRows matches, Block block) {
+    Column column = matches.rows.column(field);
+    byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
+    seen = ArrayUtil.growNoCopy(seen, column.distinct() + 1);
+    boolean most = matches.count() > column.rows() / 2;
+    if (matches.count() < column.rows()) {
+      FixedBitSet read = matches.mask();
+      if (most) {
+        read = read.clone();
+        read.flip(0, column.rows());
+      }
+      tally(column, RowSource.of(read), block);
+    }
+    int next = 0;
+    for (int ordinal = 0, start = 0; ordinal <= column.distinct(); ordinal++) {
+      if (most) {
+        int end = column.start(ordinal + 1);
+        byOrdinal[ordinal] = end - start - byOrdinal[ordinal];
+        start = end;
+      }
+      seen[next] = ordinal;
+      next += -byOrdinal[ordinal] >>> 31;
+    }
+    seenCount = next;
+  }
+
+  private void tally(Column column, RowSource source, Block block) {
+    for (int row = 0; row < column.rows(); block.size = 0) {
+      row = source.fill(block, row, column.rows());
+      column.distinctOrdinals(block, ordinals);
+      for (int i = 0; i < ordinals.length; i++) {
+        byOrdinal[ordinals.ints[i]]++;
       }
     }
   }
@@ -61,37 +104,59 @@ final class FacetCounter {
       return;
     }
     Strings values = rows.column(field).values();
+    char[] numbers = numbersOf(rows);
+    long fresh = 0;
     for (int i = 0; i < seenCount; i++) {
-      add(values, seen[i], byOrdinal[seen[i]]);
-      byOrdinal[seen[i]] = 0;
-    }
-    seenCount = 0;
-  }
-
-  /** Counts all live rows of a segment, reading only those that are dead. */
-  void countAll(RowsObject rows, BitSet dead) {
-    Column column = rows.column(field);
-    byOrdinal = ArrayUtil.growNoCopy(byOrdinal, column.distinct() + 1);
-    for (int row = dead.nextSetBit(0); row >= 0; row = dead.nextSetBit(row + 1)) {
-      for (int at = column.first(row), end = at + column.count(row); at < end; at++) {
-        byOrdinal[column.distinctAt(at)]--;
+      int ordinal = seen[i];
+      int number = numbers == null ? SharedOrdinals.UNSHARED : numbers[ordinal];
+      if (number != SharedOrdinals.UNSHARED) {
+        fresh += (byNumber[number] - 1) >>> 63;
+        byNumber[number] += byOrdinal[ordinal];
+      } else if (ordinal != Column.MISSING) {
+        add(values, ordinal - 1, byOrdinal[ordinal]);
       }
-    }
-    for (int ordinal = 0; ordinal <= column.distinct(); ordinal++) {
-      int stored = column.start(ordinal + 1) - column.start(ordinal);
-      add(column.values(), ordinal, stored + byOrdinal[ordinal]);
       byOrdinal[ordinal] = 0;
     }
+    seenCount = 0;
+    sharedValues += fresh;
+    takeHeap();
   }
 
-  private void add(Strings values, int ordinal, int count) {
-    if (ordinal != Column.MISSING && count > 0) {
-      int length = values.length(ordinal - 1);
-      words = ArrayUtil.growNoCopy(words, length / Long.BYTES + 1);
-      values.readWords(ordinal - 1, length, words);
-      long before = counts.heapBytes();
-      counts.add(words, length, count);
-      heap.take(counts.heapBytes() - before);
+  /** To be called after the last segment. */
+  void finish() {
+    for (int number = 1; shared != null && number < byNumber.length; number++) {
+      if (byNumber[number] > 0) {
+        sharedValues--;
+        add(shared.values(), number, byNumber[number]);
+      }
+    }
+  }
+
+  private char @Nullable [] numbersOf(RowsObject rows) {
+    char[] numbers = shared == null ? null : shared.numbersOf(rows);
+    if (shared != null && numbers != null && byNumber.length == 0) {
+      if (seenCount < shared.values().size() / NUMBERS_PER_LOOKUP) {
+        return null;
+      }
+      byNumber = new long[shared.values().size()];
+    }
+    return numbers;
+  }
+
+  private void add(Strings values, int index, long count) {
+    int length = values.length(index);
+    words = ArrayUtil.growNoCopy(words, length / Long.BYTES + 1);
+    values.readWords(index, length, words);
+    counts.add(words, length, count);
+    takeHeap();
+  }
+
+  /** Shared values count ahead, or a search would pass its allowance only when it was done. */
+  private void takeHeap() {
+    long bytes = counts.heapBytes() + VALUE_BYTES * sharedValues;
+    if (bytes > takenBytes) {
+      heap.take(bytes - takenBytes);
+      takenBytes = bytes;
     }
   }
 }

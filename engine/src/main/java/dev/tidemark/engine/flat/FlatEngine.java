@@ -204,6 +204,6 @@ public final class FlatEngine implements Engine {
             .toList();
     var vocabulary =
         new Vocabulary(Segments.summaryOf(pieces, objects), spec.synonyms(), cache, null);
-    return new Segments(shards, vocabulary, segments, dead);
+    return new Segments(shards, vocabulary, SharedFacets.NONE, segments, dead);
   }
 }

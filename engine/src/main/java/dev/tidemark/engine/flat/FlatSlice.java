@@ -55,10 +55,12 @@ final class FlatSlice implements Slice {
             spec.synonyms(),
             cache,
             previous == null ? null : previous.vocabulary);
+    SharedFacets facets =
+        (previous == null ? SharedFacets.NONE : previous.all.facets()).next(spec, segments);
     List<PieceRows> rows = segments.stream().map(OpenSegment::rows).toList();
     live = LiveRows.of(rows, previous == null ? null : previous.live, patcher);
     live.patched().forEach(segment -> segments.add((OpenSegment) segment.opened()));
-    all = new Segments(shards, vocabulary, segments, live::dead);
+    all = new Segments(shards, vocabulary, facets, segments, live::dead);
   }
 
   @Override

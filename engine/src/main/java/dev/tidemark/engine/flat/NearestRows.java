@@ -92,6 +92,15 @@ final class NearestRows {
     count += block.size;
   }
 
+  /** Takes all matches of the present segment at once. */
+  void admitAll(OpenSegment segment, PassingRows all) throws IOException {
+    if (limit > 0) {
+      scan = new Scan(segment);
+      matches = all.mask().clone();
+      count = all.count();
+    }
+  }
+
   /** Ends a segment. If it has a graph, its matches are ranked only now, through an empty block. */
   void leave(Block block) throws IOException {
     if (scan != null && count > 0) {
@@ -108,7 +117,9 @@ final class NearestRows {
     Scan next = first;
     float ceiling = Float.POSITIVE_INFINITY;
     // The fewer rows match, the further the graph must be walked to find some.
-    for (int width = candidates; (long) width * scans * rows / count < count; width *= WIDER) {
+    for (int width = candidates;
+        first.index.hasGraph() && (long) width * scans * rows / count < count;
+        width *= WIDER) {
       // A walk is least sure of its last candidates, so it settles only the first half.
       int settles = Math.max(SearchRequest.DEFAULT_LIMIT, width / 2);
       int[] found = walk(next.scorer, width);

@@ -80,6 +80,10 @@ final class Numbers {
     }
   }
 
+  int width() {
+    return width;
+  }
+
   boolean isRoomy() {
     return width >= Integer.BYTES;
   }
@@ -107,6 +111,15 @@ final class Numbers {
 
   private int narrowed(int fourBytes) {
     return (int) (Integer.toUnsignedLong(fourBytes) >>> (Integer.SIZE - Byte.SIZE * width));
+  }
+
+  /** Reads a run as it is stored, with several numbers to each of so many {@code longs}. */
+  void readPacked(int from, long[] into, int longs) {
+    bytes
+        .slice(start + width * from, Long.BYTES * longs)
+        .order(bytes.order())
+        .asLongBuffer()
+        .get(into, 0, longs);
   }
 
   /** Reads a run of neighbours. */

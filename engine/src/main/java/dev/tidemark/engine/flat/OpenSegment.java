@@ -136,6 +136,9 @@ final class OpenSegment implements Patcher.Opened {
   }
 
   int liveRows(ShardSet shards, BitSet dead) {
+    if (isAllIn(shards)) {
+      return rows.size() - dead.cardinality();
+    }
     int live = 0;
     for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
       int from = rows.start(shard);

@@ -23,6 +23,23 @@ final class RangeFinder {
     }
   }
 
+  /** Takes many rows of a segment: the first and the last of them in the column's list. */
+  void addAll(PassingRows matches) {
+    Column column = matches.rows.column(field);
+    int first = column.start(Column.MISSING + 1);
+    int last = column.start(column.distinct() + 1) - 1;
+    while (first <= last && !matches.has(column.listed(first))) {
+      first++;
+    }
+    while (first < last && !matches.has(column.listed(last))) {
+      last--;
+    }
+    if (first <= last) {
+      lowest = column.ordinal(column.listed(first));
+      highest = column.highest(column.listed(last));
+    }
+  }
+
   void leave(RowsObject rows) {
     if (highest != Column.MISSING) {
       Column column = rows.column(field);

@@ -5,6 +5,7 @@ import dev.tidemark.model.CollectionSpec;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.lucene.util.FixedBitSet;
 
 /** A filter of any shape, ready to be bound to each segment. */
 sealed interface RowFilter {
@@ -29,6 +30,9 @@ sealed interface RowFilter {
   /** What drops the rows that fail from a block of this segment. */
   Consumer<Block> in(RowsObject rows);
 
+  /** A new mask of all the segment's rows that pass, live or not. */
+  FixedBitSet mask(RowsObject rows);
+
   record OnField(int place, Condition condition) implements RowFilter {
     ColumnFilter filter(RowsObject rows) {
       return new ColumnFilter(condition, rows.column(place));
@@ -38,6 +42,11 @@ sealed interface RowFilter {
     public Consumer<Block> in(RowsObject rows) {
       return filter(rows)::apply;
     }
+
+    @Override
+    public FixedBitSet mask(RowsObject rows) {
+      return filter(rows).mask();
+    }
   }
 
   record All(List<RowFilter> parts) implements RowFilter {
@@ -46,12 +55,27 @@ sealed interface RowFilter {
       List<Consumer<Block>> tests = parts.stream().map(part -> part.in(rows)).toList();
       return block -> tests.forEach(test -> test.accept(block));
     }
+
+    @Override
+    public FixedBitSet mask(RowsObject rows) {
+      var mask = new FixedBitSet(rows.size());
+      mask.set(0, rows.size());
+      parts.forEach(part -> mask.and(part.mask(rows)));
+      return mask;
+    }
   }
 
   /** {@code passed} is scratch space, so one search must not share this with another. */
   record Not(RowFilter part, Block passed) implements RowFilter {
     Not(RowFilter part) {
       this(part, new Block());
+    }
+
+    @Override
+    public FixedBitSet mask(RowsObject rows) {
+      FixedBitSet mask = part.mask(rows);
+      mask.flip(0, rows.size());
+      return mask;
     }
 
     @Override

@@ -10,6 +10,8 @@ interface RowSource {
 
   RowSource ALL = Block::addRange;
 
+  RowSource NONE = (_, _, to) -> to;
+
   /** Adds rows of a range, live or not, to a block that has room. Returns where to go on from. */
   int fill(Block block, int from, int to);
 
@@ -27,7 +29,12 @@ interface RowSource {
     return (block, from, to) -> {
       long wanted = -1L << from;
       for (int w = from / Long.SIZE; w <= (to - 1) / Long.SIZE; w++, wanted = -1L) {
-        for (long left = words[w] & wanted; left != 0; left &= left - 1) {
+        long left = words[w] & wanted;
+        if (block.room() >= Long.SIZE && (w + 1) * Long.SIZE <= to) {
+          block.addMarked(w * Long.SIZE, left);
+          continue;
+        }
+        for (; left != 0; left &= left - 1) {
           int row = w * Long.SIZE + Long.numberOfTrailingZeros(left);
           if (row >= to || block.isFull()) {
             return Math.min(row, to);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A search that has one level. In each segment it takes candidates from the narrowest source there
- * is: the ids, the text, or the rarest filter.
+ * is: the ids, the text, or the filters.
  */
 final class Search implements SegmentSearch {
   private final SearchContext context;
@@ -41,9 +41,7 @@ final class Search implements SegmentSearch {
     context.checkDeadline();
     RowsObject rows = segment.rows;
     int[] found = context.lookUp(rows, shards);
-    if (found == null
-        ? text == null && collector.tookAll(segment, shards, dead)
-        : found.length == 0) {
+    if (found != null && found.length == 0) {
       return;
     }
     RowSource source = text == null ? RowSource.ALL : text.matcher(segment, context);
@@ -59,7 +57,7 @@ final class Search implements SegmentSearch {
         scan(source, row, row + 1);
       }
     } else {
-      source = text == null ? collector.narrowest() : source;
+      source = text == null ? collector.plan(shards, booster) : source;
       if (segment.isAllIn(shards)) {
         scan(source, 0, rows.size());
       } else {

@@ -26,6 +26,7 @@ final class SearchContext {
 
   final Query query;
   final HeapAllowance heap;
+  final SharedFacets facets;
 
   /** The request's filters, which all of a query's levels share. */
   final List<RowFilter> filters;
@@ -40,10 +41,12 @@ final class SearchContext {
       Query query,
       Vocabulary vocabulary,
       KeywordWords keywords,
+      SharedFacets facets,
       Deadline deadline,
       HeapAllowance heap) {
     this.keywords = keywords;
     this.heap = heap;
+    this.facets = facets;
     this.query = query;
     this.vocabulary = vocabulary;
     this.deadline = deadline;

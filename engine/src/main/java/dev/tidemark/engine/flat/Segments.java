@@ -31,6 +31,7 @@ final class Segments implements Searchable {
 
   private final ShardSet shards;
   private final Vocabulary vocabulary;
+  private final SharedFacets facets;
   private final List<OpenSegment> segments;
 
   /** The rows of each of {@link #segments} that are not live. */
@@ -39,12 +40,18 @@ final class Segments implements Searchable {
   Segments(
       ShardSet shards,
       Vocabulary vocabulary,
+      SharedFacets facets,
       List<OpenSegment> segments,
       LongFunction<BitSet> dead) {
     this.shards = shards;
     this.vocabulary = vocabulary;
+    this.facets = facets;
     this.segments = segments;
     this.dead = segments.stream().map(each -> dead.apply(each.piece.id())).toArray(BitSet[]::new);
+  }
+
+  SharedFacets facets() {
+    return facets;
   }
 
   ShardSet shards() {
@@ -94,7 +101,8 @@ final class Segments implements Searchable {
   private Partial visit(Query query, ShardSet asked, Deadline deadline, HeapAllowance heap) {
     ShardSet wanted = asked.intersection(query.shards());
     var keywords = new KeywordWords(this, vocabulary.cache, heap);
-    SegmentSearch search = new SearchContext(query, vocabulary, keywords, deadline, heap).search();
+    SegmentSearch search =
+        new SearchContext(query, vocabulary, keywords, facets, deadline, heap).search();
     if (search instanceof RankedSearch) {
       keywords.checkLimit(query);
     }

@@ -60,8 +60,16 @@ final class SortKey {
   }
 
   /** The ordinal that a row is sorted by: of several, the one that comes first in this order. */
-  int ordinalOf(int row) {
+  private int ordinalOf(int row) {
     return sign < 0 && column().isMulti() ? column().highest(row) : column().ordinal(row);
+  }
+
+  boolean isScore() {
+    return column == null;
+  }
+
+  boolean isDescending() {
+    return sign < 0;
   }
 
   Column column() {
@@ -81,6 +89,15 @@ final class SortKey {
     int distinct = column().distinct();
     long ordinal = Math.ceilDiv((long) rank, 2);
     return Math.clamp(sign > 0 ? ordinal - 1 : ordinal + distinct, 0, distinct);
+  }
+
+  /** How many rows are listed with a value whose rank is from {@code floor} to below another. */
+  int rowsBetween(int floor, int ceiling) {
+    return Math.abs(placeOfStep(firstStep(ceiling)) - placeOfStep(firstStep(floor)));
+  }
+
+  private int placeOfStep(int step) {
+    return column().start(sign > 0 ? step + 1 : column().distinct() + 1 - step);
   }
 
   int ofOrdinal(int ordinal) {

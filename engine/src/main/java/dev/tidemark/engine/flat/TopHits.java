@@ -149,13 +149,39 @@ final class TopHits {
       return cursor == null ? Integer.MIN_VALUE : cursor.firstRank();
     }
 
+    /** The worst first rank that a row can enter with. */
+    int ceiling() {
+      return worst == null ? Integer.MAX_VALUE : worst.firstRank();
+    }
+
+    boolean isFull() {
+      return worst != null;
+    }
+
+    /** Whether ids decide between rows of one first rank. */
+    boolean hasOneKey() {
+      return keys.length == 1;
+    }
+
     /** Whether a row with this first rank could enter. */
     boolean wantsRank(int rank) {
-      return limit > 0 && (worst == null || rank <= worst.firstRank());
+      return limit > 0 && rank <= ceiling();
     }
 
     boolean isAfterCursor(int row, int firstRank, float score) {
       return cursor == null || cursor.precedes(row, firstRank, score);
+    }
+
+    /** Offers one row. False if it comes after a whole page of hits. */
+    boolean offer(int row, int firstRank, float score) {
+      if (worst != null && worst.precedes(row, firstRank, score)) {
+        return false;
+      }
+      boolean beaten = isAfterCursor(row, firstRank, score) && !insert(row, score);
+      if (beaten) {
+        findWorst();
+      }
+      return !beaten;
     }
 
     void offer(Block block) {
@@ -203,7 +229,7 @@ final class TopHits {
      * keeps rows that come in reverse order from each entering only to be pushed out.
      */
     private int ceiling(int[] ranks, int count, int floor) {
-      int ceiling = worst == null ? Integer.MAX_VALUE : worst.firstRank();
+      int ceiling = ceiling();
       int contenders = 0;
       for (int i = 0; i < count; i++) {
         contenders += ranks[i] < ceiling && ranks[i] > floor ? 1 : 0;

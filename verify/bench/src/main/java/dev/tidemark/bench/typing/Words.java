@@ -48,7 +48,7 @@ record Words(String key, String typed, String meant) {
         shop,
         all.size(),
         (at, word) ->
-            isQuery() && at == all.size() - 1
+            (isQuery() && at == all.size() - 1)
                 ? word.startsWith(all.get(at))
                 : word.equals(all.get(at)));
   }

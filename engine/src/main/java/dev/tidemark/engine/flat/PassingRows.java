@@ -1,0 +1,103 @@
+package dev.tidemark.engine.flat;
+
+import dev.tidemark.model.ShardSet;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live rows of one segment that pass a search's filters, found without visiting them one by
+ * one. Under one filter they are counted from its column's lists, and tested only when asked about.
+ * Under more, each filter gives a mask of the whole segment.
+ */
+final class PassingRows {
+  /** To test a dead row takes as long as to mask this many rows. */
+  private static final int ROWS_PER_TEST = 64;
+
+  final RowsObject rows;
+
+  private final OpenSegment segment;
+  private final ShardSet shards;
+  private final boolean whole;
+  private final BitSet dead;
+  private final List<ColumnFilter> plain;
+  private final List<RowFilter> joined;
+  private final int count;
+  private @Nullable FixedBitSet mask;
+
+  PassingRows(
+      OpenSegment segment,
+      ShardSet shards,
+      BitSet dead,
+      List<ColumnFilter> plain,
+      List<RowFilter> joined) {
+    this.segment = segment;
+    this.shards = shards;
+    this.dead = dead;
+    this.plain = plain;
+    this.joined = joined;
+    rows = segment.rows;
+    whole = segment.isAllIn(shards);
+    count = findCount();
+  }
+
+  private int findCount() {
+    if (isUnfiltered()) {
+      return segment.liveRows(shards, dead);
+    }
+    if (!whole
+        || !joined.isEmpty()
+        || plain.size() > 1
+        || !plain.getFirst().countsRows()
+        || dead.cardinality() > rows.size() / ROWS_PER_TEST) {
+      return mask().cardinality();
+    }
+    ColumnFilter only = plain.getFirst();
+    int live = only.count();
+    for (int row = dead.nextSetBit(0); row >= 0; row = dead.nextSetBit(row + 1)) {
+      live -= only.passesRow(row) ? 1 : 0;
+    }
+    return live;
+  }
+
+  int count() {
+    return count;
+  }
+
+  boolean isUnfiltered() {
+    return plain.isEmpty() && joined.isEmpty();
+  }
+
+  /** None of them has a better rank than this. */
+  int bestRank(SortKey key) {
+    return plain.stream().mapToInt(it -> it.bestRank(key)).max().orElse(Integer.MIN_VALUE);
+  }
+
+  boolean has(int row) {
+    return mask != null
+        ? mask.get(row)
+        : !dead.get(row)
+            && (whole || shards.contains(rows.shard(row)))
+            && (plain.isEmpty() || plain.getFirst().passesRow(row));
+  }
+
+  /** A bit for each of the segment's rows. Nobody may change it. */
+  FixedBitSet mask() {
+    if (mask == null) {
+      var bits = new FixedBitSet(rows.size());
+      for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
+        bits.set(rows.start(shard), rows.start(shard + 1));
+      }
+      long[] words = bits.getBits();
+      long[] deadWords = dead.toLongArray();
+      for (int w = 0; w < deadWords.length; w++) {
+        words[w] &= ~deadWords[w];
+      }
+      plain.forEach(filter -> bits.and(filter.mask()));
+      joined.forEach(filter -> bits.and(filter.mask(rows)));
+      mask = bits;
+    }
+    return mask;
+  }
+}
