@@ -128,13 +128,15 @@ final class KeeperShell implements ViewKeeper.Io<View>, AutoCloseable {
           keeper.receive(LEADER, message);
           if (message instanceof ToPeer.Command command) {
             traces.obeyed(command, readAt);
+          } else if (message instanceof ToPeer.Prefetch hint) {
+            loader.prefetch(hint.objects(), wire.nowMs());
           }
         });
   }
 
   private void speak() {
     keeper.speak();
-    loader.trim(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
+    loader.advance(budgetBytes - keeper.memory().residentBytes(), wire.nowMs());
   }
 
   private void act() {

@@ -157,7 +157,7 @@ public final class ViewKeeper<S> {
           obey(command);
         }
       }
-      case ToPeer.Work _, ToPeer.Rules _ -> {}
+      case ToPeer.Work _, ToPeer.Rules _, ToPeer.Prefetch _ -> {}
     }
   }
 

@@ -53,4 +53,12 @@ public sealed interface ToPeer {
 
   /** Tells a worker how a collection's seals are built from now on. It is only a hint. */
   record Rules(BuildRules rules) implements ToPeer {}
+
+  /**
+   * Names objects that a node will be told to load once it has the room, in that order. It may
+   * download them meanwhile. It is only a hint, and is repeated while they wait.
+   */
+  record Prefetch(List<StoredObject> objects) implements ToPeer {
+    public static final long LASTS_MS = 30_000;
+  }
 }

@@ -31,6 +31,8 @@ final class FakeNode {
   final Map<String, Route> routes = new HashMap<>();
   final Map<String, List<Pin>> pins = new HashMap<>();
 
+  final List<ToPeer.Prefetch> hints = new ArrayList<>();
+
   /** Slices of this version and later ones stay loading. */
   long loadsBefore = Long.MAX_VALUE;
 
@@ -76,6 +78,8 @@ final class FakeNode {
     } else if (message instanceof ToPeer.Open open) {
       session = open.session();
       return true;
+    } else if (message instanceof ToPeer.Prefetch hint) {
+      hints.add(hint);
     } else if (message instanceof ToPeer.Command command) {
       applied = command.sequence();
       workers = command.directory() == null ? workers : command.directory().workers();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.core.catalog.*;
 import dev.tidemark.core.protocol.*;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.*;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,21 @@ class ReservationsTest {
     assertThat(rig.state("shop").waiting()).hasSize(60);
     rig.call(new Call.CompactAll("shop"));
     assertThat(rig.state("shop").waiting()).hasSizeBetween(30, 40);
+  }
+
+  @Test
+  void aNodeIsToldNowAndThenToFetchWhatWaitsForRoom() {
+    beginRewrite(1);
+    FakeNode node = rig.nodes.get("n1");
+    rig.pass(1_000);
+    assertThat(node.hints).hasSize(1);
+    assertThat(node.hints.getFirst().objects())
+        .hasSizeBetween(20, 30)
+        .containsAll(rig.state("shop").waiting().getLast().objects())
+        .doesNotContainAnyElementsOf(node.assigned.get("shop").staged().getLast().objects());
+
+    rig.pass(ToPeer.Prefetch.LASTS_MS / 2);
+    assertThat(node.hints).hasSize(2);
   }
 
   @Test

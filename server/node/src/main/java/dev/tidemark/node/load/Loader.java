@@ -2,6 +2,7 @@ package dev.tidemark.node.load;
 
 import dev.tidemark.core.keeper.Load;
 import dev.tidemark.core.protocol.Timing;
+import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.engine.OpenObject;
 import dev.tidemark.model.ErrorCode;
 import dev.tidemark.model.Piece;
@@ -13,6 +14,7 @@ import dev.tidemark.store.ObjectStore;
 import dev.tidemark.store.cache.Hold;
 import dev.tidemark.store.cache.ObjectCache;
 import dev.tidemark.store.cache.Peers;
+import dev.tidemark.store.cache.Prefetcher;
 import dev.tidemark.wire.Delivery;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Faults;
@@ -83,6 +85,7 @@ public final class Loader implements AutoCloseable {
   private final Faults faults;
   private final EventLog events;
   private final Deliveries deliveries;
+  private final Prefetcher prefetcher;
   private final AtomicLong chargedHeapBytes = new AtomicLong();
 
   /** The loads under way, each with what cancelling it completes. */
@@ -112,6 +115,7 @@ public final class Loader implements AutoCloseable {
     this.server = new ObjectServer(cache, this::smallBytes);
     this.marks = new ParkedMarks(cacheDir.resolveSibling("pinned"));
     this.deliveries = new Deliveries(cache);
+    this.prefetcher = new Prefetcher(cache, store.streamMeter(), loads, ToPeer.Prefetch.LASTS_MS);
     this.restorer = new Restorer(store, cache, chores);
     this.faults = faults;
     this.events = events;
@@ -204,12 +208,14 @@ public final class Loader implements AutoCloseable {
 
   private CompletableFuture<Resident> loadLarge(Load load, Peers peers) {
     Hold hold = cache.hold(load.object());
+    Runnable stopPrefetch = prefetcher.handOver(load.object());
     deliveries.take(load.object());
     return download(load, () -> fetch(load, hold, peers))
         .thenApplyAsync(_ -> open(load, hold, peers), loads)
         .thenApply(held -> new Resident(engines.of(load.spec()), held, hold, false))
         .whenComplete(
             (_, failure) -> {
+              stopPrefetch.run();
               hold.keepFor(failure == null ? 0 : RESUME_MS);
               deliveries.release(load.object());
               if (failure != null) {
@@ -275,6 +281,13 @@ public final class Loader implements AutoCloseable {
     }
   }
 
+  /** Begins to download objects whose loads wait for room. */
+  public void prefetch(List<StoredObject> objects, long nowMs) {
+    if (!faults.strikes(DISK_FULL)) {
+      prefetcher.want(objects.stream().filter(it -> !resident.containsKey(it)).toList(), nowMs);
+    }
+  }
+
   /** Keeps what a worker sent ahead, for a load that is likely to follow. */
   public CompletableFuture<byte[]> receive(Delivery delivery) {
     if (faults.strikes(DISK_FULL)) {
@@ -291,7 +304,8 @@ public final class Loader implements AutoCloseable {
   /**
    * Drops what has waited too long, and the deliveries that pass the budget's {@code freeBytes}.
    */
-  public void trim(long freeBytes, long nowMs) {
+  public void advance(long freeBytes, long nowMs) {
+    prefetcher.advance(nowMs);
     deliveries.trim(freeBytes, nowMs, chores);
     if (nowMs >= evictAtMs) {
       evictAtMs = nowMs + EVICT_EVERY_MS;

@@ -40,6 +40,7 @@ public final class ObjectStore implements Closeable {
   /** A running cluster renews its claim this often, should it have been deleted. */
   public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
 
+  private final StreamMeter meter = new StreamMeter();
   private final ConditionedBackend conditioned;
   private final Backend plain;
   private final HedgedBackend unconfined;
@@ -228,7 +229,7 @@ public final class ObjectStore implements Closeable {
       return;
     }
     try {
-      transfer.completeFrom(copyOf(object, checked(object), object.offset()));
+      transfer.completeFrom(meter.measure(copyOf(object, checked(object), object.offset())));
     } catch (LostObjectException original) {
       try {
         transfer.completeFrom(copyOf(object, restoredKey(object), 0));
@@ -244,6 +245,10 @@ public final class ObjectStore implements Closeable {
             .open(key, start + offset, length)
             .orElseThrow(
                 () -> new LostObjectException(object, Reason.MISSING, "is not in the store"));
+  }
+
+  public StreamMeter streamMeter() {
+    return meter;
   }
 
   public UnfinishedUploads unfinishedUploads() throws IOException {

@@ -48,7 +48,7 @@ final class RangedRead {
   }
 
   void run() throws IOException {
-    Streams.DOWN.forEach(unfilled(), source.streams(), this::readRest);
+    transfer.streams.forEach(unfilled(), source.streams(), this::readRest);
     List<Range> read = transfer.ranges;
     // The more ranges there are, the longer the unluckiest takes to arrive undamaged.
     int maxRounds = Math.min(BAD_READS - 1 + read.size(), 4 * BAD_READS);
@@ -61,7 +61,7 @@ final class RangedRead {
       if (rounds == maxRounds) {
         throw new IOException("each read of object " + object.id() + " arrives damaged otherwise");
       }
-      Streams.DOWN.forEach(read, source.streams(), this::readAgain);
+      transfer.streams.forEach(read, source.streams(), this::readAgain);
     }
   }
 

@@ -21,19 +21,23 @@ final class Streams {
   /** At the 70 MB/s of one request to S3, so many fill a link of 10 Gbit/s. */
   static final int PER_OBJECT = 16;
 
-  private static final int SHARED = 64;
+  static final Streams DOWN = new Streams("store-range-", 64);
+  static final Streams UP = new Streams("store-part-", 64);
 
-  static final Streams DOWN = new Streams("store-range-");
-  static final Streams UP = new Streams("store-part-");
+  /**
+   * For fetching ahead, which takes no load's streams, and has many only while the link is free.
+   */
+  static final Streams AHEAD = new Streams("store-ahead-", 256);
 
   interface Step<T> {
     void run(T item) throws IOException;
   }
 
-  private final Semaphore shared = new Semaphore(SHARED, true);
+  private final Semaphore shared;
   private final ExecutorService threads;
 
-  private Streams(String name) {
+  private Streams(String name, int sharedStreams) {
+    shared = new Semaphore(sharedStreams, true);
     threads = Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name, 1).factory());
   }
 

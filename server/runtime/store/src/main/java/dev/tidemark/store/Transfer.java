@@ -33,6 +33,8 @@ public final class Transfer {
   final StoredObject object;
   final List<Range> ranges = new ArrayList<>();
 
+  volatile Streams streams = Streams.DOWN;
+
   private final Sink sink;
   private final CompletableFuture<Boolean> whole = new CompletableFuture<>();
   private volatile LongConsumer progress = _ -> {};
@@ -73,6 +75,11 @@ public final class Transfer {
   /** From now on, tells {@code listener} how many bytes it has whenever more arrive. */
   public void reportTo(LongConsumer listener) {
     progress = listener;
+  }
+
+  /** Says whether its next attempts are made before anybody waits for it. */
+  public void setAhead(boolean ahead) {
+    streams = ahead ? Streams.AHEAD : Streams.DOWN;
   }
 
   /** Takes those of the bytes at {@code position} that some range needs next. */

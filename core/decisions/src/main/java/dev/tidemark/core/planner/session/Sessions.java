@@ -39,6 +39,7 @@ public final class Sessions {
   private final Runtimes runtimes;
   private final RoutingTableDiff routing;
   private final RuleNews rules;
+  private final PrefetchNews prefetches;
   private final BiConsumer<String, ToPeer> sendNow;
   private final ByNode<Caller> callers = new ByNode<>();
   private final ByNode<NodeSession> sessions = new ByNode<>();
@@ -62,6 +63,7 @@ public final class Sessions {
     this.runtimes = runtimes;
     this.routing = new RoutingTableDiff(planner, workers);
     this.rules = new RuleNews(planner, workers);
+    this.prefetches = new PrefetchNews(sendNow);
     this.sendNow = sendNow;
   }
 
@@ -197,6 +199,7 @@ public final class Sessions {
   /** Queues what has changed for the collection's nodes, and lets go of those with no part left. */
   public void publish(CollectionRuntime runtime) {
     rules.note(runtime);
+    prefetches.note(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : runtime.replicas().replicas()) {
       publish(runtime, replica);
@@ -301,6 +304,7 @@ public final class Sessions {
   /** Has every node let go of a collection that was just dropped. */
   public void dropped(CollectionRuntime runtime) {
     rules.forget(runtime);
+    prefetches.forget(runtime);
     routing.note(runtime.replicas());
     for (ReplicaState replica : runtime.replicas().replicas()) {
       if (replica.node().isLive()) {

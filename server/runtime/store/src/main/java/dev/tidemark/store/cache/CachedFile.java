@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ final class CachedFile {
   private final ReentrantLock working = new ReentrantLock();
 
   private volatile State state;
+  private volatile LongConsumer progress = _ -> {};
 
   CachedFile(Path path, boolean exists, Supplier<Path> temporaries) {
     this.path = path;
@@ -110,6 +112,11 @@ final class CachedFile {
     }
   }
 
+  /** From now on, tells {@code listener} of the bytes that arrive, whoever fetches them. */
+  void reportTo(LongConsumer listener) {
+    progress = listener;
+  }
+
   /** Makes it whole, unless it is. */
   void complete(StoredObject object, Filler filler) throws IOException {
     lock();
@@ -146,7 +153,9 @@ final class CachedFile {
   private synchronized State begin(StoredObject object) throws IOException {
     if (state == AtRest.ABSENT) {
       Path partial = Files.createFile(temporaries.get());
-      state = new Arriving(partial, Transfer.into(object, partial));
+      Transfer transfer = Transfer.into(object, partial);
+      transfer.reportTo(bytes -> progress.accept(bytes));
+      state = new Arriving(partial, transfer);
     }
     return state;
   }

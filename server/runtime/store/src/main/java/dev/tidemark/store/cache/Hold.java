@@ -75,15 +75,25 @@ public final class Hold implements AutoCloseable {
    * @param progress see {@link Transfer#reportTo}
    */
   public Path fetch(Peers peers, LongConsumer progress) throws IOException {
+    entry.file.reportTo(progress);
+    complete(peers, false);
+    return file();
+  }
+
+  /** The same for an object that nobody waits for yet. */
+  void prefetch() throws IOException {
+    complete(Peers.NONE, true);
+  }
+
+  private void complete(Peers peers, boolean ahead) throws IOException {
     try (Hold own = cache.hold(object)) {
       own.entry.file.complete(
           object,
           transfer -> {
-            transfer.reportTo(progress);
+            transfer.setAhead(ahead);
             cache.fetch(transfer, peers);
           });
     }
-    return file();
   }
 
   /** Takes bytes that were sent unasked, in order, and may be wrong. A fetch makes use of them. */

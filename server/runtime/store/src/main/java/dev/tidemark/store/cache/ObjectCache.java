@@ -151,12 +151,21 @@ public final class ObjectCache {
    */
   public void makeRoom(long bytes) {
     for (var oldest = oldestIdle(); oldest.isPresent(); oldest = oldestIdle()) {
-      long wanted = bytes + fetching.stream().mapToLong(Transfer::missingBytes).sum();
-      if (freeBytes.getAsLong() - wanted >= idleBytes()) {
+      if (spareBytes() >= bytes) {
         return;
       }
       evictIf(oldest.get(), _ -> true);
     }
+  }
+
+  /** Whether so many more bytes could be kept idle without evicting any. */
+  boolean hasRoomToKeep(long bytes) {
+    return spareBytes() >= 2 * bytes;
+  }
+
+  private long spareBytes() {
+    long promised = fetching.stream().mapToLong(Transfer::missingBytes).sum();
+    return freeBytes.getAsLong() - promised - idleBytes();
   }
 
   /** Evicts the objects whose time is up. Its owner calls it about once a second. */

@@ -169,6 +169,22 @@ class ObjectCacheTest {
     assertThat(left).doesNotExist();
   }
 
+  @Test
+  void whatIsFetchedAheadStaysWhileItIsNamedAndNeverFillsTheDisk() throws IOException {
+    diskBytes = 399;
+    var prefetcher = new Prefetcher(cache, store.streamMeter(), Runnable::run, 10);
+    prefetcher.want(List.of(A, B), nowMs);
+    assertThat(cache.fileOf(B)).doesNotExist();
+    nowMs = 9;
+    prefetcher.want(List.of(A), nowMs);
+    nowMs = 18;
+    cache.evictExpired();
+
+    store.delete(List.of(FILE));
+    use(A, 0);
+    assertThat(dir).isEmptyDirectory();
+  }
+
   /** Gives the bytes that had arrived at least. */
   private long fetchAndInterrupt(Hold hold) throws InterruptedException {
     store.setConditions(StoreConditions.parse("link_mb_s=0.01"));
