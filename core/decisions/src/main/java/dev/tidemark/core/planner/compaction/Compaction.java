@@ -121,7 +121,7 @@ public final class Compaction {
     long cap = Math.min(planner.settings().maxSegmentBytes(), buildableBytes.getAsLong());
     for (ReplicaState replica : collection.replicas()) {
       if (!replica.askedShards().isEmpty()) {
-        cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.of(replica.node()).step()));
+        cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.of(replica.node()).segmentCap()));
       }
     }
     return cap;

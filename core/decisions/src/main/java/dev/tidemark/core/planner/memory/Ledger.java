@@ -33,6 +33,9 @@ public final class Ledger {
   /** A step is this fraction of the budget. */
   private static final int STEPS = 50;
 
+  /** A segment may be this fraction of the budget, so that 16 GiB take those of 512 MiB. */
+  private static final int SEGMENTS = 32;
+
   /** A refusal counts as demand for this long, which outlasts a client's pause between retries. */
   public static final long DEMAND_MS = 5_000;
 
@@ -351,6 +354,15 @@ public final class Ledger {
   /** The distance between the lines. A segment of up to this size does not enlarge the slot. */
   public long step() {
     return budget() / STEPS;
+  }
+
+  /**
+   * The largest segment to build for this node. One of over a step enlarges the slot, and so lowers
+   * the lines, which only a node that would keep its headroom can afford.
+   */
+  public long segmentCap() {
+    long most = budget() / SEGMENTS;
+    return room(Line.CAN_WAIT, most) >= 0 ? most : Math.min(most, slot());
   }
 
   /** Whether a segment enlarges the slot by so much that it is worth splitting. */
