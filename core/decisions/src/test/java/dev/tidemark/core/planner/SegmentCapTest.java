@@ -13,6 +13,7 @@ import dev.tidemark.core.planner.runtime.Runtimes;
 import dev.tidemark.core.planner.state.Adviser;
 import dev.tidemark.core.planner.state.PlannerSettings;
 import dev.tidemark.core.planner.state.PlannerState;
+import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.model.CollectionSpec;
 import java.util.List;
@@ -42,5 +43,17 @@ class SegmentCapTest {
     jobs.remove("small");
     assertThat(shop.rules().maxSegmentBytes())
         .isEqualTo(PlannerSettings.DEFAULTS.maxSegmentBytes());
+  }
+
+  @Test
+  void aNodeOf16GibTakesSegmentsOf512MibUnlessItIsNearlyFull() {
+    long budget = 16L << 30;
+    var rig = new Rig();
+    rig.addNodes(1, budget);
+    rig.create("shop", 60, 1);
+    assertThat(rig.call(new Call.Describe("shop")).maxSegmentBytes()).isEqualTo(512L << 20);
+
+    rig.writePatiently("shop", budget * 935 / 1_000 / 60);
+    assertThat(rig.call(new Call.Describe("shop")).maxSegmentBytes()).isEqualTo(budget / 50);
   }
 }

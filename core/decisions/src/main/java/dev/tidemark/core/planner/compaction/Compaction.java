@@ -121,7 +121,8 @@ public final class Compaction {
     long cap = Math.min(planner.settings().maxSegmentBytes(), buildableBytes.getAsLong());
     for (ReplicaState replica : collection.replicas()) {
       if (!replica.askedShards().isEmpty()) {
-        cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, ledgers.of(replica.node()).segmentCap()));
+        long fits = ledgers.of(replica.node()).segmentCap();
+        cap = Math.min(cap, Math.max(MIN_SEGMENT_BYTES, fits));
       }
     }
     return cap;

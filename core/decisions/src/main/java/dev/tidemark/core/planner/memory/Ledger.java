@@ -358,11 +358,12 @@ public final class Ledger {
 
   /**
    * The largest segment to build for this node. One of over a step enlarges the slot, and so lowers
-   * the lines, which only a node that would keep its headroom can afford.
+   * the lines. That is allowed only to reach the full size, and while the node keeps its headroom.
    */
   public long segmentCap() {
-    long most = budget() / SEGMENTS;
-    return room(Line.CAN_WAIT, most) >= 0 ? most : Math.min(most, slot());
+    long full = planner.settings().maxSegmentBytes();
+    boolean affords = full <= slot() || room(Line.CAN_WAIT, full) >= 0;
+    return full <= budget() / SEGMENTS && affords ? full : step();
   }
 
   /** Whether a segment enlarges the slot by so much that it is worth splitting. */
