@@ -82,7 +82,7 @@ final class StoreCheck implements AutoCloseable {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            boolean has = store.tenancy().stamps(cluster).contains(stamp);
+            boolean has = store.tenancy().hasStamp(cluster, stamp);
             if (!has) {
               store.prove();
             }

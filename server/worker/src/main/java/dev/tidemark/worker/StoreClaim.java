@@ -56,6 +56,8 @@ final class StoreClaim implements AutoCloseable {
   private List<String> recorded = List.of();
 
   private long markedInTerm;
+  private final long startedMs;
+  private long listingDueMs;
 
   /** Confines the store at once, and claims it in the background. */
   StoreClaim(ObjectStore store, Wire wire, CatalogClient catalog, CoordinatorLink link) {
@@ -63,6 +65,8 @@ final class StoreClaim implements AutoCloseable {
     this.store = store;
     this.wire = wire;
     this.catalog = catalog;
+    startedMs = wire.nowMs();
+    listingDueMs = startedMs;
     stamp = new StoreStamp(store.tenancy(), wire, catalog);
     store.confineTo(this::awaitId);
     store.confineToCopyInUse(stamp::requireInUse);
@@ -112,8 +116,7 @@ final class StoreClaim implements AutoCloseable {
       stamp.requireLatest();
     }
     // A restore into this store wants the claim gone, and the mark left to say whom to evict.
-    List<String> claims = store.renewClaim(wire.cluster());
-    others = claims.isEmpty() ? store.otherMarks(wire.cluster()) : claims;
+    store.renewClaim(wire.cluster());
     List<String> addresses = link.members();
     if (!addresses.equals(recorded)) {
       store.tenancy().addAddresses(wire.cluster(), addresses);
@@ -124,6 +127,20 @@ final class StoreClaim implements AutoCloseable {
     if (term != markedInTerm) {
       var _ = catalog.call(new Call.WhichStore(awaitId().mark()));
       markedInTerm = term;
+    }
+    lookForOthers();
+  }
+
+  /**
+   * Only a warning rests on this, so the listings thin out as the worker ages. A cluster that comes
+   * later warns at once itself, and each sweep looks afresh.
+   */
+  private void lookForOthers() throws IOException {
+    List<String> known = others;
+    if (wire.nowMs() >= listingDueMs || (!known.isEmpty() && !store.hasNote(known.getFirst()))) {
+      var _ = isShared();
+      long ageMs = wire.nowMs() - startedMs;
+      listingDueMs = wire.nowMs() + Math.min(ageMs, ObjectStore.LISTING_PERIOD.toMillis());
     }
   }
 
@@ -169,8 +186,15 @@ final class StoreClaim implements AutoCloseable {
    * Looks whether another cluster may have files here. Its claim may have been deleted in error.
    */
   boolean isShared() throws IOException {
-    return !store.otherClaims(wire.cluster()).isEmpty()
-        || !store.otherMarks(wire.cluster()).isEmpty();
+    List<String> claims = store.otherClaims(wire.cluster());
+    List<String> found = claims.isEmpty() ? store.otherMarks(wire.cluster()) : claims;
+    others = found;
+    return !found.isEmpty();
+  }
+
+  /** See {@link StoreStamp#findStrays}. */
+  void findStrayStamps() throws IOException {
+    stamp.findStrays();
   }
 
   Optional<String> warning() {

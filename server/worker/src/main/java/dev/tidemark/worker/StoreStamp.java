@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,16 @@ final class StoreStamp {
   /** Nodes that cannot read their store have no say, and others are asked in their place. */
   private static final int DRAWS = 3;
 
+  /** With the old stamp, they make one request to delete. */
+  private static final int MAX_STRAYS = 999;
+
   private final Tenancy store;
   private final Wire wire;
   private final CatalogClient catalog;
   private final SecureRandom random = new SecureRandom();
   private volatile long turnedMs = -2 * PERIOD_MS;
   private volatile @Nullable String trouble;
+  private volatile List<Long> listed = List.of();
   private CompletableFuture<Boolean> turning = CompletableFuture.completedFuture(true);
 
   StoreStamp(Tenancy store, Wire wire, CatalogClient catalog) {
@@ -87,18 +92,25 @@ final class StoreStamp {
   }
 
   private void turn() throws IOException {
-    Held before = held();
-    long old = before.latest().stamp();
+    List<Long> strays = listed;
+    Call.Stamp before = held();
+    long old = before.stamp();
     long proposed = random.nextLong(1, Long.MAX_VALUE);
     store.addStamp(wire.cluster(), proposed);
-    List<String> readers = before.latest().readers();
+    List<String> readers = before.readers();
     int lead = readers.isEmpty() ? 1 : vote(readers, proposed);
     for (int draw = 1; lead == 0 && draw < DRAWS; draw++) {
       List<String> others = catalog.call(new Call.Restamp(0, 0)).readers();
       lead = others.isEmpty() ? 0 : vote(others, proposed);
     }
     long latest = catalog.call(new Call.Restamp(old, lead > 0 ? proposed : old)).stamp();
-    store.removeStamps(wire.cluster(), latest == proposed ? before.stamps() : List.of(proposed));
+    if (latest == proposed) {
+      // These were all proposed before this turn began, so the catalog can take none of them now.
+      listed = List.of();
+      remove(Stream.concat(Stream.of(old), strays.stream()).distinct().toList());
+    } else {
+      remove(List.of(proposed));
+    }
     if (latest == old) {
       throw lead < 0
           ? left("the query nodes read another")
@@ -109,16 +121,22 @@ final class StoreStamp {
     }
   }
 
-  /** The catalog's stamp, and those of a store that has it. */
-  private record Held(Call.Stamp latest, List<Long> stamps) {}
+  /** Finds the stamps that crashes and failed deletes have left, for the next turn to remove. */
+  void findStrays() throws IOException {
+    listed = store.stamps(wire.cluster()).stream().limit(MAX_STRAYS).toList();
+  }
 
-  private Held held() throws IOException {
+  private void remove(List<Long> stamps) {
+    store.removeStamps(wire.cluster(), stamps);
+  }
+
+  /** The catalog's stamp, which this store must have. */
+  private Call.Stamp held() throws IOException {
     Call.Stamp latest = catalog.call(new Call.Restamp(0, 0));
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      List<Long> stamps = store.stamps(wire.cluster());
       long sought = latest.stamp();
-      if (sought == 0 || stamps.contains(sought)) {
-        return new Held(latest, stamps);
+      if (sought == 0 || store.hasStamp(wire.cluster(), sought)) {
+        return latest;
       }
       latest = catalog.call(new Call.Restamp(0, 0));
       if (latest.stamp() == sought) {

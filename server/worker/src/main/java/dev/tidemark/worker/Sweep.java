@@ -48,6 +48,7 @@ final class Sweep {
     } while (next != null);
     // A store that refuses deletes must not keep its losses from being found.
     scrub.run(inUse, listed);
+    claim.findStrayStamps();
     for (List<String> page : pagesToJudge(old)) {
       List<String> unused = unusedOf(page);
       if (!unused.isEmpty()) {

@@ -200,6 +200,17 @@ class StoreClaimTest extends WorkerFixture {
   }
 
   @Test
+  void aStampThatACrashLeftGoesAtTheTurnAfterASweep() throws Exception {
+    store.tenancy().addStamp(FakeCoordinator.GROUP, 1);
+    restart("");
+
+    assertThat(failureOf(new Job.Sweep(0))).isNull();
+    seal(rows(10, 20));
+
+    assertThat(store.tenancy().stamps(FakeCoordinator.GROUP)).hasSize(1).doesNotContain(1L);
+  }
+
+  @Test
   void nodesWithoutAStoreHoldUpNoUpload() throws Exception {
     restart("");
     coordinator.abstentions.set(2);

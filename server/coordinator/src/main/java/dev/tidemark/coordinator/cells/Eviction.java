@@ -31,12 +31,20 @@ public final class Eviction implements Witness {
   private static final String EVICTED =
       "a restore has given this cluster's store to another cluster; stop this one";
 
+  /** The last look at all the notes that the cluster's marked store has answered. */
+  private record Recorded(List<Member> members, long atMs) {
+    boolean stillHolds(List<Member> membersNow, long nowMs) {
+      return members.equals(membersNow) && nowMs - atMs < ObjectStore.LISTING_PERIOD.toMillis();
+    }
+  }
+
   private final Witness store;
   private final BooleanSupplier hasStore;
   private final BooleanSupplier mustLookFirst;
   private volatile boolean looked;
   private volatile boolean evicted;
   private volatile @Nullable String misplaced;
+  private volatile @Nullable Recorded recorded;
 
   // Confined to the thread that calls tick.
   private CompletableFuture<?> look = CompletableFuture.completedFuture(null);
@@ -62,13 +70,7 @@ public final class Eviction implements Witness {
         .exchange(group, notes)
         .thenApply(
             all -> {
-              if (all.contains(Tenancy.EVICTED)) {
-                if (!evicted) {
-                  LOG.error("This coordinator takes no more calls: {}", EVICTED);
-                }
-                evicted = true;
-                throw new TidemarkException(ErrorCode.FORBIDDEN, EVICTED);
-              }
+              requireNotEvicted(all);
               if (needsMark && !all.contains(Tenancy.MARKED)) {
                 throw noMark(group);
               }
@@ -90,13 +92,32 @@ public final class Eviction implements Witness {
 
   /**
    * Looks in the store if that is due, without waiting. It also puts replacements on record again,
-   * since a new member cannot tell whether its own note reached the right place.
+   * since a new member cannot tell whether its own note reached the right place. That takes
+   * listings, so once it has worked it is repeated only now and then.
    */
   void tick(long group, List<Member> members, long nowMs) {
-    var _ = hasStore.getAsBoolean(); // Asking saves the news.
-    if (!evicted && look.isDone() && (nowMs >= dueMs || isHeld())) {
-      dueMs = nowMs + ObjectStore.CLAIM_PERIOD.toMillis();
-      look = consult(group, members);
+    boolean marked = hasStore.getAsBoolean(); // Asking saves the news.
+    if (evicted || !look.isDone() || (nowMs < dueMs && !isHeld())) {
+      return;
+    }
+    dueMs = nowMs + ObjectStore.CLAIM_PERIOD.toMillis();
+    Recorded last = recorded;
+    if (last != null && last.stillHolds(members, nowMs)) {
+      look = store.exchange(group, List.of(Tenancy.IS_EVICTED)).thenAccept(this::requireNotEvicted);
+    } else {
+      look =
+          consult(group, members)
+              .thenRun(() -> recorded = marked ? new Recorded(members, nowMs) : null);
+    }
+  }
+
+  private void requireNotEvicted(List<String> notes) {
+    if (notes.contains(Tenancy.EVICTED)) {
+      if (!evicted) {
+        LOG.error("This coordinator takes no more calls: {}", EVICTED);
+      }
+      evicted = true;
+      throw new TidemarkException(ErrorCode.FORBIDDEN, EVICTED);
     }
   }
 

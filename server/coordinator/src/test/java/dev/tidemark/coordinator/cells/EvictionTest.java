@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.coordinator.group.Member;
 import dev.tidemark.store.Tenancy;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,36 @@ class EvictionTest {
     eviction.tick(7, List.of(), 10_000);
     assertThat(eviction.obstacle()).isPresent();
     assertThat(eviction.exchange(7, List.of())).isCompletedExceptionally();
+  }
+
+  @Test
+  void itListsTheNotesOnlyUntilItsMembersAreOnRecordAndThenRarely() {
+    var sent = new ArrayList<List<String>>();
+    var eviction =
+        new Eviction(
+            (_, added) -> {
+              sent.add(added);
+              return notes;
+            },
+            () -> true,
+            () -> false);
+    List<Member> replaced = List.of(new Member("c1", "a:1", 1));
+    List<String> record = List.of("1 c1=a:1");
+    List<String> question = List.of(Tenancy.IS_EVICTED);
+
+    eviction.tick(7, List.of(), 0);
+    notes = completedFuture(List.of(Tenancy.MARKED));
+    eviction.tick(7, List.of(), 10_000);
+    eviction.tick(7, List.of(), 20_000);
+    eviction.tick(7, replaced, 30_000);
+    eviction.tick(7, replaced, 40_000);
+    eviction.tick(7, replaced, 400_000);
+    notes = completedFuture(List.of(Tenancy.EVICTED));
+    eviction.tick(7, replaced, 410_000);
+
+    assertThat(sent)
+        .isEqualTo(List.of(List.of(), List.of(), question, record, question, record, question));
+    assertThat(eviction.obstacle()).isPresent();
   }
 
   @Test

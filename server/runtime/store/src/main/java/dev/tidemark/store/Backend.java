@@ -31,6 +31,18 @@ interface Backend extends Closeable {
    */
   Optional<InputStream> open(String key, long offset, long length) throws IOException;
 
+  /**
+   * Whether there is such a key. It reads, since a listing costs twelve times as much at Amazon,
+   * and must step over a versioned bucket's delete markers.
+   */
+  default boolean has(String key) throws IOException {
+    Optional<InputStream> first = open(key, 0, 1);
+    if (first.isPresent()) {
+      first.get().close();
+    }
+    return first.isPresent();
+  }
+
   /** Deletes those of the keys that exist. */
   void delete(List<String> keys) throws IOException;
 

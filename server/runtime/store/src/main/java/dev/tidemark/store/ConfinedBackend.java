@@ -38,7 +38,7 @@ final class ConfinedBackend implements Backend {
   }
 
   boolean hasMark(StoreId id) throws IOException {
-    return marks.listAll(StoreId.FOLDER, StoreId.prefix(id.cluster())).contains(id.key());
+    return marks.has(id.key());
   }
 
   void prove() throws IOException {

@@ -201,6 +201,11 @@ final class DirectoryBackend implements Backend {
   }
 
   @Override
+  public boolean has(String key) {
+    return Files.exists(root.resolve(key));
+  }
+
+  @Override
   public void delete(List<String> keys) throws IOException {
     IOException failure = null;
     for (String key : keys) {

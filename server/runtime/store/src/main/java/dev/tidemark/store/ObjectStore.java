@@ -40,6 +40,9 @@ public final class ObjectStore implements Closeable {
   /** A running cluster renews its claim this often, should it have been deleted. */
   public static final Duration CLAIM_PERIOD = Duration.ofSeconds(3);
 
+  /** A cluster that has nothing new to look for lists the store's notes this often. */
+  public static final Duration LISTING_PERIOD = Duration.ofMinutes(5);
+
   private final StreamMeter meter = new StreamMeter();
   private final ConditionedBackend conditioned;
   private final Backend plain;
@@ -290,15 +293,7 @@ public final class ObjectStore implements Closeable {
 
   /** Whether neither the object's file nor a copy that was put back exists. */
   public boolean isMissing(StoredObject object) throws IOException {
-    return !hasByte(checked(object), object.offset()) && !isRestored(object);
-  }
-
-  private boolean hasByte(String key, long offset) throws IOException {
-    Optional<InputStream> first = backend.open(key, offset, 1);
-    if (first.isPresent()) {
-      first.get().close();
-    }
-    return first.isPresent();
+    return !backend.has(checked(object)) && !isRestored(object);
   }
 
   /** Deletes files with their restored objects. It is no error if some are gone already. */
@@ -340,15 +335,17 @@ public final class ObjectStore implements Closeable {
   /**
    * Records that the cluster with this coordinator group keeps its files here, unless that is
    * recorded already.
-   *
-   * @return the keys of the claims of all other clusters
    */
-  public List<String> renewClaim(long group) throws IOException {
-    var claims = new ArrayList<>(backend.listAll(CLUSTERS, ""));
-    if (!claims.remove(claimKey(group))) {
+  public void renewClaim(long group) throws IOException {
+    prove();
+    if (!hasNote(claimKey(group))) {
       claim(group);
     }
-    return claims;
+  }
+
+  /** Whether the claim or mark with this key is here. */
+  public boolean hasNote(String key) throws IOException {
+    return unconfined.has(key);
   }
 
   /** Records that the cluster with this coordinator group keeps its files here. */

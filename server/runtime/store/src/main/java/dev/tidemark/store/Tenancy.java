@@ -24,6 +24,9 @@ public final class Tenancy {
   /** Not saved, but given with the notes of a group that has its mark in that place. */
   public static final String MARKED = "marked";
 
+  /** Not saved, but sent in place of notes, to ask only whether the group is {@link #EVICTED}. */
+  public static final String IS_EVICTED = "evicted?";
+
   private static final Logger LOG = LoggerFactory.getLogger(Tenancy.class);
 
   private static final String PROBE = "probe";
@@ -64,6 +67,11 @@ public final class Tenancy {
   }
 
   /** It needs no proof of the place. */
+  public boolean hasStamp(long cluster, long stamp) throws IOException {
+    return anywhere.has(stampKey(cluster, stamp));
+  }
+
+  /** It lists a folder in which many files have been deleted, so no write may wait for it. */
   public List<Long> stamps(long cluster) throws IOException {
     return read(anywhere, STAMPS, cluster).stream()
         .filter(name -> name.matches("[0-9a-f]{1,16}"))
@@ -128,13 +136,16 @@ public final class Tenancy {
   }
 
   private boolean isEvicted(long group) throws IOException {
-    return read(anywhere, GROUPS, group).contains(EVICTED);
+    return anywhere.has(prefix(GROUPS, group) + EVICTED);
   }
 
   /** Adds to a coordinator group's notes, and returns them all. */
   public List<String> exchangeNotes(long group, List<String> notes) throws IOException {
     if (isEvicted(group)) {
       return List.of(EVICTED); // Its mark is gone.
+    }
+    if (notes.contains(IS_EVICTED)) {
+      return List.of();
     }
     // A group that has restarted needs its notes before it can say which store is its own.
     boolean marked = marked().contains(group);

@@ -128,6 +128,13 @@ abstract class StoreContract {
     assertThat(listAll(10)).containsExactly(FILE);
   }
 
+  @Test
+  void anEmptyFileIsThereAsAMarkThatAnOperatorMadeIs() throws IOException {
+    assertThat(store.hasNote("1/1-empty")).isFalse();
+    store.put("1/1-empty", Payload.of(new byte[0]));
+    assertThat(store.hasNote("1/1-empty")).isTrue();
+  }
+
   private void damage(byte[] wrong) throws IOException {
     store.delete(List.of(FILE));
     store.put(FILE, Payload.of(wrong));

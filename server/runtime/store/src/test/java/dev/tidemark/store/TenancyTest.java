@@ -112,7 +112,6 @@ class TenancyTest {
 
       assertThat(store.isTakenOver(0xabc)).as("taken over").isFalse();
       assertThat(store.otherClaims(CLUSTER)).contains(ObjectStore.claimKey(0xabc));
-      assertThat(store.renewClaim(CLUSTER)).contains(ObjectStore.claimKey(0xabc));
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class PeerServer {
 
   private static final Logger LOG = LoggerFactory.getLogger(PeerServer.class);
   private static final long NOTES_TIMEOUT_MS = 5_000;
+  private static final long SLOW_NOTES_TIMEOUT_MS = 60_000;
 
   private final Seats seats = new Seats();
 
@@ -154,8 +156,30 @@ public final class PeerServer {
     return !keepersOfNotes.isEmpty();
   }
 
-  /** Has one peer, chosen at random, add to the group's notes and read them all. */
+  /**
+   * Has a peer, chosen at random, add to the group's notes and read them all. If that is slow,
+   * another is asked as well. To give the first up would keep a restarted group closed for as long
+   * as the store lists slowly (PeerServerTest).
+   */
   public CompletableFuture<List<String>> exchangeNotes(long group, List<String> notes) {
+    CompletableFuture<List<String>> outcome = askAnyKeeper(group, notes);
+    askAnotherIfSlow(outcome, group, notes);
+    return outcome;
+  }
+
+  private void askAnotherIfSlow(
+      CompletableFuture<List<String>> outcome, long group, List<String> notes) {
+    CompletableFuture.delayedExecutor(NOTES_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!outcome.isDone()) {
+                var _ = askAnyKeeper(group, notes).thenAccept(outcome::complete);
+                askAnotherIfSlow(outcome, group, notes);
+              }
+            });
+  }
+
+  private CompletableFuture<List<String>> askAnyKeeper(long group, List<String> notes) {
     List<Connection> peers = List.copyOf(keepersOfNotes);
     if (peers.isEmpty()) {
       return CompletableFuture.failedFuture(
@@ -163,7 +187,7 @@ public final class PeerServer {
     }
     return peers
         .get(ThreadLocalRandom.current().nextInt(peers.size()))
-        .call(GroupNotes.EXCHANGE, new GroupNotes(group, notes), NOTES_TIMEOUT_MS)
+        .call(GroupNotes.EXCHANGE, new GroupNotes(group, notes), SLOW_NOTES_TIMEOUT_MS)
         .thenApply(GroupNotes::notes);
   }
 

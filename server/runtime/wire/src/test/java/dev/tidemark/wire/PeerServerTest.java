@@ -11,10 +11,12 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.FromPeer;
 import dev.tidemark.core.protocol.ToPeer;
 import dev.tidemark.model.ErrorCode;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -157,6 +159,25 @@ class PeerServerTest {
     for (int turn = 0; turn < 10; turn++) {
       assertThat(coordinator.server.exchangeNotes(1, List.of("a")).join()).containsExactly("a");
     }
+  }
+
+  @Test
+  void aSlowAnswerAboutTheNotesCountsThoughAnotherHasBeenAskedFor() {
+    var coordinator = new Coordinator(1);
+    var node = new CoordinatorLink(processes.start("n1"), List.of(coordinator.address), _ -> {});
+    var asked = new AtomicInteger();
+    var askedAgain = new CompletableFuture<List<String>>();
+    node.keepNotes(
+        (_, notes) -> {
+          if (asked.incrementAndGet() == 1) {
+            return askedAgain.join();
+          }
+          askedAgain.complete(notes);
+          throw new IOException("the store failed");
+        });
+    await().until(coordinator.server::hasKeeperOfNotes);
+
+    assertThat(coordinator.server.exchangeNotes(1, List.of("a")).join()).containsExactly("a");
   }
 
   private Wire inCluster(String id, long cluster) {
