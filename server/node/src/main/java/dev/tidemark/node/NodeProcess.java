@@ -74,7 +74,7 @@ public final class NodeProcess implements AutoCloseable {
     wire = parts.own(new Wire(config.id(), Math.ceilDiv(config.cores(), 2), config.wire()));
     ObjectStore store = data.own(ObjectStore.open(config.store()));
     StoreCheck storeCheck = parts.own(new StoreCheck(store));
-    wire.health().require(storeCheck::obstacle).warn(store::trouble);
+    wire.health().require(storeCheck::whyNotReady).warn(storeCheck::obstacle).warn(store::trouble);
     wire.faults()
         .watch(
             plan ->
@@ -89,7 +89,7 @@ public final class NodeProcess implements AutoCloseable {
     entry = new QueryRouter(config.id(), incarnation, new EntryIo(), wire.nowMs());
     shell = parts.own(new KeeperShell(config, wire, loader, events, engines, entry, incarnation));
     shell.link.keepNotes(store.tenancy()::exchangeNotes);
-    storeCheck.start(wire, shell.link);
+    storeCheck.start(wire, shell.link, shell.keeper);
     Directory directory = shell.keeper.directory();
     var merges = new EngineMerges(wire, directory, engines);
     shards =
