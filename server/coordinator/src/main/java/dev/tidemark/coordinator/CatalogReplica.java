@@ -134,6 +134,10 @@ final class CatalogReplica implements Replica {
     return catalog.provenance().hasForked(order);
   }
 
+  synchronized boolean hasHadCollections() {
+    return catalog.hasHadCollections();
+  }
+
   synchronized long storeMark() {
     return catalog.provenance().store();
   }

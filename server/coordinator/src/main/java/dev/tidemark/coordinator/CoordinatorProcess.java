@@ -33,6 +33,7 @@ import dev.tidemark.model.status.CollectionStatus;
 import dev.tidemark.model.status.UpgradeStatus;
 import dev.tidemark.wire.AdminServer;
 import dev.tidemark.wire.Closer;
+import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Handlers;
 import dev.tidemark.wire.PeerServer;
 import dev.tidemark.wire.Periodic;
@@ -176,6 +177,9 @@ public final class CoordinatorProcess implements AutoCloseable {
                 .addTo(ofCells)
                 .serveAnyCluster(
                     RemoteCatalog.FIND_NOTES, (_, group) -> peers.mostFindNotesOf(group))
+                .serveAnyCluster(
+                    CoordinatorLink.HAS_HAD_COLLECTIONS,
+                    (_, _) -> CompletableFuture.supplyAsync(replica::hasHadCollections))
                 .receive(TraceNotes.TOPIC, (from, notes) -> tracer.heard(from.peer(), notes))
                 .serveAnyCluster(Network.METHOD, (_, request) -> log.serve(request)));
     if (config.admin() != null) {

@@ -203,7 +203,7 @@ public final class Catalog {
 
   private void skipTo(long base) {
     floor = base;
-    if (lastCollectionId != provenance.lastIdWhileNew()) {
+    if (hasHadCollections()) {
       lastCollectionId = base; // A new cluster keeps its own, by which a restore knows it.
     }
     revision = base;
@@ -388,6 +388,10 @@ public final class Catalog {
 
   public long lastCollectionId() {
     return lastCollectionId;
+  }
+
+  public boolean hasHadCollections() {
+    return lastCollectionId != provenance.lastIdWhileNew();
   }
 
   public long uploadEpoch() {

@@ -17,6 +17,10 @@ import org.slf4j.LoggerFactory;
  * <p>One of the addresses that the process was given may have passed to another cluster, so it
  * joins the cluster that most of them name. If most are silent, it joins the one that all others
  * name.
+ *
+ * <p>If another cluster's coordinators take those addresses, the process is shut out, unless that
+ * cluster has never had a collection. Coordinators that have lost their disks come back like that,
+ * and the nodes then hold the only rows that anyone can search until the restore (LostDisksTest).
  */
 final class Belonging {
   private static final Logger LOG = LoggerFactory.getLogger(Belonging.class);
@@ -31,9 +35,14 @@ final class Belonging {
   private final Map<String, Long> clusters = new HashMap<>();
 
   private final Map<String, String> refusals = new HashMap<>();
+
+  /** Whether each other cluster has had a collection, by its own word. One that has stays so. */
+  private final Map<Long, Boolean> used = new HashMap<>();
+
   private long firstNamedMs;
+  private long newestNamedMs;
   private volatile @Nullable String whyShutOut;
-  private volatile boolean amongStrangers;
+  private volatile @Nullable String whyAmongStrangers;
 
   Belonging(Wire wire, List<String> given) {
     this.wire = wire;
@@ -43,6 +52,7 @@ final class Belonging {
   void named(String address, long cluster) {
     if (cluster != Wire.NO_CLUSTER && given.contains(address)) {
       firstNamedMs = clusters.isEmpty() ? wire.nowMs() : firstNamedMs;
+      newestNamedMs = clusters.containsValue(cluster) ? newestNamedMs : wire.nowMs();
       clusters.put(address, cluster);
     }
   }
@@ -66,6 +76,10 @@ final class Belonging {
     return wire.nowMs() - firstNamedMs >= PATIENCE_MS;
   }
 
+  void heardFromStranger(long cluster, boolean hasHadCollections) {
+    used.merge(cluster, hasHadCollections, Boolean::logicalOr);
+  }
+
   void admitted(String address, @Nullable String refusal) {
     refusals.compute(address, (_, _) -> refusal);
   }
@@ -80,11 +94,14 @@ final class Belonging {
       refusals.keySet().removeIf(address -> !address.equals(leader));
     }
     int strangers = clusters.size() - Collections.frequency(clusters.values(), wire.cluster());
-    amongStrangers = leader == null && 2 * strangers > given.size() && hasWaited();
-    String why =
-        amongStrangers
+    whyAmongStrangers =
+        leader == null && 2 * strangers > given.size() && hasWaited()
             ? "another cluster's coordinators answer at %s; check --coordinators, and restart this process"
                 .formatted(new TreeSet<>(clusters.keySet()))
+            : null;
+    String why =
+        whyAmongStrangers != null && strangersMayHaveRows()
+            ? whyAmongStrangers
             : refusals.values().stream().findAny().orElse(null);
     if (why != null && whyShutOut == null) {
       LOG.error("{} does not serve: {}", wire.id(), why);
@@ -94,13 +111,21 @@ final class Belonging {
     whyShutOut = why;
   }
 
+  /** One that does not say in time is taken to have some. */
+  private boolean strangersMayHaveRows() {
+    boolean allHaveSaid =
+        clusters.values().stream().allMatch(it -> it == wire.cluster() || used.containsKey(it));
+    return used.containsValue(true)
+        || (!allHaveSaid && wire.nowMs() - newestNamedMs >= PATIENCE_MS);
+  }
+
   /** May be asked from any thread. */
   @Nullable String whyShutOut() {
     return whyShutOut;
   }
 
   /** May be asked from any thread. */
-  boolean isAmongStrangers() {
-    return amongStrangers;
+  @Nullable String whyAmongStrangers() {
+    return whyAmongStrangers;
   }
 }

@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorLink implements AutoCloseable {
 
+  /**
+   * What a process asks another cluster's coordinator, for its {@link Belonging}. It takes any
+   * value.
+   */
+  public static final Method<Boolean, Boolean> HAS_HAD_COLLECTIONS =
+      Method.of(27, Boolean.class, Boolean.class);
+
   private static final long REDIAL_MS = 100;
 
   /** A leader announces itself every two seconds. */
@@ -97,7 +104,7 @@ public final class CoordinatorLink implements AutoCloseable {
 
   /** Whether the addresses that it was given have passed to another cluster. */
   public boolean isAmongStrangers() {
-    return belonging.isAmongStrangers();
+    return belonging.whyAmongStrangers() != null;
   }
 
   /** The last announcement of the highest term. Before the first, its token is NONE. */
@@ -150,6 +157,9 @@ public final class CoordinatorLink implements AutoCloseable {
    * restarted waits for them too, so they are named even when they are few.
    */
   private Optional<String> absentMembers() {
+    if (isAmongStrangers()) {
+      return Optional.ofNullable(belonging.whyAmongStrangers());
+    }
     List<String> silent =
         dialers.entrySet().stream()
             .filter(each -> !each.getValue().isOpen())
@@ -218,12 +228,33 @@ public final class CoordinatorLink implements AutoCloseable {
     dialers.forEach(
         (address, dialer) -> {
           Connection connection = dialer.connection();
-          if (connection.greeted() && leadsAstray(address, connection)) {
-            connection.close();
-          } else if (connection.greeted()) {
-            connection.introduce();
+          if (connection.greeted()) {
+            var _ =
+                hearOut(connection)
+                    .whenCompleteAsync((_, _) -> askForSeat(address, connection), loop);
           }
         });
+  }
+
+  private static void askForSeat(String address, Connection connection) {
+    if (leadsAstray(address, connection)) {
+      connection.close();
+    } else {
+      connection.introduce();
+    }
+  }
+
+  /** Asks another cluster's coordinator whether that cluster has had a collection. */
+  private CompletableFuture<?> hearOut(Connection connection) {
+    long cluster = connection.peerCluster();
+    if (cluster == wire.cluster()
+        || cluster == Wire.NO_CLUSTER
+        || wire.cluster() == Wire.NO_CLUSTER) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return connection
+        .call(HAS_HAD_COLLECTIONS, true, ASK_AGAIN_MS)
+        .thenAcceptAsync(has -> belonging.heardFromStranger(cluster, has), loop);
   }
 
   /**

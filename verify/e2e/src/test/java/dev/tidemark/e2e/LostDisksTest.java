@@ -1,0 +1,41 @@
+package dev.tidemark.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.local.LocalCluster;
+import dev.tidemark.local.LocalProcess;
+import dev.tidemark.local.Role;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Every coordinator loses its disk, and a supervisor starts them again at their addresses. */
+@Tag("slow")
+class LostDisksTest {
+  private static final String SHOP = "/v1/collections/shop";
+  private static final String VERSIONED = "{\"min_version\": 1, \"min_change\": 1}";
+
+  @Test
+  void versionedSearchesGoOnUntilTheNewClusterHasACollection() {
+    try (LocalCluster cluster = Clusters.named("lost-disks").nodes(2).start()) {
+      var old = new Http(cluster.process("n1").url());
+      old.put(SHOP, "{\"shards\": 1, \"fields\": {}}").ok();
+      old.post(SHOP + "/rows", "{\"id\": \"a\"}").ok();
+      Eventually.holds(
+          () -> assertThat(old.get(SHOP).ok().get("state").asString()).isEqualTo("settled"));
+
+      cluster.processes(Role.COORDINATOR).forEach(LocalProcess::wipe);
+      cluster.processes(Role.COORDINATOR).forEach(LocalProcess::start);
+      cluster.process("n2").restart();
+      Eventually.holds(() -> assertThat(old.get(SHOP).body()).contains("another cluster"));
+
+      assertThat(old.post(SHOP + "/search", VERSIONED).ok().get("total").asInt()).isOne();
+      old.get("/readyz").ok();
+
+      Eventually.holds(
+          () -> new Http(cluster.process("n2").url()).put(SHOP, "{\"fields\": {}}").ok());
+      Eventually.holds(
+          () ->
+              assertThat(old.post(SHOP + "/search", VERSIONED).body()).contains("does not serve"));
+    }
+  }
+}
