@@ -26,7 +26,7 @@ Twice a second, each member asks the others for their digest at its own last ent
 
 Take one right member, one wrong, and one far behind. If the wrong one is elected and sends the third its snapshot, they outvote the right one. So a leader that no majority has agreed with sends no snapshot while enough others can follow its log to make one. It must send one when they cannot, as when one whole disk is left. Before the chain has begun it gives a member that refuses it 5 s, since at an upgrade that one may only be late through its gate.
 
-This is not airtight. A member that was wrong under 0.4.0 may have passed its snapshot on then, and a laggard that replays a wrong member's entries agrees with it too. No vote can tell: see [LOG-27](bugs/LOG-27.md). The outvoted member's files are kept for that reason.
+This is not airtight. A member that was wrong under 0.4.0 may have passed its snapshot on then, and a laggard that replays a wrong member's entries agrees with it too. No vote can tell, so since 0.6.0 a catalog that 0.4.0 left needs every member: see [LOG-27](bugs/LOG-27.md). The outvoted member's files are kept for that reason.
 
 What a wrong member acknowledged while it led is in no other catalog, and is lost when it is repaired.
 

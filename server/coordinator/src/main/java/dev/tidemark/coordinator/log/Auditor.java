@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -27,6 +28,10 @@ import java.util.concurrent.TimeUnit;
  *   <li>A majority has another digest. The member stops, and starts again on an empty log.
  *   <li>Some differ, and no digest has a majority. The member serves nothing until one has.
  * </ul>
+ *
+ * <p>Release 0.4.0 could spread a wrong history to most members, so a vote on what it left could
+ * overrule the only right one. Such a history is served only if all members have it ({@code
+ * DivergenceTest}).
  */
 final class Auditor {
   static final long TIMEOUT_MS = 1_000;
@@ -50,6 +55,12 @@ final class Auditor {
     /** {@link #servingTerm} may have changed. */
     void verdictChanged();
 
+    /** Whether its catalog is still as a release without digests left it. */
+    boolean isInherited();
+
+    /** Makes numbers jump, since the history that is given up may have used the next ones. */
+    void orderBreak() throws IOException;
+
     /** Sees to it that the next start is on an empty log. */
     void disown() throws IOException;
   }
@@ -60,6 +71,8 @@ final class Auditor {
   private final Network network;
   private final Semaphore news = new Semaphore(0);
   private CompletableFuture<Boolean> beginning = CompletableFuture.completedFuture(true);
+  private boolean orderedBreak;
+  private volatile long backedInTerm;
   private volatile long agreedInTerm;
   private volatile boolean agreed;
   private volatile Optional<String> dispute = Optional.empty();
@@ -75,6 +88,11 @@ final class Auditor {
   long servingTerm() {
     long term = subject.electedTerm();
     return term == agreedInTerm || roster.isAlone() ? term : 0;
+  }
+
+  /** Whether this member leads, and nobody is known to contradict the majority that it has. */
+  boolean isBacked() {
+    return servingTerm() > 0 || (backedInTerm > 0 && backedInTerm == subject.electedTerm());
   }
 
   /** Whether a majority has agreed with this member since it started, and has not ceased to. */
@@ -105,11 +123,12 @@ final class Auditor {
   }
 
   private void audit(long term) throws IOException, InterruptedException {
+    boolean needsAll = subject.isInherited();
     long index = digests.lastIndex();
     if (term > 0 && term != agreedInTerm) {
       subject.announceCommit();
     }
-    Map<String, Long> heard = ask(index);
+    Map<String, Long> heard = ask(index, needsAll);
     Long own = heard.get(roster.self().id());
     if (own == null) {
       return; // A snapshot has just taken its place.
@@ -117,7 +136,10 @@ final class Auditor {
     List<String> others =
         heard.keySet().stream().filter(id -> !own.equals(heard.get(id))).sorted().toList();
     Optional<Long> common = ofMajority(heard);
-    if (common.equals(Optional.of(own))) {
+    backedInTerm = common.isPresent() && others.isEmpty() ? term : 0;
+    if (needsAll && common.isPresent()) {
+      requireAll(term, heard.keySet(), others);
+    } else if (common.equals(Optional.of(own))) {
       decide(term, Optional.empty());
     } else if (!others.isEmpty()) {
       decide(
@@ -128,12 +150,39 @@ final class Auditor {
                       + " trust, and empty the others")
                   .formatted(String.join(" and ", others))));
       if (common.isPresent()) {
+        subject.orderBreak();
         subject.disown();
         throw new IOException(
             ("its catalog differs from that of %s, who are a majority. Start it again: it will set"
                     + " its log aside, and catch up from them")
                 .formatted(String.join(" and ", others)));
       }
+    }
+  }
+
+  private void requireAll(long term, Set<String> heard, List<String> others) throws IOException {
+    List<String> silent =
+        roster.members().stream().map(Member::id).filter(id -> !heard.contains(id)).toList();
+    if (!others.isEmpty()) {
+      if (!orderedBreak) {
+        subject.orderBreak();
+        orderedBreak = true;
+      }
+      decide(
+          0,
+          Optional.of(
+              ("an earlier release left its catalog different from that of %s, and even a majority"
+                      + " may be wrong, so it serves nothing. Copy every directory, keep those of"
+                      + " the side that you trust, and empty the others")
+                  .formatted(String.join(" and ", others))));
+    } else if (!silent.isEmpty()) {
+      decide(
+          0,
+          Optional.of(
+              "since the upgrade, it has yet to compare its catalog with that of "
+                  + String.join(" and ", silent)));
+    } else {
+      decide(term, Optional.empty());
     }
   }
 
@@ -147,8 +196,8 @@ final class Auditor {
     }
   }
 
-  /** Waits for no more answers than a majority needs, so that a paused member costs no time. */
-  private Map<String, Long> ask(long index) throws InterruptedException {
+  /** Waits for no more answers than it needs, so that a paused member costs no time. */
+  private Map<String, Long> ask(long index, boolean needsAll) throws InterruptedException {
     byte[] request = new GroupRequest.Digest(roster.self(), roster.group(), index).encode();
     var heard = new ConcurrentHashMap<String, Long>();
     var answers = new Semaphore(0);
@@ -165,7 +214,9 @@ final class Auditor {
               .thenAccept(value -> heard.put(member.id(), value))
               .whenComplete((_, _) -> answers.release());
     }
-    for (int count = 0; count < members.size() && ofMajority(heard).isEmpty(); count++) {
+    for (int count = 0;
+        count < members.size() && (needsAll || ofMajority(heard).isEmpty());
+        count++) {
       answers.acquire();
     }
     return Map.copyOf(heard);

@@ -39,8 +39,9 @@ final class ReplicaMachine extends BaseStateMachine {
   static final long MAX_LOG_BYTES = 64 << 20;
 
   /** What a snapshot has before the replica's state. Format 3 and earlier have no digest. */
-  private record Preface(Set<String> absent, Set<String> returning, long digest) {
-    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE);
+  private record Preface(
+      Set<String> absent, Set<String> returning, long digest, boolean inherited) {
+    static final Preface NONE = new Preface(Set.of(), Set.of(), Digests.NONE, true);
   }
 
   private final Replica replica;
@@ -56,6 +57,7 @@ final class ReplicaMachine extends BaseStateMachine {
   private long bytesSinceSnapshot;
   private volatile boolean paused;
   private volatile boolean renewing;
+  private volatile boolean inherited;
   private volatile Optional<String> unreadable = Optional.empty();
   private volatile Attendance attendance = Attendance.EVERYONE;
 
@@ -112,9 +114,20 @@ final class ReplicaMachine extends BaseStateMachine {
     Optional<Attendance> changed = Parts.attendance(part);
     changed.ifPresent(next -> attendance = next);
     boolean accepted =
-        changed.isPresent() || parts.join(entry.getTerm(), part).map(replica::apply).orElse(false);
+        changed.isPresent()
+            || parts.join(entry.getTerm(), part).map(this::applyToReplica).orElse(false);
     digests.applied(entry.getTerm(), entry.getIndex(), part, accepted);
     return accepted;
+  }
+
+  private boolean applyToReplica(byte[] entry) {
+    inherited = digests.latest() == Digests.NONE;
+    return replica.apply(entry);
+  }
+
+  /** Whether the replica is as a release without digests left it: no leader has served since. */
+  boolean isInherited() {
+    return inherited;
   }
 
   /** For Ratis's own entry at the start of each term. Once it is applied, the leader is ready. */
@@ -221,7 +234,8 @@ final class ReplicaMachine extends BaseStateMachine {
   }
 
   private DurableFiles.Writer capture() {
-    var preface = new Preface(attendance.absent(), attendance.returning(), digests.latest());
+    var preface =
+        new Preface(attendance.absent(), attendance.returning(), digests.latest(), inherited);
     DurableFiles.Writer state = replica.capture();
     return out -> {
       Format.writePreface(preface, out);
@@ -303,6 +317,7 @@ final class ReplicaMachine extends BaseStateMachine {
       replica.restore(in);
       attendance = new Attendance(stored.absent(), stored.returning());
       digests.restore(snapshot.getIndex(), stored.digest());
+      inherited = stored.inherited() || stored.digest() == Digests.NONE;
     } catch (IOException e) {
       throw new IOException("could not read the snapshot " + file + ": " + e.getMessage(), e);
     }

@@ -118,8 +118,7 @@ public final class ReplicatedLog implements Closeable {
     arrears = new Arrears(machine::appliedIndex, () -> NANOSECONDS.toMillis(System.nanoTime()));
     auditor = new Auditor(news, machine.digests(), roster, apart);
     transport =
-        new Transport(
-            roster, gate, apart, loop, attendance, this::diskHangs, () -> leadingTerm() > 0);
+        new Transport(roster, gate, apart, loop, attendance, this::diskHangs, this::isBacked);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(roster.self().id()))
@@ -158,7 +157,11 @@ public final class ReplicatedLog implements Closeable {
     return auditor.servingTerm();
   }
 
-  /** The same, whatever the others came to. */
+  private boolean isBacked() {
+    return auditor.isBacked();
+  }
+
+  /** As {@link #leadingTerm}, whatever the others came to. */
   long electedTerm() {
     long term = division.getInfo().getCurrentTerm();
     return division.getInfo().isLeaderReady() && machine.appliedTerm() == term ? term : 0;
@@ -414,12 +417,20 @@ public final class ReplicatedLog implements Closeable {
       listener.leadershipChanged();
     }
 
-    /** It may have led, and given out numbers that the majority's history has yet to reach. */
+    @Override
+    public boolean isInherited() {
+      return machine.isInherited();
+    }
+
+    @Override
+    public void orderBreak() throws IOException {
+      var _ = roster.forceNow();
+      var _ = poller.tellOthers();
+    }
+
     @Override
     public void disown() throws IOException {
-      var _ = roster.forceNow();
       DurableFiles.replace(directory.diverged(), _ -> {});
-      var _ = poller.tellOthers();
     }
   }
 

@@ -10,45 +10,60 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose replicas differ, though their logs agree and each directory looks sound. */
 class DivergenceTest {
   @TempDir Path dir;
 
-  @ParameterizedTest(name = "elected: {0}")
-  @ValueSource(strings = {"c1", "c2"})
-  void aMemberThatRelease4LeftDifferentNeverServesAndIsRepaired(String elected) throws IOException {
-    try (var group = ofRelease4("wrong", "right", "right")) {
+  /** The members cannot tell these cases apart, so none may choose. */
+  @ParameterizedTest(name = "elected: {0}, and c2 is {1}")
+  @CsvSource({"c1, right", "c2, right", "c1, wrong"})
+  void whatRelease4LeftDifferentIsNotServedUntilAnOperatorChooses(String elected, String second)
+      throws IOException {
+    try (var group = ofRelease4("wrong", second, "right")) {
       group.onlyCandidate = elected;
       startEach(group);
-      TestGroup.Running odd = group.get("c1");
-      TestGroup.until(
-          "it stops",
-          () -> {
-            assertThat(odd.log.leadingTerm()).as("the term in which it serves").isZero();
-            assertThat(odd.log.isReady()).isFalse();
-            return odd.failure.isDone();
-          });
-      assertThat(odd.failure.join()).hasMessageContaining("differs from that of c2 and c3");
-      TestGroup.until("a break", () -> group.get("c2").log.status().forcedAtMs() > 0);
+      assertDisputed(group, "even a majority", "c1", "c2", "c3");
+      assertThat(group.get("c3").log.status().forcedAtMs()).as("a break").isPositive();
 
       group.onlyCandidate = null;
-      group.stop("c1");
       group.confirmed.add("right");
-      group.startAll().assertNothingLost();
-      assertThat(group.get("c1").log.warning().orElseThrow()).contains("set-aside");
+      if (second.equals("right")) {
+        group.stop("c1");
+        group.wipe("c1");
+        group.startAll().assertNothingLost();
+      } else {
+        group.stopAll();
+        group.wipe("c1");
+        group.wipe("c2");
+        group.startAllWithOperator().assertNothingLost();
+      }
     }
   }
 
   @Test
-  @KnownBug(id = "LOG-27", fails = "the history that is served")
-  void aHistoryThatRelease4SpreadToAMajorityIsNotServed() throws IOException {
+  void aLaggardThatRelease4LeftHoldsUpNoUpgrade() throws IOException {
+    try (var group = ofRelease4("right", "right", "earlier")) {
+      leaveBehind(group, "c3");
+      group.confirmed.add("right");
+      group.startAll().assertNothingLost();
+    }
+  }
+
+  @Test
+  @KnownBug(
+      id = "LOG-27",
+      fails = "the history that is served",
+      limit = "coordinators.md#when-catalogs-differ")
+  void aHistoryThatRelease4SpreadToAllButALaggardIsNotServed() throws IOException {
     try (var group = ofRelease4("wrong", "wrong", "right")) {
+      leaveBehind(group, "c3");
       group.onlyCandidate = "c1";
       startEach(group);
-      TestGroup.Running leader = group.get(group.leader());
 
+      TestGroup.Running leader = group.get(group.leader());
       assertThat(leader.ledger.entries()).as("the history that is served").contains("right");
     }
   }
@@ -57,7 +72,7 @@ class DivergenceTest {
   void withNoMajorityNobodyServesUntilAnOperatorChooses() throws IOException {
     try (var group = ofRelease4("one", "two", "three")) {
       startEach(group);
-      assertDisputed(group, "c1", "c2", "c3");
+      assertDisputed(group, "no majority", "c1", "c2", "c3");
 
       group.stopAll();
       group.wipe("c1");
@@ -70,13 +85,10 @@ class DivergenceTest {
   @Test
   void aLeaderDoesNotWinItsMajorityBySendingALaggardItsSnapshot() throws IOException {
     try (var group = ofRelease4("wrong", "right", "right")) {
-      Path snapshot = group.files("c3", "snapshot.").getFirst();
-      Files.move(
-          snapshot,
-          snapshot.resolveSibling(snapshot.getFileName().toString().replace("_1000", "_900")));
+      leaveBehind(group, "c3");
       group.onlyCandidate = "c1";
       startEach(group);
-      assertDisputed(group, "c1", "c2");
+      assertDisputed(group, "no majority", "c1", "c2");
       assertThat(group.get("c3").ledger.entries()).containsExactly("right");
     }
   }
@@ -95,19 +107,30 @@ class DivergenceTest {
             group.leading().ifPresent(member -> group.tryWrite(member, ""));
             return odd.failure.isDone();
           });
+      assertThat(odd.failure.join()).hasMessageContaining("who are a majority");
+      ReplicatedLog other = group.get(group.others(odd.member.id()).getFirst()).log;
+      TestGroup.until("a break", () -> other.status().forcedAtMs() > 0);
       group.stop(odd.member.id());
       group.startAll().assertNothingLost();
+      assertThat(group.get(odd.member.id()).log.warning().orElseThrow()).contains("set-aside");
     }
   }
 
-  private static void assertDisputed(TestGroup group, String... ids) {
+  private static void leaveBehind(TestGroup group, String id) throws IOException {
+    Path snapshot = group.files(id, "snapshot.").getFirst();
+    Files.move(
+        snapshot,
+        snapshot.resolveSibling(snapshot.getFileName().toString().replace("_1000", "_900")));
+  }
+
+  private static void assertDisputed(TestGroup group, String why, String... ids) {
     for (String id : ids) {
       ReplicatedLog log = group.get(id).log;
       TestGroup.until(
           id + " says why",
           () -> {
             assertThat(group.leading()).as("a member that serves").isEmpty();
-            return log.warning().orElse("").contains("no majority");
+            return log.warning().orElse("").contains(why);
           });
       assertThat(log.isReady()).isFalse();
     }
