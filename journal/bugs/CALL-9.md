@@ -42,3 +42,13 @@ The second is fixed. Of the first, a part is left that no node can cure.
 **Tests.** `LateWritesTest.norDoesOneWhoseCallerHasFencedItsKeyOrRepeatedIt` got 200 for the fenced key without the fix. `aLateWriteWithoutATokenDoesNotOverwriteANewerOne` is expected to fail.
 
 **Cost.** A caller's fence takes two receipts for each key. A write without a token costs one more look-up for ten minutes after any fence.
+
+## The argument, checked
+
+A model that had not written it checked it for 0.6.0. **It stands**, and [the manual](../../docs/api.md#late-calls) states the limit. The two runs differ only in the order in which the caller sent, and a proxy that holds the whole request hides that. Three ways round it were considered:
+
+| idea | why it fails |
+| --- | --- |
+| Refuse a plain write if another was saved between its head and its body. | It would pass the test, which stages the delay so, but not stop a proxy that holds the head too. Beside any stream of writes, no upload would ever be saved. |
+| Go by a `Date` header, or one that the proxy adds. | `curl` sends none, and it would rest on the caller's clock. A caller who can add a header can add a token. |
+| Require a key. | A key that was never repeated or fenced says nothing of its age. |

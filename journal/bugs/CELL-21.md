@@ -19,3 +19,11 @@ To refuse every move from a first cell that runs was weighed. One that was silen
 **Test.** `RegistrarTest.aCellMovesToACopyOfItsFirstCellOnlyOnceThatHasStopped` and the case after it printed "Expecting code to raise a throwable" without the fix. `FirstCellTest.aCellThatIsPointedAtATrialCopyStaysOutUntilTheLiveFirstCellHasStopped` found the cell "open". `BackupTest.aCopyOfAFirstCellThatAnswersHasNotReplacedIt` covers the restore. On processes, all three cases now end with both cells taking writes.
 
 **Cost.** An old first cell that answered its restore goes on until it is stopped, and no cell moves before that. A restore and a moving cell each try the old coordinators once more, which takes 1.5 to 3 s if those are silent. One that is out of the restore's reach, or whose addresses a backup of 0.4.0 lacks, is replaced on the operator's word as before. The catalog, the list of cells and a cell's report each gain a field, in format 4.
+
+## What is left
+
+A first cell that a trial's restore cannot reach counts as replaced, and a wrong `--join` then closes it for good. A model that had not written the fix looked for a cure for 0.6.0, and found none. It is a limit, which [the manual](../../docs/cells.md#backup-and-restore) states.
+
+Take two runs. In both, a restore with `--assume-stopped` finds the first cell silent, and later a cell joins the new cluster while the old first cell runs. In one the operator meant to replace it, and it has come back: it must be closed, or it acknowledges writes that the service never sees. In the other the operator made a trial, and then mistyped. Every process gets the same commands in both. Refusing the move would leave it open in the first. Closing it loses no write in the second, since it can be backed up and restored, so it is closed.
+
+`FirstCellTest.aWrongJoinDoesNotCloseALiveFirstCellThatATrialsRestoreCouldNotReach` is expected to fail.

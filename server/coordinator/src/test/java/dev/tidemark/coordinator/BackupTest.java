@@ -550,7 +550,10 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(id = "CELL-8", fails = "a cell that the backup knows nothing of")
+  @KnownBug(
+      id = "CELL-8",
+      fails = "a cell that the backup knows nothing of",
+      limit = "backup.md#what-a-restore-replaces")
   void aStoppedClusterThatHasGainedACellSinceItsBackupCannotBeOpenedAgain() throws IOException {
     take(shop);
     Shop heir = cluster("heir");
@@ -764,7 +767,10 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug(id = "STORE-7", fails = "the second restore's version")
+  @KnownBug(
+      id = "STORE-7",
+      fails = "the second restore's version",
+      limit = "backup.md#after-a-restore")
   void numbersRiseEvenIfEveryClockIsBehindAnEarlierRestoreThatLeftNoTrace() throws IOException {
     take(shop);
     long seen = restore(cluster("new"), NOON + 60_000).state("busy").current().number();

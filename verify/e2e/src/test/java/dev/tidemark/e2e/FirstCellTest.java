@@ -16,6 +16,7 @@ import dev.tidemark.core.protocol.Call;
 import dev.tidemark.core.protocol.CellReport;
 import dev.tidemark.core.protocol.Cells;
 import dev.tidemark.core.protocol.Coordinators;
+import dev.tidemark.known.KnownBug;
 import dev.tidemark.wire.CoordinatorLink;
 import dev.tidemark.wire.Failures;
 import dev.tidemark.wire.Method;
@@ -143,6 +144,20 @@ class FirstCellTest {
     start("old", Optional.empty());
     start("east", Optional.of("old"));
     assertNeverOpensAndRetires();
+  }
+
+  /** The restore was told to assume it stopped, which is also how a lost one is replaced. */
+  @Test
+  @KnownBug(id = "CELL-21", fails = "the live first cell", limit = "cells.md#backup-and-restore")
+  void aWrongJoinDoesNotCloseALiveFirstCellThatATrialsRestoreCouldNotReach() throws Exception {
+    Coordinators old = operate("old", RemoteCatalog::coordinators);
+    start("new", Optional.empty());
+    restore(operate("old", RemoteCatalog::image).replacing(List.of(old.group())), old, List.of());
+
+    stop("east");
+    join("east", "new");
+
+    assertThat(fence("old")).as("the live first cell").doesNotContain(RETIRED);
   }
 
   @Test

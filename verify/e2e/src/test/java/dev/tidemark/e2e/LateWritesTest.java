@@ -25,7 +25,7 @@ class LateWritesTest {
 
   /** The socket stands for a proxy that holds a request up, and keeps the connection open. */
   @Test
-  @KnownBug(id = "CALL-9", fails = "the newer write", race = true)
+  @KnownBug(id = "CALL-9", fails = "the newer write", race = true, limit = "api.md#late-calls")
   void aLateWriteWithoutATokenDoesNotOverwriteANewerOne() throws IOException {
     String path = create("late-plain");
     try (var proxy = new Socket(http.node().getHost(), http.node().getPort())) {
