@@ -131,8 +131,10 @@ public final class WriteRelay {
             request.change(),
             change.source());
     long bytes = request.change().objects().stream().mapToLong(StoredObject::length).sum();
+    // The worker reads every byte back.
+    long timeoutMs = TIMEOUT_MS + Math.clamp(bytes / BYTES_PER_MS, 0, Integer.MAX_VALUE);
     return save(
-        worker -> wire.call(worker, WorkerProtocol.SUBMIT, external, TIMEOUT_MS),
+        worker -> wire.call(worker, WorkerProtocol.SUBMIT, external, timeoutMs),
         new Received(collection, 0, 0),
         ThreadLocalRandom.current().nextInt(),
         HEDGE_MS + Math.clamp(bytes / BYTES_PER_MS, 0, TIMEOUT_MS));
