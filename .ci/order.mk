@@ -1,0 +1,31 @@
+# Which steps of .ci/step wait for which. See journal/ci-side-by-side.md.
+# A step also runs after one that failed, so that one run shows every failure.
+
+.PHONY: all
+all: ${shell grep -oP '^  \K[a-z-]+(?=\))' .ci/step}
+
+ifeq ($(MAKECMDGOALS),)
+# These keep every core busy, so no cluster starts until they have ended.
+BUSY := lint simulated simulator
+simulator: build
+
+# Many clusters at once. These two share a copy of the checkout with `simulated`.
+clusters: $(BUSY)
+slow-clusters: clusters
+
+# Mostly waiting for elections. These two share another copy.
+slow-modules: modules
+
+# One small cluster at a time, from the checkout itself.
+typescript: $(BUSY)
+python: typescript
+engines: python
+release: engines
+endif
+
+%::
+	echo '-- $@ has started'
+	.ci/logged $@
+
+# Otherwise make would take this file for a step.
+.ci/order.mk: ;
