@@ -1,128 +1,126 @@
 /*
- * A tail beside its base: bulk seals, flushes, compactions and trimming.
+ * A tail beside its base: Tail, FlushRules, and the order of seals, flushes and compactions.
  *
  * There is one row. A put makes it, a delete removes it, a patch changes it if it exists, and a
  * create makes it if it does not. Its value is a bit for each write that went into it. Each write
- * is an entry of the tail or a bulk seal. Two flushes can run at once, as when one was given up for
- * dead. Any next may be abandoned, and a flush's output lost until it is current. A checkpoint is
- * cut at any time. It stands for all that read what was saved: drafts, backups and the archive.
+ * is an entry of the tail or a bulk seal. Lengths are put in service while a next base loads. A
+ * flush's output replaces served entries, or else becomes a seal. Two flushes can run at once, as
+ * when one was given up for dead. Any next may be abandoned, and an output lost until it is current.
  *
- * It asserts that every version has each write up to its last once, and gives the row that they
- * give in order, and that no entry is trimmed while current or the checkpoint needs it. When no
- * step is left, it asserts that all is served, on a lagging copy too, and that the tail is empty.
+ * It asserts that what is served has each write up to its last once, gives the row that they give
+ * in order, and has a higher number than what was served before. When no step is left, it asserts
+ * that all is served and the tail is empty.
  *
- * With ORDER it has all four kinds of write. With TRIMMING it has only puts, and adds the checkpoint
- * and the lagging copy. Failover and shards are left to tail.pml.
+ * Failover and copies are left to tail.pml. A checkpoint takes its own copy of the entries, so it
+ * holds none.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
- *
- * check with: -DORDER
- * check with: -DTRIMMING
  */
 
 #define WRITES 3
 mtype = { put, create, patch, delete };
 
 /* A set of writes is a bit mask, by change number from 1. */
-#define BIT(n)   (1 << ((n) - 1))
-#define FIRST(n) ((1 << (n)) - 1)
+#define BIT(n)      (1 << ((n) - 1))
+#define FIRST(n)    ((1 << (n)) - 1)
+#define LOWEST(set) ((set) & -(set))
+#define LAST(set)   ((set) > 3 -> 3 : ((set) > 1 -> 2 : (set)))
 
 mtype kind[WRITES + 1];
 byte saved;                     /* the last change number */
-byte entries;                   /* the writes that went into the tail. The rest are seals. */
-byte trimmed;                   /* the coordinators have no entry up to this number */
+byte tail, length;              /* the entries that the catalog has, and the last that is served */
+byte seals;                     /* those that wait */
+byte joined;                    /* the entries that have become one seal with the one after them */
+byte forgotten;                 /* the writes that a flush has left out for a later one */
 
-/*
- * A version. Its base has the writes in `loose` one by one, and those in `settled` only as their
- * outcome, `row`. Its tail is the entries after `flushed`, up to `length`.
- */
-typedef Version { byte loose; byte settled; byte row; byte flushed; byte length }
-Version current, target;        /* `target` is next, a word that Promela reserves */
-bool hasNext, nextFlushes;
+/* A base has the writes in `loose` one by one, and those in `settled` as their outcome, `row`. */
+typedef Base { byte loose; byte settled; byte row }
+Base current, target;           /* `target` is next, a word that Promela reserves */
+byte last, nextNumber, version; /* the last number given out, next's, and the one that is served */
 
-typedef Flush { byte from; byte to }
-Flush job[2], output;           /* `to` is 0 where there is none */
+byte job[2], output;            /* the entries of each running flush, and of the one that is saved */
+bool failed;
 
-byte checkpoint;                /* the entries that it has yet to move to the store */
-bool wasCut, failed;
-byte copyFlushed, copyThrough;  /* a copy that lags: where its base ends, and its entries */
+#define WRITES_OF(base) (base.loose | base.settled)
+#define SERVED          (tail & FIRST(length))
+#define UNSERVED        (tail & ~FIRST(length))
+#define BEFORE(set)     (LOWEST(set) - 1)
+#define IS_OPEN         (!nextNumber || nextNumber == last)
+#define NOT_IN_NEXT     (seals & ~WRITES_OF(target))
 
-#define SEALS       (FIRST(saved) & ~entries)
-#define BASE(v)     (v.loose | v.settled)
-#define TAIL(v)     (entries & FIRST(v.length) & ~FIRST(v.flushed))
-#define RANGE(f)    (entries & FIRST(f.to) & ~FIRST(f.from))
-#define UNSERVED(v) ((SEALS & ~BASE(v)) | (entries & ~FIRST(v.length)))
-#define LOWEST(set) ((set) & -(set))
+/* The first of some entries, and those that follow it with no seal between. */
+#define STRETCH(set) ((set) & ~((set) + LOWEST(set)))
+
+/* All the writes of the seal that begins with this one. */
+#define WHOLE(first) (joined ^ (joined + first))
 
 /* No length passes a seal that is not served. */
 #ifdef WITHOUT_WAITING_FOR_SEALS
-#define MAY_LENGTHEN(n) (BIT(n) == LOWEST(UNSERVED(target) & entries))
+#define NEXT_ENTRY LOWEST(UNSERVED)
 #else
-#define MAY_LENGTHEN(n) (BIT(n) == (LOWEST(UNSERVED(target)) & entries))
+#define NEXT_ENTRY (LOWEST(UNSERVED) & BEFORE(seals))
 #endif
 
 /* Nor does a seal pass an entry. */
 #ifdef WITHOUT_WAITING_FOR_ENTRIES
-#define MAY_SERVE(n) (BIT(n) == LOWEST(UNSERVED(target) & SEALS))
+#define NEXT_SEAL LOWEST(NOT_IN_NEXT)
 #else
-#define MAY_SERVE(n) (BIT(n) == (LOWEST(UNSERVED(target)) & SEALS))
+#define NEXT_SEAL (LOWEST(NOT_IN_NEXT) & BEFORE(UNSERVED))
 #endif
 
-/* A flush takes only entries that are served, or its output could pass a seal. */
-#ifdef WITHOUT_FLUSHING_ONLY_SERVED
-#define FLUSHABLE saved
+/* An output replaces the start of the tail only if all its entries are served. */
+#ifdef WITHOUT_REPLACING_ONLY_SERVED
+#define ARE_SERVED(set) ((set) & SERVED && !((set) & ~tail))
 #else
-#define FLUSHABLE current.length
+#define ARE_SERVED(set) (!((set) & ~SERVED))
 #endif
 
-/* An output is taken only if it starts where the base ends. */
-#ifdef WITHOUT_ADJOINING_FLUSHES
-#define ADJOINS(f) (f.to > current.flushed)
+/* It becomes a seal only if none is, and no other flush has taken any. */
+#ifdef WITHOUT_SEALING_ONLY_UNSERVED
+#define ARE_UNSERVED(set) ((set) & UNSERVED)
 #else
-#define ADJOINS(f) (f.from == current.flushed)
+#define ARE_UNSERVED(set) (!((set) & ~UNSERVED))
 #endif
 
-/* A flush does not read the base, so it cannot tell which write of an id takes effect. */
-#ifdef WITHOUT_EVERY_WRITE
-#define KEPT(set) ((set) & 4 -> 4 : ((set) & 2 -> 2 : (set)))
+/* A flush does not read the base, so it forgets a write only for one that depends on nothing. */
+#ifdef WITHOUT_KEEPING_FOR_EDITS
+#define HIDES(n) true
 #else
-#define KEPT(set) (set)
+#define HIDES(n) (kind[n] == put || kind[n] == delete)
 #endif
 
-/* A compaction does not read the tail, so it settles no write that is newer than an entry there. */
-#ifdef WITHOUT_SETTLING_ONLY_BEFORE_THE_TAIL
-#define SETTLEABLE current.loose
+/* A compaction reads the entries that came before one of its base's seals. */
+#ifdef WITHOUT_THE_TAIL_AS_CONTEXT
+#define CONTEXT 0
 #else
-#define SETTLEABLE (current.loose & (LOWEST(TAIL(current)) - 1))
+#define CONTEXT (tail & FIRST(LAST(WRITES_OF(current))))
 #endif
 
 #ifdef WITHOUT_TRIMMING_ONLY_CURRENT
-#define STORED (hasNext -> target.flushed : current.flushed)
+#define TRIMMED_FOR_NEXT output
 #else
-#define STORED current.flushed
+#define TRIMMED_FOR_NEXT 0
 #endif
 
-#ifdef WITHOUT_HOLDS /* -DTRIMMING */
-#define HELD 0
+/* A base is served under a new number if lengths have taken higher ones while it loaded. */
+#ifdef WITHOUT_A_NEW_NUMBER
+#define RENUMBERS false
 #else
-#define HELD checkpoint
-#endif
-
-/* A copy that lacks trimmed entries starts again where its new base ends. */
-#ifdef WITHOUT_STARTING_AT_THE_BASE /* -DTRIMMING */
-#define RESUMES copyThrough
-#else
-#define RESUMES (copyThrough < copyFlushed -> copyFlushed : copyThrough)
+#define RENUMBERS (version > nextNumber)
 #endif
 
 byte at, got, wanted;           /* scratch, which is zero between steps */
 
-/* Applies some writes in order. The outcome of the settled ones has the number of their last. */
-inline replay(value, writes, settledWrites, outcome) {
+/*
+ * Applies some writes in order, beside a base's settled ones. Their outcome has the number of their
+ * last. If it is no row, the delete that says so is kept only for a context that has the id.
+ */
+#define KEPT_DELETE 255
+inline replay(value, writes, compacted, outcome) {
   value = 0;
   for (at : 1 .. WRITES) {
     if
-    :: (settledWrites) >> (at - 1) == 1 && outcome -> value = outcome
+    :: at == LAST(compacted) && outcome -> value = (outcome == KEPT_DELETE -> 0 : outcome)
     :: (writes) & BIT(at) && kind[at] == put -> value = BIT(at)
     :: (writes) & BIT(at) && kind[at] == create && !value -> value = BIT(at)
     :: (writes) & BIT(at) && kind[at] == patch && value -> value = value | BIT(at)
@@ -133,87 +131,89 @@ inline replay(value, writes, settledWrites, outcome) {
   at = 0
 }
 
-inline assign(to, from) {
-  to.loose = from.loose; to.settled = from.settled; to.row = from.row;
-  to.flushed = from.flushed; to.length = from.length
-}
+#define IN_SERVICE (WRITES_OF(current) | SERVED)
 
-inline clear(f) {
-  f.from = 0; f.to = 0
-}
-
-inline endNext() {
-  assign(target, current); hasNext = false; nextFlushes = false
-}
-
-inline promote() {
-  assign(current, target);
-  if :: nextFlushes -> clear(output) :: else fi;
-  endNext();
-  wanted = (FIRST(saved) & ~UNSERVED(current)) | BASE(current);
-  assert((wanted & (wanted + 1)) == 0 && !(BASE(current) & TAIL(current)));
-  replay(got, wanted, 0, 0);
-  replay(wanted, current.loose | TAIL(current), current.settled, current.row);
+inline check() {
+  assert((IN_SERVICE & (IN_SERVICE + 1)) == 0 && !(WRITES_OF(current) & SERVED));
+  assert(LAST(IN_SERVICE) >= length);
+  replay(wanted, IN_SERVICE, 0, 0);
+  replay(got, (current.loose & ~forgotten) | SERVED, current.settled, current.row);
   assert(got == wanted);
   got = 0; wanted = 0
 }
 
+inline assign(to, from) {
+  to.loose = from.loose; to.settled = from.settled; to.row = from.row
+}
+
+inline beginNext() {
+  last = last + !nextNumber; nextNumber = last
+}
+
+inline add(writes) {
+  got = writes; assert(!(WRITES_OF(target) & got));
+  beginNext(); target.loose = target.loose | got; got = 0
+}
+
+inline endNext() {
+  assign(target, current); nextNumber = 0
+}
+
+inline forget(flushed) {
+  for (at : 2 .. WRITES) {
+    forgotten = forgotten | (flushed & BIT(at) && HIDES(at) -> flushed & BIT(at - 1) : 0)
+  }
+  at = 0
+}
+
 #define SAVES(what) \
-  :: d_step { saved < WRITES -> saved++; kind[saved] = what } \
-  :: d_step { saved < WRITES -> saved++; kind[saved] = what; entries = entries | BIT(saved) }
+  :: d_step { saved < WRITES -> saved++; kind[saved] = what; seals = seals | BIT(saved) } \
+  :: d_step { saved < WRITES -> saved++; kind[saved] = what; tail = tail | BIT(saved) }
 
-/* A next is put together in several steps. Until the first, `target` equals current. */
-#define JOINS_NEXT(n) \
-  :: d_step { MAY_LENGTHEN(n) -> hasNext = true; target.length = n } \
-  :: d_step { MAY_SERVE(n) -> hasNext = true; target.loose = target.loose | BIT(n) }
-
-#define FLUSHES(f) \
-  :: d_step { !f.to && !output.to && entries & FIRST(FLUSHABLE) & ~FIRST(current.flushed) -> \
-       f.from = current.flushed; f.to = FLUSHABLE } \
-  :: d_step { f.to && !output.to -> \
-       if :: ADJOINS(f) -> output.from = f.from; output.to = f.to :: else fi; clear(f) }
+#define FLUSHES(taken) \
+  :: d_step { !taken && !output && SERVED -> taken = SERVED } \
+  :: d_step { !taken && UNSERVED -> taken = STRETCH(UNSERVED) } \
+  :: d_step { taken -> \
+       if \
+       :: ARE_SERVED(taken) && LOWEST(taken) == LOWEST(tail) && !output -> output = taken \
+       :: ARE_UNSERVED(taken) -> \
+            tail = tail & ~taken; seals = seals | taken; joined = joined | (taken & taken >> 1); \
+            forget(taken) \
+       :: else \
+       fi; \
+       taken = 0; check() }
 
 active proctype Cell() {
   do
   SAVES(put)
-  JOINS_NEXT(1)
-  JOINS_NEXT(2)
-  JOINS_NEXT(3)
-  FLUSHES(job[0])
-  FLUSHES(job[1])
-  :: d_step { output.to && !nextFlushes ->
-       assert(!(BASE(target) & RANGE(output)));
-       hasNext = true; nextFlushes = true;
-       target.loose = target.loose | KEPT(RANGE(output)); target.flushed = output.to
-     }
-  :: d_step { !hasNext && SETTLEABLE ->                            /* a compaction of the base */
-       replay(target.row, SETTLEABLE, current.settled, current.row);
-       hasNext = true;
-       target.settled = current.settled | SETTLEABLE; target.loose = current.loose & ~SETTLEABLE
-     }
-  :: d_step { hasNext -> promote() }
-  :: d_step { hasNext && !failed -> failed = true; endNext() }     /* next is abandoned */
-  :: d_step { output.to && !failed -> failed = true; endNext(); clear(output) }
-  :: d_step { trimmed < STORED && !(HELD & BIT(trimmed + 1)) -> trimmed++ }
-#ifdef TRIMMING
-  :: d_step { !wasCut -> wasCut = true; checkpoint = entries & ~FIRST(current.flushed) }
-  :: d_step { checkpoint -> checkpoint = 0 }
-  :: d_step { copyFlushed < current.flushed -> copyFlushed = current.flushed }
-  :: d_step { RESUMES < current.length && RESUMES >= trimmed -> copyThrough = RESUMES + 1 }
-#else
   SAVES(create)
   SAVES(patch)
   SAVES(delete)
-#endif
+  FLUSHES(job[0])
+  FLUSHES(job[1])
+  :: d_step { NEXT_ENTRY -> length = LAST(NEXT_ENTRY); last++; version = last; check() }
+
+  /* A next is put together in several steps. Until the first, `target` equals current. */
+  :: d_step { IS_OPEN && NEXT_SEAL -> add(WHOLE(NEXT_SEAL)) }
+  :: d_step { IS_OPEN && output & ~WRITES_OF(target) ->
+       add(output); tail = tail & ~TRIMMED_FOR_NEXT; check()
+     }
+  :: d_step { !nextNumber && current.loose ->                         /* a compaction of the base */
+       replay(got, (current.loose & ~forgotten) | CONTEXT, current.settled, current.row);
+       target.row = (!got && CONTEXT -> KEPT_DELETE : got); got = 0;
+       target.settled = WRITES_OF(current); target.loose = 0; beginNext()
+     }
+  :: d_step { nextNumber ->                                           /* next becomes current */
+       last = last + RENUMBERS; got = (RENUMBERS -> last : nextNumber);
+       assert(got > version); version = got;
+       if :: output & WRITES_OF(target) -> forget(output); output = 0 :: else fi;
+       assign(current, target); endNext();
+       tail = tail & ~WRITES_OF(current); seals = seals & ~WRITES_OF(current);
+       check()
+     }
+  :: d_step { nextNumber && !failed -> failed = true; endNext() }     /* it is abandoned */
+  :: d_step { output && !failed -> failed = true; endNext(); output = 0 }
   :: else -> break
   od;
-#ifdef TRIMMING
-  assert(RESUMES >= current.length);
-#endif
-  assert(!UNSERVED(current) && !(entries & ~FIRST(trimmed)))
-}
-
-active proctype Readers() {
-end:
-  d_step { (TAIL(current) | checkpoint) & FIRST(trimmed) -> assert(false) }
+  assert(WRITES_OF(current) == FIRST(WRITES) && !tail)
 }

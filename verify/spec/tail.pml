@@ -1,266 +1,239 @@
 /*
- * A tail whose entries reach a copy before the log has them.
+ * A tail on its way to a copy: Tails, TailPromotion and LocalTail.
  *
- * A version is a length of the tail. The planner decides ahead of the log, and a failover keeps any
- * start of what was not committed. The new leader then saves other rows at the same positions. A
- * next may be abandoned for a shorter one, a session may end at any time, and the copy gains or
- * loses its second shard. Other copies lead, so a promotion never waits for this one, and a search
- * may reach it whether or not it has a session.
+ * What is served is a base and a length of the tail. The planner decides ahead of the log, and a
+ * failover keeps any start of what was not committed. The new leader then saves other rows under
+ * the same numbers. An entry that is not in service may become a seal, which abandons the next
+ * length. A session may end at any time, and the copy gains or loses its second shard. Other copies
+ * lead, so a promotion never waits for this one, and a search may reach it without a session.
  *
- * It asserts that a version number is offered with one content, that a view with that number has
- * exactly those rows, and that a new session takes no view of current away. When no step is left,
- * it asserts that the copy serves the whole tail.
+ * It asserts that a version number is announced with one content, and that if the copy can build
+ * what is served, it has each of those writes once and no other. When no step is left, it asserts
+ * that the copy can build every write, and admits searches at that version.
  *
- * Every entry has rows of both shards. Commands keep their order, so each takes effect in one step,
- * at any time. The base is left to flush.pml, and memory to credit.pml.
+ * Every write has rows of both shards. Commands keep their order, so each takes effect in one step.
+ * Flushes are left to flush.pml, and memory to tail_memory.pml.
  *
  * Defining one of the WITHOUT_ names below removes one rule. ./check shows that each removal fails.
  */
 
-#define LENGTH    2
-#define FAULTS    2             /* failovers, ended sessions, abandoned nexts and moves, in all */
+#define WRITES    2
+#define FAULTS    3             /* a failover, ended sessions, stalled entries and moves, in all */
 #define IN_FLIGHT 4
 
-/* A set of entries is a bit mask, with a bit for each term and position. */
-#define ENTRY(term, position) (1 << ((position - 1) * (FAULTS + 1) + term))
-#define FIRST(n)              ((1 << ((n) * (FAULTS + 1))) - 1)
-#define AT(position)          (FIRST(position) & ~FIRST(position - 1))
-#define IN(shards, s)         (((shards) >> (s)) & 1)
+/* A set of writes is a bit mask, by change number from 1. */
+#define BIT(n)      (1 << ((n) - 1))
+#define FIRST(n)    ((1 << (n)) - 1)
+#define LOWEST(set) ((set) & -(set))
+#define LAST(set)   ((set) > 1 -> 2 : (set))
 
-/* `target` is next, a word that Promela reserves. `last` is the last number given out. */
+/* `target` is the next base, a word that Promela reserves. `last` is the last number given out. */
 typedef Catalog {
-  byte length; byte last; byte placed;
-  byte current; byte currentLength; byte target; byte targetLength
+  byte saved; byte entries; byte placed; byte last;
+  byte base; byte baseSeals; byte target; byte targetSeals;
+  byte length; byte version
 }
 
 /* States of the catalog in the order of their records. The first is committed, the last planned. */
 Catalog log[IN_FLIGHT + 2];     /* those past the last are zero */
 byte records;                   /* how many are not yet committed */
 byte binding;                   /* how many of them an assignment must wait for */
-short tail;                     /* the planned entries */
-byte term, faults;
-bool inSession = true;
-byte sent;                      /* how far this session's appends have gone */
+byte late;                      /* the writes that the second leader has saved */
+byte faults;
+bool failedOver;
 
 #define PLAN log[records]
 
-/* The copy. It has each shard's entries through some position, and views of two versions. */
-typedef View { byte number; byte length; byte open; short rows[2] }
-View view[2];
-#define CURRENT 0
-#define NEXT    1
-byte shards, through[2];
-short held[2];
-byte merged;                    /* it can open no length below this one */
+/* The rows of some writes. Those of the two leaders differ. */
+#define ROWS(set)     (((set) & ~late) | ((set) & late) << WRITES)
+#define ROWS_UP_TO(n) (FIRST(n) | FIRST(n) << WRITES)
 
-/* What only the checker knows: the rows with which each version was offered. */
-short meaning[3 * LENGTH + 2 * FAULTS + 2];
+/* The planner's soft state. */
+byte nextLength, sent;
+bool nextIsLoaded, inSession = true, assigned, flowing;
 
-/* An assignment waits for the last promotion's commit, so its current is one that stays. */
-#ifdef WITHOUT_COMMITTED_CURRENT
-#define MAY_ASSIGN true
+/* The copy. It has two bases, and all the entries of the shards in `fed` up to `received`. */
+byte shards, number[2], sealRows[2];
+byte fed, received, lines[2];
+byte served;                    /* the length that it knows to be in service */
+byte admittedBase, admittedVersion;
+
+/* What only the checker knows: the rows with which each version was announced. */
+byte meaning[2 * WRITES + 3];
+
+/* A copy without a session keeps what it was sent, so it is sent only what the log has. */
+#ifdef WITHOUT_COMMITTED_ENTRIES
+#define SENDABLE PLAN.saved
 #else
-#define MAY_ASSIGN (binding == 0)
+#define SENDABLE log[0].saved
 #endif
 
-/* A version is offered only once the log has its promotion. */
 #ifdef WITHOUT_RECORDED_PROMOTIONS
-#define OFFERED PLAN
+#define ANNOUNCED PLAN
 #else
-#define OFFERED log[0]
+#define ANNOUNCED log[0]
 #endif
 
-/* A new term leaves out the one number that a copy may have heard of ahead of the log. */
-#ifdef WITHOUT_SKIPPED_NUMBER
-#define SKIP 0
+/* No node loads an entry as a seal before the log has that. The copy would be sent the tail without
+   that entry, and a failover would put it back. */
+#ifdef WITHOUT_COMMITTING_A_REPLACEMENT
+#define REPLACEMENT_BINDS false
 #else
-#define SKIP 1
+#define REPLACEMENT_BINDS true
 #endif
 
-/* The next that the copy had may have become current since. Searches are then using it. */
-#ifdef WITHOUT_KEEPING_A_PROMOTED_NEXT
-#define WAS_PROMOTED (inSession && view[NEXT].number == PLAN.current)
+/* The copy discards unserved entries before it can hear that a length beyond them is served. */
+#ifdef WITHOUT_DISCARDING_IN_A_NEW_SESSION
+#define DISCARDS_IN_A_NEW_SESSION false
 #else
-#define WAS_PROMOTED (view[NEXT].number == PLAN.current)
+#define DISCARDS_IN_A_NEW_SESSION true
 #endif
 
-/* What a new session keeps ends with the copy's own current. The leader's may have other rows. */
-#ifdef WITHOUT_OWN_CURRENT
-#define SURE PLAN.currentLength
+#ifdef WITHOUT_DISCARDING_AT_ONCE
+#define DISCARDS_AT_ONCE false
 #else
-#define SURE view[CURRENT].length
+#define DISCARDS_AT_ONCE inSession
 #endif
 
-#ifdef WITHOUT_DISCARDING
-#define DISCARDS false
+/* Entries continue a run only if they are for its shards. */
+#ifdef WITHOUT_A_RUN_FOR_ITS_SHARDS
+#define CONTINUES true
 #else
-#define DISCARDS (!inSession)
-#endif
-
-/* An append counts for the shards that it names, which need not be those last assigned. */
-#ifdef WITHOUT_NAMED_SHARDS
-#define NAMED(carried) shards
-#else
-#define NAMED(carried) (carried)
-#endif
-
-/* It counts for a shard only if the copy has that shard's entry before it. */
-#ifdef WITHOUT_PREDECESSOR
-#define FOLLOWS(s, position) (through[s] < position)
-#else
-#define FOLLOWS(s, position) (through[s] == position - 1)
+#define CONTINUES (fed == PLAN.placed)
 #endif
 
 #ifdef WITHOUT_EXACT_LENGTH
-#define VISIBLE(v) FIRST(LENGTH)
+#define VISIBLE(length) ROWS_UP_TO(WRITES)
 #else
-#define VISIBLE(v) FIRST(view[v].length)
+#define VISIBLE(length) ROWS_UP_TO(length)
 #endif
 
-/* A merge forgets the rows that its entries replace, so it stops at current. */
-#ifdef WITHOUT_MERGING_ONLY_CURRENT
-#define MERGEABLE view[NEXT].length
+/* News of a length is lost with its session, so the next session offers it, even on the same base. */
+#ifdef WITHOUT_OFFERING_AGAIN
+#define TAKES_LENGTH (admittedBase != PLAN.base)
 #else
-#define MERGEABLE view[CURRENT].length
+#define TAKES_LENGTH (admittedBase != PLAN.base || !assigned)
 #endif
 
-byte s, at;                     /* scratch, which is zero between steps */
+byte at;                        /* scratch, which is zero between steps */
 
 inline copy(to, from) {
-  log[to].length = log[from].length; log[to].last = log[from].last;
-  log[to].placed = log[from].placed;
-  log[to].current = log[from].current; log[to].currentLength = log[from].currentLength;
-  log[to].target = log[from].target; log[to].targetLength = log[from].targetLength
+  log[to].saved = log[from].saved; log[to].entries = log[from].entries;
+  log[to].placed = log[from].placed; log[to].last = log[from].last;
+  log[to].base = log[from].base; log[to].baseSeals = log[from].baseSeals;
+  log[to].target = log[from].target; log[to].targetSeals = log[from].targetSeals;
+  log[to].length = log[from].length; log[to].version = log[from].version
 }
 
 inline record(binds) {
   copy(records + 1, records); records++; binding = (binds -> records : binding)
 }
 
-inline chooseNext(n) {
-  record(false); PLAN.last++; PLAN.target = PLAN.last; PLAN.targetLength = n
+inline keepUpTo(n) {
+  received = (received > n -> n : received);
+  lines[0] = lines[0] & ROWS_UP_TO(received); lines[1] = lines[1] & ROWS_UP_TO(received)
 }
 
-inline endNext() {
-  PLAN.target = 0; PLAN.targetLength = 0
+inline endFeed() {
+  flowing = false; sent = 0
 }
 
-inline append(carried, position) {
-  at = position;
-  for (s : 0 .. 1) {
-    if
-    :: IN(NAMED(carried) & shards, s) && FOLLOWS(s, at) ->
-         through[s] = at; held[s] = held[s] | (IN(carried, s) -> tail & AT(at) : 0)
-    :: else
-    fi
-  }
-  s = 0; at = 0
+inline restartFeed() {
+  if :: flowing && DISCARDS_AT_ONCE -> keepUpTo(served) :: else fi;
+  endFeed()
 }
 
-inline name(v, itsNumber, itsLength) {
-  view[v].open = (view[v].number == itsNumber -> view[v].open & shards : 0);
-  view[v].number = itsNumber; view[v].length = itsLength;
-  view[v].rows[0] = view[v].rows[0] * IN(view[v].open, 0);
-  view[v].rows[1] = view[v].rows[1] * IN(view[v].open, 1)
+inline endSession() {
+  faults++; inSession = false; assigned = false; endFeed()
 }
 
-#define OPEN_AT(v, n) (view[v].number == n -> view[v].open : 0)
-
-inline assign() {
-  at = (OPEN_AT(CURRENT, PLAN.current) | OPEN_AT(NEXT, PLAN.current)) & PLAN.placed;
+inline commit() {
   if
-  :: WAS_PROMOTED ->
-       view[CURRENT].number = view[NEXT].number; view[CURRENT].length = view[NEXT].length;
-       view[CURRENT].open = view[NEXT].open;
-       view[CURRENT].rows[0] = view[NEXT].rows[0]; view[CURRENT].rows[1] = view[NEXT].rows[1]
+  :: inSession && log[1].length > log[0].length ->                 /* the copy hears of a length */
+       served = log[1].length;
+       admittedVersion = (admittedBase == log[1].base -> log[1].version : admittedVersion)
   :: else
   fi;
-  shards = PLAN.placed;
-  for (s : 0 .. 1) {
-    through[s] = (DISCARDS && through[s] > SURE -> SURE : through[s]) * IN(shards, s);
-    held[s] = held[s] & FIRST(through[s])
-  }
-  s = 0;
-  view[NEXT].open = (DISCARDS -> 0 : view[NEXT].open);
-  name(CURRENT, PLAN.current, PLAN.currentLength);
-  name(NEXT, PLAN.target, PLAN.targetLength);
-  assert(view[CURRENT].open == at); at = 0
+  for (at : 1 .. records + 1) { copy(at - 1, at) }
+  records--; binding = (binding -> binding - 1 : 0); at = 0
 }
 
-#define HAS_ROOM (records < IN_FLIGHT)
-#define MAY_FAIL (faults < FAULTS)
-#define IS_NEWS  (view[CURRENT].number != PLAN.current || view[NEXT].number != PLAN.target \
-                  || shards != PLAN.placed)
-
-#define OPENS(v, s) \
-  :: d_step { view[v].number && IN(shards & ~view[v].open, s) \
-              && through[s] >= view[v].length && merged <= view[v].length -> \
-       view[v].open = view[v].open | (1 << s); view[v].rows[s] = held[s] & VISIBLE(v) }
-
-/* What the copy reports that it lacks is sent again, beside the newer appends. */
-#define CATCHES_UP(s) \
-  :: d_step { inSession && IN(shards & PLAN.placed, s) && through[s] < sent -> \
-       append(1 << s, through[s] + 1) }
+#define HAS_ROOM      (records < IN_FLIGHT)
+#define MAY_FAIL      (faults < FAULTS)
+#define UNSERVED      (PLAN.entries & ~FIRST(PLAN.length))
+#define WAITING_SEALS (FIRST(PLAN.saved) & ~PLAN.entries & ~PLAN.baseSeals)
+#define LONGEST       LAST(PLAN.entries & FIRST(SENDABLE) & (LOWEST(WAITING_SEALS) - 1))
+#define CONTENT(of)   ROWS(of.baseSeals | (of.entries & FIRST(of.length)))
+#define IS_NEWS       (number[0] != PLAN.base || number[1] != PLAN.target || shards != PLAN.placed)
 
 active proctype Cell() {
-  if :: shards = 1 :: shards = 3 fi;
-  d_step { log[0].last = 1; log[0].current = 1; log[0].placed = shards; view[CURRENT].number = 1 }
+  if :: log[0].placed = 1 :: log[0].placed = 3 fi;
+  d_step { log[0].last = 1; log[0].base = 1; log[0].version = 1 }
   do
-  :: d_step { HAS_ROOM && PLAN.length < LENGTH ->                  /* a write is saved */
-       record(false); PLAN.length++; tail = tail | ENTRY(term, PLAN.length)
+  :: d_step { HAS_ROOM && PLAN.saved < WRITES ->                   /* a write is saved */
+       record(false); PLAN.saved++; PLAN.entries = PLAN.entries | BIT(PLAN.saved);
+       late = late | failedOver * BIT(PLAN.saved)
      }
-  :: d_step { HAS_ROOM && !PLAN.target && PLAN.currentLength < PLAN.length ->
-       chooseNext(PLAN.length)
+  :: d_step { nextLength == PLAN.length && LONGEST > nextLength -> nextLength = LONGEST }
+  :: d_step { HAS_ROOM && nextLength > PLAN.length ->              /* a length is put in service */
+       record(true); PLAN.length = nextLength; PLAN.last++; PLAN.version = PLAN.last
      }
-  :: d_step { HAS_ROOM && !PLAN.target && PLAN.currentLength + 1 < PLAN.length ->
-       chooseNext(PLAN.length - 1)
+  :: d_step { HAS_ROOM && !PLAN.target && LOWEST(WAITING_SEALS | UNSERVED) & WAITING_SEALS ->
+       record(false); PLAN.last++; PLAN.target = PLAN.last;
+       PLAN.targetSeals = PLAN.baseSeals | LOWEST(WAITING_SEALS)
      }
-  :: d_step { HAS_ROOM && PLAN.target ->                           /* next becomes current */
-       record(true); PLAN.current = PLAN.target; PLAN.currentLength = PLAN.targetLength; endNext()
+  :: d_step { PLAN.target && !binding && !nextIsLoaded -> nextIsLoaded = true }
+  :: d_step { HAS_ROOM && nextIsLoaded ->                          /* and so is a base */
+       record(true); PLAN.base = PLAN.target; PLAN.baseSeals = PLAN.targetSeals;
+       PLAN.version = PLAN.base; PLAN.target = 0; PLAN.targetSeals = 0; nextIsLoaded = false
      }
-  :: d_step { records ->                                           /* one record commits */
-       for (at : 1 .. records + 1) { copy(at - 1, at) }
-       records--; binding = (binding -> binding - 1 : 0); at = 0
-     }
-  :: d_step { (OFFERED.currentLength <= log[0].length              /* current is offered */
-               && meaning[OFFERED.current] != (tail & FIRST(OFFERED.currentLength))) ->
-       assert(!meaning[OFFERED.current]);
-       meaning[OFFERED.current] = tail & FIRST(OFFERED.currentLength)
+  :: d_step { records -> commit() }
+  :: d_step { meaning[ANNOUNCED.version] != CONTENT(ANNOUNCED) ->
+       assert(!meaning[ANNOUNCED.version]); meaning[ANNOUNCED.version] = CONTENT(ANNOUNCED)
      }
 
-  :: d_step { MAY_FAIL && HAS_ROOM && PLAN.target -> faults++; record(true); endNext() }
-  :: d_step { MAY_FAIL && HAS_ROOM -> faults++; record(true); PLAN.placed = PLAN.placed ^ 2 }
-  :: d_step { MAY_FAIL && inSession -> faults++; inSession = false; sent = 0 }
-  :: d_step { MAY_FAIL ->                                          /* a failover */
-       faults++; term++; inSession = false; sent = 0;
+  :: d_step { MAY_FAIL && HAS_ROOM && UNSERVED & FIRST(log[0].saved) ->  /* an entry becomes a seal */
+       faults++; record(REPLACEMENT_BINDS); PLAN.entries = PLAN.entries & ~LOWEST(UNSERVED);
+       if :: nextLength > PLAN.length -> nextLength = PLAN.length; restartFeed() :: else fi
+     }
+  :: d_step { MAY_FAIL && HAS_ROOM ->                              /* a move */
+       faults++; record(true); PLAN.placed = PLAN.placed ^ 2; assigned = false; restartFeed()
+     }
+  :: d_step { MAY_FAIL && inSession -> endSession() }
+  :: d_step { MAY_FAIL && !failedOver ->
+       failedOver = true; endSession();
        for (at : 1 .. records) { copy(at, IN_FLIGHT + 1) }
-       records = 0; at = 0; tail = tail & FIRST(PLAN.length);
-       record(true); PLAN.last = PLAN.last + SKIP
+       records = 0; at = 0; nextLength = PLAN.length; nextIsLoaded = false;
+       record(true); PLAN.last++                                   /* as early_load.pml requires */
      }
 
-  :: d_step { !inSession && MAY_ASSIGN -> assign(); inSession = true; sent = PLAN.length }
-  :: d_step { inSession && MAY_ASSIGN && IS_NEWS -> assign() }
-  :: d_step { inSession && sent < PLAN.length -> sent++; append(PLAN.placed, sent) }
-  CATCHES_UP(0)
-  CATCHES_UP(1)
-  OPENS(CURRENT, 0)
-  OPENS(CURRENT, 1)
-  OPENS(NEXT, 0)
-  OPENS(NEXT, 1)
-  :: d_step { merged < MERGEABLE && through[0] >= MERGEABLE -> merged = MERGEABLE }
+  :: d_step { !inSession ->
+       inSession = true; if :: DISCARDS_IN_A_NEW_SESSION -> keepUpTo(served) :: else fi
+     }
+  :: d_step { inSession && !binding && (!assigned || IS_NEWS) ->   /* an assignment */
+       shards = PLAN.placed; served = PLAN.length;
+       number[0] = PLAN.base; sealRows[0] = ROWS(PLAN.baseSeals);
+       number[1] = PLAN.target; sealRows[1] = ROWS(PLAN.targetSeals);
+       admittedVersion = (TAKES_LENGTH -> PLAN.version : admittedVersion); admittedBase = PLAN.base;
+       assigned = true
+     }
+  :: d_step { assigned && !flowing && PLAN.entries ->              /* a feed begins */
+       keepUpTo(served * CONTINUES); fed = PLAN.placed; flowing = true; sent = received
+     }
+  :: d_step { flowing && sent < nextLength ->                      /* it brings one entry */
+       sent = LAST(LOWEST(PLAN.entries & ~FIRST(sent))); received = sent;
+       lines[0] = lines[0] | ROWS(BIT(sent)); lines[1] = lines[1] | (fed >> 1) * ROWS(BIT(sent))
+     }
   :: else -> break
   od;
-  assert(view[CURRENT].length == LENGTH && view[CURRENT].open == log[0].placed)
+  assert(meaning[admittedVersion] == ROWS(FIRST(WRITES)) && received >= log[0].length)
 }
 
-#define WRONG(v, s) (IN(view[v].open, s) && meaning[view[v].number] \
-                     && view[v].rows[s] != meaning[view[v].number])
-#define CANNOT_OPEN(v) (view[v].number && view[v].length < merged)
+#define CAN_BUILD(b, s) (number[b] == log[0].base && (shards & fed) >> s & 1 && received >= log[0].length)
+#define READ(s)         (lines[s] & VISIBLE(log[0].length))
+#define WRONG(b, s)     (CAN_BUILD(b, s) && (sealRows[b] & READ(s) || (sealRows[b] | READ(s)) != CONTENT(log[0])))
 
 active proctype Searches() {
 end:
-  d_step {
-    (WRONG(CURRENT, 0) || WRONG(CURRENT, 1) || WRONG(NEXT, 0) || WRONG(NEXT, 1)
-     || CANNOT_OPEN(NEXT)) -> assert(false)
-  }
+  d_step { WRONG(0, 0) || WRONG(0, 1) || WRONG(1, 0) || WRONG(1, 1) -> assert(false) }
 }
