@@ -1515,6 +1515,10 @@ components:
       properties:
         type: {$ref: '#/components/schemas/FieldType'}
         dimensions: {description: Required for a vector., type: integer, minimum: 1, maximum: 4096}
+        quantize:
+          description: Rounds a vector field's values, and its searches' targets, to 8 bits a dimension.
+          type: string
+          enum: [int8]
 
     FieldType: {type: string, enum: [text, keyword, long, double, boolean, date, vector]}
 
@@ -1623,6 +1627,7 @@ components:
               name: {type: string}
               type: {$ref: '#/components/schemas/FieldType'}
               dimensions: {type: integer}
+              quantize: {type: string, enum: [int8]}
         indexes: {type: object, additionalProperties: {$ref: '#/components/schemas/IndexSettings'}}
         engine:
           description: The engine that builds and reads its objects, or null until that is known.

@@ -23,6 +23,12 @@ public record IndexLabel(
     int rowCount,
     boolean spansShards) {
 
+  /** Without whether its field is quantized, which the rows say, and an index does not repeat. */
+  public IndexLabel asStored() {
+    var plain = new Field(field.name(), field.type(), field.dimensions());
+    return new IndexLabel(plain, settings, rowsLength, rowsCrc32c, rowCount, spansShards);
+  }
+
   /** The label that an index of {@code content} must have. */
   public static IndexLabel of(Field field, IndexSettings settings, Content content) {
     StoredObject rows = content.rows();

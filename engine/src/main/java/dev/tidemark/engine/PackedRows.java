@@ -45,7 +45,7 @@ public final class PackedRows {
         append(bytes[place], packed, starts[place].length - size);
         rawBytes += packed.length;
       } else {
-        rawBytes += SegmentBuilder.rawBytes(value);
+        rawBytes += SegmentBuilder.rawBytes(fields.get(place), value);
       }
       starts[place][size + 1] = bytes[place].length();
     }

@@ -253,10 +253,16 @@ public final class SegmentBuilder {
       bytes += measured.rawBytes();
     } else if (fields != null) {
       for (byte field : fields.shape()) {
-        bytes += rawBytes(fields.at(RowFields.placeOf(field)));
+        int place = RowFields.placeOf(field);
+        bytes += rawBytes(fields.fields().get(place), fields.at(place));
       }
     }
     return bytes;
+  }
+
+  /** What a value takes in a segment, which for a quantized vector is less than on the heap. */
+  static long rawBytes(Field field, @Nullable Object value) {
+    return value instanceof float[] ? field.vectorBytes() : rawBytes(value);
   }
 
   static long rawBytes(@Nullable Object value) {

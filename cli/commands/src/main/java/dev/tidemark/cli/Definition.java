@@ -23,7 +23,8 @@ final class Definition {
       paramLabel = "NAME:TYPE",
       split = ",",
       converter = FieldConverter.class,
-      description = "A field: text, keyword, long, double, boolean, date or vector:DIMENSIONS.")
+      description =
+          "A field: text, keyword, long, double, boolean, date, vector:DIMENSIONS or vector:DIMENSIONS:int8.")
   List<Field> fields = new ArrayList<>();
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: 16.")
@@ -55,24 +56,30 @@ final class Definition {
                 field.name()
                     + ":"
                     + field.type().name().toLowerCase(Locale.ROOT)
-                    + (field.dimensions() == 0 ? "" : ":" + field.dimensions()))
+                    + (field.dimensions() == 0 ? "" : ":" + field.dimensions())
+                    + (field.quantize() == null ? "" : ":int8"))
         .collect(Collectors.joining(","));
   }
 
   static final class FieldConverter implements ITypeConverter<Field> {
     private static final Pattern FORM =
-        Pattern.compile("(.+)[:=](?:(text|keyword|long|double|boolean|date)|vector:(\\d{1,9}))");
+        Pattern.compile(
+            "(.+)[:=](?:(text|keyword|long|double|boolean|date)|vector:(\\d{1,9})(:int8)?)");
 
     @Override
     public Field convert(String text) {
       Matcher field = FORM.matcher(text.strip());
       if (!field.matches()) {
         throw new TypeConversionException(
-            "'%s' is not NAME:TYPE, with text, keyword, long, double, boolean, date or vector:DIMENSIONS"
+            "'%s' is not NAME:TYPE, with text, keyword, long, double, boolean, date or vector:DIMENSIONS[:int8]"
                 .formatted(text));
       }
       return field.group(2) == null
-          ? new Field(field.group(1), FieldType.VECTOR, Integer.parseInt(field.group(3)))
+          ? new Field(
+              field.group(1),
+              FieldType.VECTOR,
+              Integer.parseInt(field.group(3)),
+              field.group(4) == null ? null : Field.Quantization.INT8)
           : Field.of(field.group(1), FieldType.valueOf(field.group(2).toUpperCase(Locale.ROOT)));
     }
   }

@@ -111,6 +111,8 @@ public record CreateRequest(
             "fields." + field.name() + ".dimensions", field.dimensions(), 1, Limits.MAX_DIMENSIONS);
       } else if (field.dimensions() != 0) {
         throw Checks.bad("field \"" + field.name() + "\" is not a vector, and has no dimensions");
+      } else if (field.quantize() != null) {
+        throw Checks.bad("field \"" + field.name() + "\" is not a vector, and cannot be quantized");
       }
       if (field.type() == FieldType.TEXT || field.type() == FieldType.VECTOR) {
         wanted.put(field.name(), IndexRequest.DEFAULTS.settingsFor(fields, field.name()));

@@ -1,5 +1,6 @@
 package dev.tidemark.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.model.Field;
 import dev.tidemark.model.FieldType;
 import java.util.ArrayList;
@@ -24,7 +25,10 @@ import tools.jackson.databind.annotation.JsonSerialize;
 final class FieldsJson {
   private FieldsJson() {}
 
-  record LongForm(@Nullable FieldType type, int dimensions) {}
+  record LongForm(
+      @Nullable FieldType type,
+      int dimensions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Field.@Nullable Quantization quantize) {}
 
   /** Gives a collection's status the shape that it was created with. */
   interface InStatus {
@@ -43,7 +47,7 @@ final class FieldsJson {
             out,
             field.dimensions() == 0
                 ? field.type()
-                : new LongForm(field.type(), field.dimensions()));
+                : new LongForm(field.type(), field.dimensions(), field.quantize()));
       }
       out.writeEndObject();
     }
@@ -61,11 +65,11 @@ final class FieldsJson {
           LongForm form =
               in.nextToken() == JsonToken.START_OBJECT
                   ? context.readValue(in, LongForm.class)
-                  : new LongForm(context.readValue(in, FieldType.class), 0);
+                  : new LongForm(context.readValue(in, FieldType.class), 0, null);
           if (form.type() == null) {
             return context.reportInputMismatch(FieldType.class, "a field has a type");
           }
-          fields.add(new Field(name, form.type(), form.dimensions()));
+          fields.add(new Field(name, form.type(), form.dimensions(), form.quantize()));
         } catch (JacksonException e) {
           throw e.prependPath(fields, name);
         }

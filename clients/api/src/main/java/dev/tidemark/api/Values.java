@@ -49,7 +49,7 @@ public final class Values {
         throw wrong(field, "true or false", value);
       }
       case DATE -> date(field, value);
-      case VECTOR -> vector(field, value);
+      case VECTOR -> rounded(field, vector(field, value));
     };
   }
 
@@ -118,6 +118,13 @@ public final class Values {
           "field \"%s\" cannot be all zeros: it needs a direction".formatted(field.name()));
     }
     return vector;
+  }
+
+  /** It is checked again, or one that rounding took past a bound could be saved but not read. */
+  private static float[] rounded(Field field, float[] vector) {
+    return field.quantize() == null
+        ? vector
+        : vector(field, Int8Vector.of(vector).floats(new float[vector.length]));
   }
 
   private static String vectorOf(Field field) {

@@ -108,7 +108,7 @@ public final class Admin {
 
   /** Adds a field, which older rows lack. */
   public CollectionStatus addField(String collection, Field field) {
-    var request = new FieldRequest(field.type(), field.dimensions());
+    var request = new FieldRequest(field.type(), field.dimensions(), field.quantize());
     return onCollection("PUT", collection, "/fields/" + segment(field.name()), request);
   }
 

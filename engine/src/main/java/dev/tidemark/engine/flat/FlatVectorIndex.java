@@ -4,6 +4,7 @@ import static dev.tidemark.engine.InvalidObjectException.require;
 
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.InvalidObjectException;
+import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,11 +58,11 @@ final class FlatVectorIndex implements VectorIndex {
       ByteBuffersDataOutput out,
       IndexSettings.Vector settings,
       List<@Nullable Object> values,
-      int dimensions,
+      Field field,
       boolean withGraph)
       throws IOException {
-    boolean sketched = withGraph && dimensions >= LONG_VECTOR;
-    var graph = new GraphWriter();
+    boolean sketched = withGraph && field.quantize() == null && field.dimensions() >= LONG_VECTOR;
+    var graph = new GraphWriter(field);
     for (int row = 0; row < values.size(); row++) {
       Object value = values.get(row);
       out.writeInt(Float.floatToRawIntBits(inverseLength(value)));
@@ -71,7 +72,7 @@ final class FlatVectorIndex implements VectorIndex {
     }
     out.writeByte((byte) (sketched ? 1 : 0));
     if (sketched) {
-      out.writeBytes(Sketches.of(values, dimensions));
+      out.writeBytes(Sketches.of(values, field.dimensions()));
     }
     graph.write(out, settings, values.size());
   }
@@ -131,18 +132,21 @@ final class FlatVectorIndex implements VectorIndex {
     /** Lucene wants dot products within 1 of 0, so its target is shortened by the longest. */
     private final @Nullable RandomVectorScorer inPlace;
 
+    private final @Nullable Int8Scorer quantized;
+
     RowScorer(float[] target, RowsObject rows, int place) throws IOException {
       this.target = target;
       this.rows = rows;
       this.place = place;
       vectors = rows.vectors(place);
       vector = new float[target.length];
+      quantized = vectors != null && vectors.isQuantized() ? new Int8Scorer(vectors, target) : null;
       var shortened = new float[target.length];
       for (int i = 0; i < target.length; i++) {
         shortened[i] = target[i] * leastInverse;
       }
       inPlace =
-          vectors == null || !vectors.isOffHeap() || leastInverse == Float.MAX_VALUE
+          vectors == null || !vectors.areFloatsOffHeap() || leastInverse == Float.MAX_VALUE
               ? null
               : FlatVectorScorerUtil.getLucene99FlatVectorsScorer()
                   .getRandomVectorScorer(VectorSimilarityFunction.DOT_PRODUCT, vectors, shortened);
@@ -151,8 +155,21 @@ final class FlatVectorIndex implements VectorIndex {
     @Override
     public float score(int row) {
       float inverse = inverseLength(row);
-      return (1 + (inverse == 0 ? cosine(row) : inverse * VectorUtil.dotProduct(target, read(row))))
-          / 2;
+      return (1 + (inverse == 0 ? cosine(row) : inverse * dotProduct(row))) / 2;
+    }
+
+    private float dotProduct(int row) {
+      return quantized == null
+          ? VectorUtil.dotProduct(target, read(row))
+          : quantized.dotProduct(row);
+    }
+
+    @Override
+    public float bulkScore(int[] some, float[] scores, int count) throws IOException {
+      if (quantized != null) {
+        quantized.prefetch(some, count);
+      }
+      return RandomVectorScorer.super.bulkScore(some, scores, count);
     }
 
     private double steadily(int row) {
@@ -192,6 +209,10 @@ final class FlatVectorIndex implements VectorIndex {
 
     @Override
     public float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException {
+      if (quantized != null) {
+        HnswGraphSearcher.search(this, collector, graph.new Walk(), among);
+        return 0;
+      }
       Sketches.Scorer sketched = sketches == null ? null : sketches.scorer(target);
       HnswGraphSearcher.search(
           sketched == null ? new Guide(maxOrd(), this::steadily) : sketched,

@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Int8Vector;
+import dev.tidemark.model.Field;
 import dev.tidemark.model.IndexSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.lucene.codecs.hnsw.DefaultFlatVectorScorer;
+import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.FloatVectorValues;
 import org.apache.lucene.index.VectorSimilarityFunction;
 import org.apache.lucene.store.ByteBuffersDataOutput;
@@ -29,20 +32,33 @@ import org.apache.lucene.util.hnsw.OnHeapHnswGraph;
 final class GraphWriter {
   private static final long SEED = 42;
 
+  private final Field field;
+
+  /** A quantized field's vectors wait as digits, or the heap would hold four times its segment. */
+  private final List<byte[]> digits = new ArrayList<>();
+
   private final List<float[]> vectors = new ArrayList<>();
   private final List<Integer> rowOfNode = new ArrayList<>();
 
   private final Map<Long, Integer> lastWithVector = new HashMap<>();
   private final Map<Integer, Integer> nextInChain = new HashMap<>();
 
+  GraphWriter(Field field) {
+    this.field = field;
+  }
+
   /** Rows must come in order, and vectors at unit length. */
   void add(int row, float[] vector) {
     Integer twin = lastWithVector.put(fingerprint(vector), row);
     if (twin != null) {
       nextInChain.put(twin, row);
-    } else {
-      rowOfNode.add(row);
+      return;
+    }
+    rowOfNode.add(row);
+    if (field.quantize() == null) {
       vectors.add(vector);
+    } else {
+      digits.add(Int8Vector.of(vector).digits());
     }
   }
 
@@ -58,17 +74,21 @@ final class GraphWriter {
   /** With no vectors, it writes that there is no graph. */
   void write(ByteBuffersDataOutput out, IndexSettings.Vector settings, int rows)
       throws IOException {
-    if (vectors.isEmpty()) {
+    if (rowOfNode.isEmpty()) {
       out.writeInt(0);
       return;
     }
     var scorers =
-        DefaultFlatVectorScorer.INSTANCE.getRandomVectorScorerSupplier(
-            VectorSimilarityFunction.DOT_PRODUCT,
-            FloatVectorValues.fromFloats(vectors, vectors.getFirst().length));
+        field.quantize() == null
+            ? DefaultFlatVectorScorer.INSTANCE.getRandomVectorScorerSupplier(
+                VectorSimilarityFunction.DOT_PRODUCT,
+                FloatVectorValues.fromFloats(vectors, field.dimensions()))
+            : DefaultFlatVectorScorer.INSTANCE.getRandomVectorScorerSupplier(
+                VectorSimilarityFunction.COSINE,
+                ByteVectorValues.fromBytes(digits, field.dimensions()));
     OnHeapHnswGraph graph =
         HnswGraphBuilder.create(scorers, settings.m(), settings.efConstruction(), SEED)
-            .build(vectors.size());
+            .build(rowOfNode.size());
     out.writeInt(graph.numLevels());
     out.writeInt(rowOfNode.get(graph.entryNode()));
     out.writeInt(settings.m());

@@ -29,7 +29,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
   IndexLabel label();
 
   default void checkLabel(IndexLabel wanted) {
-    if (!label().equals(wanted)) {
+    if (!label().equals(wanted.asStored())) {
       throw new InvalidObjectException(
           "an index was built for other rows or settings: for %s, not %s"
               .formatted(label(), wanted));
@@ -57,11 +57,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
             LuceneVectorIndex.write(out, vector, values, VectorIndex.wantsGraph(label, urgent));
         case IndexSettings.Vector vector ->
             FlatVectorIndex.write(
-                out,
-                vector,
-                values,
-                label.field().dimensions(),
-                VectorIndex.wantsGraph(label, urgent));
+                out, vector, values, label.field(), VectorIndex.wantsGraph(label, urgent));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -64,7 +64,7 @@ final class NearestRows {
     this.context = context;
     this.top = top;
     field = query.field();
-    target = VectorIndex.unit(query.values());
+    target = VectorIndex.targetOf(query, context.query.spec());
     limit = context.query.wanted();
     grouped = context.query.request().groupBy() != null;
     scansAll = grouped || query.minSimilarity() != null;

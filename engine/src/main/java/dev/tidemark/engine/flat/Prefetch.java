@@ -1,6 +1,7 @@
 package dev.tidemark.engine.flat;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Brings scattered bytes into the processor's cache together. A read that the next one must wait
@@ -26,6 +27,28 @@ final class Prefetch {
     if (size == CAPACITY) {
       flush();
     }
+  }
+
+  /**
+   * Fetches records of one length. It takes a line of each in turn, since they lie in different
+   * pages and each page is a long wait.
+   */
+  void fetchRecords(ByteBuffer bytes, int length, int count, IntUnaryOperator startOf) {
+    flush();
+    int read = 0;
+    for (int first = 0; first < count; first += CAPACITY) {
+      int some = Math.min(CAPACITY, count - first);
+      for (int i = 0; i < some; i++) {
+        places[i] = startOf.applyAsInt(first + i);
+      }
+      for (int line = 0; line < length + LINE_BYTES - 1; line += LINE_BYTES) {
+        int offset = Math.min(line, length - 1);
+        for (int i = 0; i < some; i++) {
+          read += bytes.get(places[i] + offset);
+        }
+      }
+    }
+    sum += read;
   }
 
   /** Reads all that were added. */

@@ -37,6 +37,11 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
    */
   static final int FORMAT_5 = 5;
 
+  /**
+   * Format 5 with vectors in 8 bits. Only the segments of a collection with such a field have it.
+   */
+  static final int FORMAT_6 = 6;
+
   /** The parts that follow those of the fields. Format 2 has only its JSON there. */
   static final int SHAPES = 0;
 
@@ -57,8 +62,8 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     try {
       int format = in.getInt();
       require(
-          format >= FORMAT_2 && format <= FORMAT_5,
-          "a rows object has format %d, and this release reads 2 to 5",
+          format >= FORMAT_2 && format <= FORMAT_6,
+          "a rows object has format %d, and this release reads 2 to 6",
           format);
       return new RowsHeader(format, in.getInt(), in.getLong(), readInts(in), readInts(in));
     } catch (IndexOutOfBoundsException | BufferUnderflowException e) {
@@ -72,6 +77,7 @@ record RowsHeader(int format, int layout, long newestSeal, int[] starts, int[] p
     for (Field field : spec.fields().subList(0, fields)) {
       text.append(' ').append(field.name()).append(':').append(field.type());
       text.append(':').append(field.dimensions());
+      text.append(field.quantize() == null ? "" : ":" + field.quantize());
     }
     return StoredObject.checksum(ByteBuffer.wrap(text.toString().getBytes(StandardCharsets.UTF_8)));
   }

@@ -2,6 +2,7 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.api.Edit;
 import dev.tidemark.api.RowFields;
+import dev.tidemark.engine.InvalidObjectException;
 import dev.tidemark.engine.Parts;
 import dev.tidemark.engine.RepeatedSteps;
 import dev.tidemark.engine.SealedRow;
@@ -81,14 +82,22 @@ final class RowsWriter {
     writer.parts.add(writer::writeShapes);
     writer.parts.add(out -> StoredMarks.write(out, rows, repeated, writer.roomy));
     writer.parts.add(out -> IdFilter.write(out, rows, writer.starts));
+    if (quantizes(spec)) {
+      return writer.finish(RowsHeader.FORMAT_6);
+    }
     if (rows.stream().anyMatch(SealedRow::isNewInFormat5)) {
       return writer.finish(RowsHeader.FORMAT_5);
     }
     return writer.finish(repeated == null ? RowsHeader.FORMAT : RowsHeader.FORMAT_4);
   }
 
+  private static boolean quantizes(CollectionSpec spec) {
+    return spec.fields().stream().anyMatch(field -> field.quantize() != null);
+  }
+
   /** What a pipeline that writes format 2 must have written. */
   static byte[] writeFormat2(CollectionSpec spec, List<SealedRow> rows) {
+    InvalidObjectException.require(!quantizes(spec), "format 2 cannot hold a quantized field");
     var writer = new RowsWriter(spec, rows, false);
     for (int place = 0; place < spec.fields().size(); place++) {
       boolean text = spec.fields().get(place).type() == FieldType.TEXT;
@@ -107,7 +116,7 @@ final class RowsWriter {
     parts.add(
         switch (field.type()) {
           case TEXT, DATE -> out -> TextsWriter.write(out, origins, place);
-          case VECTOR -> out -> Vectors.write(out, rows, place, field.dimensions());
+          case VECTOR -> out -> Vectors.write(out, rows, place, field);
           case KEYWORD, LONG, DOUBLE, BOOLEAN -> _ -> {};
         });
   }

@@ -14,7 +14,7 @@ record SimilarityFilter(VectorIndex.Scorer scorer, float least) {
     if (vector == null || vector.minSimilarity() == null || query.isHybrid()) {
       return null;
     }
-    float[] target = VectorIndex.unit(vector.values());
+    float[] target = VectorIndex.targetOf(vector, query.spec());
     int place = RowsObject.placeOf(query.spec(), vector.field());
     return new SimilarityFilter(
         segment.vectors(vector.field()).scorer(target, segment.rows, place), query.minSimilarity());

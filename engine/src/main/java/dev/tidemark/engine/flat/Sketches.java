@@ -132,15 +132,9 @@ record Sketches(ByteBuffer bytes, int start, int rows, int dimensions) {
           + bytes.getFloat(at + 3 * Float.BYTES);
     }
 
-    /** A line of each in turn, since they lie in different pages and each page is a long wait. */
     @Override
     public float bulkScore(int[] neighbours, float[] scores, int count) throws IOException {
-      for (int line = 0; line < lengthOf(dimensions); line += Prefetch.LINE_BYTES) {
-        for (int i = 0; i < count; i++) {
-          batch.add(bytes, at(neighbours[i]) + line);
-        }
-      }
-      batch.flush();
+      batch.fetchRecords(bytes, lengthOf(dimensions), count, i -> at(neighbours[i]));
       return RandomVectorScorer.super.bulkScore(neighbours, scores, count);
     }
 

@@ -70,7 +70,7 @@ final class StoredRows {
   }
 
   Vectors vectors(int place) {
-    return new Vectors(bytes, header.storedAt(place), rows.size(), fields.get(place).dimensions());
+    return new Vectors(bytes, header.storedAt(place), rows.size(), fields.get(place));
   }
 
   /** One row that is not a delete. */
@@ -122,7 +122,7 @@ final class StoredRows {
             switch (field.type()) {
               case TEXT -> texts(place).length(row);
               case KEYWORD -> keywordBytes(rows.column(place));
-              case VECTOR -> (long) Float.BYTES * field.dimensions();
+              case VECTOR -> field.vectorBytes();
               case LONG, DOUBLE, BOOLEAN, DATE -> (long) Long.BYTES * rows.column(place).count(row);
             };
       }

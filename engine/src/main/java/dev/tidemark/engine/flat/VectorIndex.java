@@ -1,6 +1,10 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Checks;
+import dev.tidemark.api.Values;
+import dev.tidemark.api.VectorQuery;
 import dev.tidemark.engine.IndexLabel;
+import dev.tidemark.model.CollectionSpec;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.KnnCollector;
@@ -64,6 +68,11 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
     int fewest =
         Math.clamp(GRAPH_FLOATS / label.field().dimensions(), FEWEST_GRAPH_ROWS, GRAPH_ROWS);
     return !urgent && !label.spansShards() && label.rowCount() >= fewest;
+  }
+
+  /** A search's vector at unit length, and rounded if its field's are. */
+  static float[] targetOf(VectorQuery query, CollectionSpec spec) {
+    return unit((float[]) Values.of(Checks.field(spec, "vector", query.field()), query.values()));
   }
 
   static float[] unit(float[] vector) {

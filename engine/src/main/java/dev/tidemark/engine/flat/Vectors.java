@@ -1,6 +1,8 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.api.Int8Vector;
 import dev.tidemark.engine.SealedRow;
+import dev.tidemark.model.Field;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -13,7 +15,8 @@ import org.apache.lucene.store.IndexInput;
 
 /**
  * One field's vectors exactly as they were saved, read in place: for each row, how many rows before
- * it have one, and then their floats.
+ * it have one, and then their floats. In a quantized field, each is an {@link Int8Vector}'s step
+ * and digits.
  */
 final class Vectors extends FloatVectorValues implements HasIndexSlice {
   static final ValueLayout.OfFloat FLOAT =
@@ -25,27 +28,38 @@ final class Vectors extends FloatVectorValues implements HasIndexSlice {
   private final Numbers before;
   private final int start;
   private final int dimensions;
+  private final int length;
+  private final boolean quantized;
+  private final int size;
 
-  Vectors(ByteBuffer bytes, int at, int rows, int dimensions) {
+  Vectors(ByteBuffer bytes, int at, int rows, Field field) {
     this.bytes = bytes;
     this.rows = rows;
     this.segment = MemorySegment.ofBuffer(bytes);
     this.before = Numbers.readWithWidth(bytes, at);
     this.start = before.end(rows + 1);
-    this.dimensions = dimensions;
+    dimensions = field.dimensions();
+    length = field.vectorBytes();
+    quantized = field.quantize() != null;
+    size = before.get(rows);
   }
 
-  static void write(ByteBuffersDataOutput out, List<SealedRow> rows, int place, int dimensions) {
+  static void write(ByteBuffersDataOutput out, List<SealedRow> rows, int place, Field field) {
     var before = new long[rows.size() + 1];
     for (int row = 0; row < rows.size(); row++) {
       before[row + 1] = before[row] + (ColumnWriter.has(rows.get(row), place) ? 1 : 0);
     }
     Numbers.writeWithWidth(out, before);
-    var floats = ByteBuffer.allocate(Float.BYTES * dimensions).order(ByteOrder.LITTLE_ENDIAN);
+    var stored = ByteBuffer.allocate(field.vectorBytes()).order(ByteOrder.LITTLE_ENDIAN);
     for (SealedRow row : rows) {
       if (row.value(place) instanceof float[] vector) {
-        floats.asFloatBuffer().put(vector);
-        out.writeBytes(floats.array());
+        if (field.quantize() == null) {
+          stored.asFloatBuffer().put(vector);
+        } else {
+          var rounded = Int8Vector.of(vector);
+          stored.putFloat(0, rounded.step()).put(Float.BYTES, rounded.digits());
+        }
+        out.writeBytes(stored.array());
       }
     }
   }
@@ -56,7 +70,34 @@ final class Vectors extends FloatVectorValues implements HasIndexSlice {
 
   /** Copies the vector of a row that {@link #has} one, and returns {@code into}. */
   float[] read(int row, float[] into) {
-    return readAt(before.get(row), into);
+    if (!quantized) {
+      return readAt(ordinalOf(row), into);
+    }
+    var digits = new byte[dimensions];
+    return new Int8Vector(readDigits(row, digits), digits).floats(into);
+  }
+
+  boolean isQuantized() {
+    return quantized;
+  }
+
+  /** Copies the digits of a row's quantized vector, and returns its step. */
+  float readDigits(int row, byte[] into) {
+    int at = startOf(row);
+    bytes.get(at + Float.BYTES, into);
+    return bytes.getFloat(at);
+  }
+
+  void prefetch(int[] wanted, int count, Prefetch batch) {
+    batch.fetchRecords(bytes, length, count, i -> startOf(wanted[i]));
+  }
+
+  private int startOf(int row) {
+    return start + length * ordinalOf(row);
+  }
+
+  private int ordinalOf(int row) {
+    return size == rows ? row : before.get(row);
   }
 
   private float[] readAt(int ordinal, float[] into) {
@@ -65,9 +106,11 @@ final class Vectors extends FloatVectorValues implements HasIndexSlice {
     return into;
   }
 
-  /** Whether Lucene can score them where they lie, which it does well only off the heap. */
-  boolean isOffHeap() {
-    return bytes.isDirect();
+  /**
+   * Whether Lucene can score them where they lie, which it does well only for floats off the heap.
+   */
+  boolean areFloatsOffHeap() {
+    return bytes.isDirect() && !quantized;
   }
 
   /** Lucene knows a vector by how many come before it. It may use the scratch space. */
@@ -96,7 +139,7 @@ final class Vectors extends FloatVectorValues implements HasIndexSlice {
 
   @Override
   public int size() {
-    return before.get(rows);
+    return size;
   }
 
   @Override

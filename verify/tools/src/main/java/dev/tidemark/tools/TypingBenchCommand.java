@@ -74,6 +74,9 @@ final class TypingBenchCommand implements Callable<Integer> {
           "Use the rows that a whole run with this --seed and --rows left at --dir or --url.")
   boolean loaded;
 
+  @Option(names = "--quantize", description = "Keep the vectors in 8 bits.")
+  boolean quantize;
+
   @Mixin Output output;
 
   @Override
@@ -106,7 +109,7 @@ final class TypingBenchCommand implements Callable<Integer> {
   private int run(String node, List<Long> processes) {
     var settings =
         new Typing.Settings(
-            seed, rows, kinds, searches, Duration.ofSeconds(warmup), writes, loaded);
+            seed, rows, kinds, searches, Duration.ofSeconds(warmup), writes, loaded, quantize);
     try (var typing = new Typing(settings, node, processes, output::note)) {
       Typing.Result result = typing.run();
       output.result(result, () -> table(result));

@@ -16,8 +16,6 @@ import java.util.stream.IntStream;
 final class Embeddings {
   static final int DIMENSIONS = 384;
   static final int BUCKETS = 100;
-  static final String FIELDS =
-      "{\"bucket\": \"long\", \"v\": {\"type\": \"vector\", \"dimensions\": " + DIMENSIONS + "}}";
 
   private static final int AXES = 96;
   private static final int CLUSTERS = 1_000;
@@ -38,6 +36,11 @@ final class Embeddings {
     Arrays.setAll(centres, _ -> gaussian(dice, AXES, 0.8));
     Arrays.setAll(axes, axis -> gaussian(dice, DIMENSIONS, 1 / Math.sqrt(axis + 1)));
     shared = gaussian(dice, DIMENSIONS, 0.5 / Math.sqrt(DIMENSIONS));
+  }
+
+  static String fields(boolean quantize) {
+    return "{\"bucket\": \"long\", \"v\": {\"type\": \"vector\", \"dimensions\": %d%s}}"
+        .formatted(DIMENSIONS, quantize ? ", \"quantize\": \"int8\"" : "");
   }
 
   /** It has four decimals, and about unit length. */

@@ -33,6 +33,7 @@ public final class Typing implements AutoCloseable {
    * @param searches of each kind
    * @param warmup of each kind
    * @param loaded whether the cluster still has the rows of an earlier run with this seed
+   * @param quantize whether vectors are kept in 8 bits. Recall is still judged by their floats.
    */
   public record Settings(
       long seed,
@@ -41,7 +42,8 @@ public final class Typing implements AutoCloseable {
       int searches,
       Duration warmup,
       int writesPerSecond,
-      boolean loaded) {}
+      boolean loaded,
+      boolean quantize) {}
 
   /** What one kind of search took. {@code cpuMs} is the nodes', with that of the writes. */
   public record Figures(
@@ -153,7 +155,11 @@ public final class Typing implements AutoCloseable {
     var space = new Embeddings(settings.seed());
     var target = new Target(client, "bench-typing-vectors");
     int rows = settings.rows() / 10;
-    prepare(target, () -> target.load(Embeddings.FIELDS, rows, VECTOR_BATCH_ROWS, space::line));
+    prepare(
+        target,
+        () ->
+            target.load(
+                Embeddings.fields(settings.quantize()), rows, VECTOR_BATCH_ROWS, space::line));
     for (SearchKind kind : kinds) {
       int buckets = kind == SearchKind.NEAREST ? Embeddings.BUCKETS : Embeddings.BUCKETS / 2;
       warmUp(target, () -> List.of(nearest(space.vector(dice.nextLong()), buckets)));
