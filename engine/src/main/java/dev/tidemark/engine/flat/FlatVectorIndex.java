@@ -208,12 +208,13 @@ final class FlatVectorIndex implements VectorIndex {
     }
 
     @Override
-    public float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException {
+    public float searchGraph(KnnCollector collector, FixedBitSet among, boolean bySketches)
+        throws IOException {
       if (quantized != null) {
         HnswGraphSearcher.search(this, collector, graph.new Walk(), among);
         return 0;
       }
-      Sketches.Scorer sketched = sketches == null ? null : sketches.scorer(target);
+      Sketches.Scorer sketched = bySketches && sketches != null ? sketches.scorer(target) : null;
       HnswGraphSearcher.search(
           sketched == null ? new Guide(maxOrd(), this::steadily) : sketched,
           collector,

@@ -142,7 +142,8 @@ final class LuceneVectorIndex implements VectorIndex {
       }
 
       @Override
-      public float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException {
+      public float searchGraph(KnnCollector collector, FixedBitSet among, boolean bySketches)
+          throws IOException {
         HnswGraphSearcher.search(
             new Guide(vectors.size(), node -> VectorIndex.dot(target, vectors.vectorValue(node))),
             new OrdinalTranslatedKnnCollector(collector, vectors::ordToDoc),

@@ -4,6 +4,7 @@ import dev.tidemark.api.SearchRequest;
 import dev.tidemark.api.VectorQuery;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TopKnnCollector;
 import org.apache.lucene.search.knn.KnnSearchStrategy;
@@ -22,8 +23,8 @@ final class NearestRows {
   /** By default the shards share this many candidates, as each holds only a part of the nearest. */
   private static final int SHARED_CANDIDATES = 128;
 
-  private static final int LEAST_CANDIDATES = 32;
-  private static final int LEAST_OF_LONG_VECTORS = 16;
+  private static final int LEAST_BY_DEFAULT = 32;
+  private static final int LEAST_CANDIDATES = 16;
 
   /**
    * For each candidate, a search of a whole graph takes as long as a scan of this many floats, or
@@ -34,7 +35,7 @@ final class NearestRows {
   private static final int FEWEST_SCANS = 30;
   private static final int MOST_SCANS = 200;
 
-  private static final int ERRORS_APART = 5;
+  private static final int ERRORS_APART = 2;
   private static final int MORE_IN_DOUBT = 3;
 
   /** Each walk has this many times the candidates of the last. */
@@ -69,10 +70,8 @@ final class NearestRows {
     grouped = context.query.request().groupBy() != null;
     scansAll = grouped || query.minSimilarity() != null;
     int shards = context.query.spec().shards();
-    int least = target.length >= VectorIndex.LONG_VECTOR ? LEAST_OF_LONG_VECTORS : LEAST_CANDIDATES;
-    int usual = Math.max(least, SHARED_CANDIDATES / shards);
-    candidates =
-        Math.max(LEAST_OF_LONG_VECTORS, query.candidates() == 0 ? usual : query.candidates());
+    int usual = Math.max(LEAST_BY_DEFAULT, SHARED_CANDIDATES / shards);
+    candidates = Math.max(LEAST_CANDIDATES, query.candidates() == 0 ? usual : query.candidates());
   }
 
   /** Takes matches of the present segment. It may overwrite the block. */
@@ -145,28 +144,45 @@ final class NearestRows {
    * The graph's candidates in order of row, or none if it visits as many rows as match.
    *
    * <p>In a tight cluster the candidates differ by little more than their sketches are off, and the
-   * nearest row is often not among them. It then walks again for more ({@code LongVectorsTest}).
+   * nearest row is often not among them. It then walks again for more, and if those are as close,
+   * by the vectors themselves ({@code LongVectorsTest}).
    *
    * <p>Rows with one vector take many candidates' places and lead nowhere. A walk that is still
    * mostly of such rows may have ended anywhere, so it gives none either ({@code
    * RepeatedVectorsTest}).
    */
   private int[] walk(VectorIndex.Scorer scorer, int width) throws IOException {
-    ScoreDoc[] found = {};
-    boolean varied = false;
-    for (int wanted : new int[] {width, MORE_IN_DOUBT * width}) {
-      var collector = new TopKnnCollector(wanted, count, KnnSearchStrategy.Hnsw.DEFAULT);
-      float error = scorer.searchGraph(collector, matches);
-      if (collector.earlyTerminated() || collector.numCollected() == 0) {
-        return new int[0];
-      }
-      found = collector.topDocs().scoreDocs;
-      varied = 2 * Arrays.stream(found).map(each -> each.score).distinct().count() > width;
-      if (varied && found[0].score - found[found.length - 1].score >= ERRORS_APART * error) {
-        break;
-      }
+    Walk walk = walk(scorer, width, true);
+    if (!walk.isVaried(width) || walk.isBlurred()) {
+      walk = walk.found.isEmpty() ? walk : walk(scorer, MORE_IN_DOUBT * width, true);
     }
-    return varied ? Arrays.stream(found).mapToInt(each -> each.doc).sorted().toArray() : new int[0];
+    if (walk.isBlurred()) {
+      walk = walk(scorer, width, false);
+    }
+    return walk.isVaried(width)
+        ? walk.found.stream().mapToInt(each -> each.doc).sorted().toArray()
+        : new int[0];
+  }
+
+  private Walk walk(VectorIndex.Scorer scorer, int wanted, boolean bySketches) throws IOException {
+    var collector = new TopKnnCollector(wanted, count, KnnSearchStrategy.Hnsw.DEFAULT);
+    float error = scorer.searchGraph(collector, matches, bySketches);
+    return new Walk(
+        collector.earlyTerminated() ? List.of() : List.of(collector.topDocs().scoreDocs), error);
+  }
+
+  /** The candidates of one walk, the best first, and about how far off their scores are. */
+  private record Walk(List<ScoreDoc> found, float error) {
+    boolean isVaried(int width) {
+      return 2 * found.stream().map(each -> each.score).distinct().count() > width;
+    }
+
+    /** Whether a row of the first page may well have been scored below the last candidate. */
+    boolean isBlurred() {
+      return found.size() > SearchRequest.DEFAULT_LIMIT
+          && found.get(SearchRequest.DEFAULT_LIMIT - 1).score - found.getLast().score
+              < ERRORS_APART * error;
+    }
   }
 
   /** Scores one segment's rows, which must come in order. */

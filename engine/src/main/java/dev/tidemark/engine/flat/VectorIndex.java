@@ -20,8 +20,8 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
   int GRAPH_FLOATS = 128 * GRAPH_ROWS;
   int FEWEST_GRAPH_ROWS = 1_000;
 
-  /** From this many dimensions on, reading vectors is nearly all that a walk of a graph costs. */
-  int LONG_VECTOR = 512;
+  /** From this many dimensions on, reading vectors is most of what a walk of a graph costs. */
+  int LONG_VECTOR = 128;
 
   /** Compares rows that have a vector with one target. Blocks must come in order of row. */
   interface Scorer {
@@ -31,8 +31,13 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
     /** The cosine of a row of the block that was last scored. It is the same on every machine. */
     float exactly(Block block, int index) throws IOException;
 
-    /** Returns about how far off the scores are that it gave the collector. */
-    float searchGraph(KnnCollector collector, FixedBitSet among) throws IOException;
+    /**
+     * Returns about how far off the scores are that it gave the collector.
+     *
+     * @param bySketches whether to go by {@link Sketches}, if the index has any
+     */
+    float searchGraph(KnnCollector collector, FixedBitSet among, boolean bySketches)
+        throws IOException;
   }
 
   /**

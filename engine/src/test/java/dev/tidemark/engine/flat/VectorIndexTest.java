@@ -93,7 +93,7 @@ class VectorIndexTest {
 
     float[] target = VectorIndex.unit((float[]) vectors.getFirst());
     var collector = new TopKnnCollector(100, Integer.MAX_VALUE, KnnSearchStrategy.Hnsw.DEFAULT);
-    index.scorer(target, stored, 0).searchGraph(collector, among);
+    index.scorer(target, stored, 0).searchGraph(collector, among, true);
     ScoreDoc[] found = collector.topDocs().scoreDocs;
     assertThat(found).hasSize(100);
     for (ScoreDoc each : found) {
