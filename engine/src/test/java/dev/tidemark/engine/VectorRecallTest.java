@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,6 +62,38 @@ class VectorRecallTest extends ShelfTest {
     }
     assertThat(found).isGreaterThanOrEqualTo(95);
     assertThat(shelf.pieces.getFirst().content().charge() / ROWS).isBetween(leastBytes, mostBytes);
+  }
+
+  @Test
+  void aClusterThatSketchesBlurCostsNoRecall() throws IOException {
+    var field = new Field("look", FieldType.VECTOR, 128);
+    shelf.rules =
+        new BuildRules(CreateRequest.of(1, 1, List.of(field)).toSpec("c"), 0, 64 << 20, 1 << 20);
+    var parser = new RowParser(shelf.spec());
+    shelf.seal(
+        IntStream.range(0, 6_500)
+            .mapToObj(n -> parser.row("p" + n, Map.of("look", inCluster(n % 20))))
+            .toList());
+    Slice scanned = shelf.slice();
+    shelf.compact(_ -> true, shelf.spec().allShards(), true);
+    Slice walked = shelf.slice();
+
+    long found = 0;
+    for (int cluster = 0; cluster < 20; cluster++) {
+      SearchRequest request = nearest(inCluster(cluster));
+      List<Hit> truth = shelf.search(scanned, request).hits();
+      found += shelf.search(walked, request).hits().stream().filter(truth::contains).count();
+    }
+    assertThat(found).isGreaterThanOrEqualTo(190);
+  }
+
+  private float[] inCluster(int cluster) {
+    var centre = new SplittableRandom(~cluster);
+    var vector = new float[128];
+    for (int d = 0; d < vector.length; d++) {
+      vector[d] = (float) random.nextGaussian(centre.nextGaussian(), 0.1);
+    }
+    return vector;
   }
 
   private static SearchRequest nearest(float[] target) {

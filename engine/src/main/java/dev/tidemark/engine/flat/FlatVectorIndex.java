@@ -61,7 +61,8 @@ final class FlatVectorIndex implements VectorIndex {
       Field field,
       boolean withGraph)
       throws IOException {
-    boolean sketched = withGraph && field.quantize() == null && field.dimensions() >= LONG_VECTOR;
+    boolean sketched =
+        withGraph && field.quantize() == null && field.dimensions() >= SKETCHED_DIMENSIONS;
     var graph = new GraphWriter(field);
     for (int row = 0; row < values.size(); row++) {
       Object value = values.get(row);

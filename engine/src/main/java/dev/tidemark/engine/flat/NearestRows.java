@@ -144,8 +144,8 @@ final class NearestRows {
    * The graph's candidates in order of row, or none if it visits as many rows as match.
    *
    * <p>In a tight cluster the candidates differ by little more than their sketches are off, and the
-   * nearest row is often not among them. It then walks again for more, and if those are as close,
-   * by the vectors themselves ({@code LongVectorsTest}).
+   * nearest row is often not among them. It then walks again, by the vectors themselves ({@code
+   * VectorRecallTest}).
    *
    * <p>Rows with one vector take many candidates' places and lead nowhere. A walk that is still
    * mostly of such rows may have ended anywhere, so it gives none either ({@code
@@ -153,11 +153,11 @@ final class NearestRows {
    */
   private int[] walk(VectorIndex.Scorer scorer, int width) throws IOException {
     Walk walk = walk(scorer, width, true);
-    if (!walk.isVaried(width) || walk.isBlurred()) {
-      walk = walk.found.isEmpty() ? walk : walk(scorer, MORE_IN_DOUBT * width, true);
+    if (!walk.found.isEmpty() && !walk.isVaried(width)) {
+      walk = walk(scorer, MORE_IN_DOUBT * width, true);
     }
     if (walk.isBlurred()) {
-      walk = walk(scorer, width, false);
+      walk = walk(scorer, walk.found.size(), false);
     }
     return walk.isVaried(width)
         ? walk.found.stream().mapToInt(each -> each.doc).sorted().toArray()
@@ -177,11 +177,10 @@ final class NearestRows {
       return 2 * found.stream().map(each -> each.score).distinct().count() > width;
     }
 
-    /** Whether a row of the first page may well have been scored below the last candidate. */
+    /** Whether a row of the best third may well have been scored below the last candidate. */
     boolean isBlurred() {
-      return found.size() > SearchRequest.DEFAULT_LIMIT
-          && found.get(SearchRequest.DEFAULT_LIMIT - 1).score - found.getLast().score
-              < ERRORS_APART * error;
+      return !found.isEmpty()
+          && found.get(found.size() / 3).score - found.getLast().score < ERRORS_APART * error;
     }
   }
 

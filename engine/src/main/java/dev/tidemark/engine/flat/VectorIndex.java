@@ -21,7 +21,7 @@ sealed interface VectorIndex extends IndexObject permits FlatVectorIndex, Lucene
   int FEWEST_GRAPH_ROWS = 1_000;
 
   /** From this many dimensions on, reading vectors is most of what a walk of a graph costs. */
-  int LONG_VECTOR = 128;
+  int SKETCHED_DIMENSIONS = 128;
 
   /** Compares rows that have a vector with one target. Blocks must come in order of row. */
   interface Scorer {
