@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PassingRows {
   /** To test a dead row takes as long as to mask this many rows. */
-  private static final int ROWS_PER_TEST = 64;
+  private static final int ROWS_PER_TEST = 16;
 
   final RowsObject rows;
 
