@@ -10,6 +10,9 @@ public interface Dictionary {
   /** Above every byte of UTF-8. */
   byte PAST_ALL = (byte) 0xFF;
 
+  /** Stands for the bytes past the end of a term. */
+  int ENDED = -1;
+
   int size();
 
   byte[] term(int number);
@@ -17,12 +20,8 @@ public interface Dictionary {
   /** Compares a term with {@code other}, as unsigned bytes. */
   int compare(int number, byte[] other);
 
-  /**
-   * The first term from {@code number} on that a scan is to look at, or else any number past all.
-   */
-  default int nextOfInterest(int number) {
-    return number;
-  }
+  /** One unsigned byte of a term, or {@link #ENDED}. */
+  int byteAt(int number, int offset);
 
   /** The first term that is not below {@code key}, or else {@link #size}. */
   default int ceiling(byte[] key) {
@@ -34,6 +33,11 @@ public interface Dictionary {
     byte[] key = Arrays.copyOf(bytes, length + 1);
     key[length] = PAST_ALL;
     return ceiling(key, from);
+  }
+
+  /** Gives the terms that an automaton accepts, in any order. */
+  default void scanTypos(TypoAutomaton typos, TypoAutomaton.Found found) {
+    typos.scan(this, found);
   }
 
   /** Gives the numbers of the terms that have these bytes and then a digit. */
@@ -79,6 +83,12 @@ public interface Dictionary {
       @Override
       public byte[] term(int number) {
         return terms.get(number);
+      }
+
+      @Override
+      public int byteAt(int number, int offset) {
+        byte[] term = terms.get(number);
+        return offset < term.length ? Byte.toUnsignedInt(term[offset]) : ENDED;
       }
 
       @Override

@@ -10,13 +10,13 @@ public final class EnglishForms {
   private static final Analysis ENGLISH = Analysis.named("english_folded");
   private static final int SHORTEST = 2;
 
-  private final String stem;
+  private final byte[] stem;
 
   /** What all forms start with. */
   private final byte[] start;
 
   private EnglishForms(String stem, byte[] start) {
-    this.stem = stem;
+    this.stem = stem.getBytes(StandardCharsets.US_ASCII);
     this.start = start;
   }
 
@@ -50,16 +50,33 @@ public final class EnglishForms {
     return ENGLISH.stem(word);
   }
 
-  /** Gives the numbers of those terms. */
-  public void scan(Dictionary terms, IntConsumer found) {
-    int from = terms.ceiling(start);
-    int end = terms.pastPrefix(start, start.length, from);
-    for (int t = terms.nextOfInterest(from); t < end; t = terms.nextOfInterest(t + 1)) {
-      byte[] term = terms.term(t);
-      if (term[term.length - 1] >= 'a'
-          && stemOf(new String(term, StandardCharsets.UTF_8)).equals(stem)) {
-        found.accept(t);
+  /** The stem by which a term is a form of some word, or null if it can be none's. */
+  public static byte @Nullable [] stemOf(byte[] term) {
+    for (byte each : term) {
+      if (each < 'a' && each != '\'') {
+        return null;
       }
+    }
+    return term.length == 0 || term[term.length - 1] < 'a'
+        ? null
+        : stemOf(new String(term, StandardCharsets.US_ASCII)).getBytes(StandardCharsets.US_ASCII);
+  }
+
+  public byte[] stem() {
+    return stem;
+  }
+
+  public boolean includes(byte[] term) {
+    return term.length >= start.length
+        && Arrays.equals(term, 0, start.length, start, 0, start.length)
+        && Arrays.equals(stemOf(term), stem);
+  }
+
+  /** Gives the numbers of the terms that it may {@link #includes include}. */
+  public void scanCandidates(Dictionary terms, IntConsumer found) {
+    int from = terms.ceiling(start);
+    for (int t = from, end = terms.pastPrefix(start, start.length, from); t < end; t++) {
+      found.accept(t);
     }
   }
 }

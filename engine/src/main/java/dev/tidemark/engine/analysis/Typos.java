@@ -11,7 +11,7 @@ import org.apache.lucene.util.UnicodeUtil;
  *
  * <p>It runs the Levenshtein automaton with a bit for each state, after Wu and Manber. Building
  * Lucene's deterministic one took a quarter of a query's time. {@code TyposTest} holds the two to
- * the same terms.
+ * the same terms. A {@link TypoAutomaton} finds them in a dictionary.
  */
 public final class Typos {
   /** A word has a bit for each letter, and one for having none yet. */
@@ -21,9 +21,11 @@ public final class Typos {
    * Bit {@code i} is set where the letters read so far can be the word's first {@code i}, with no
    * edit, one or two. A swap is begun where the last letter read is the word's next but one.
    */
-  private record State(long exact, long one, long two, long swapFirst, long swapSecond) {}
+  record State(long exact, long one, long two, long swapFirst, long swapSecond) {}
 
+  /** Each one's UTF-8 as a number. */
   private final int[] letters;
+
   private final boolean twoEdits;
   private final boolean unfinished;
 
@@ -31,10 +33,12 @@ public final class Typos {
   private final long editable;
 
   private final long whole;
-  private final State start;
+  final State start;
+  final byte[] utf8;
 
   private Typos(String word, boolean twoEdits, boolean unfinished) {
-    this.letters = word.codePoints().toArray();
+    this.letters = word.codePoints().map(Typos::packed).toArray();
+    this.utf8 = word.getBytes(StandardCharsets.UTF_8);
     this.twoEdits = twoEdits;
     this.unfinished = unfinished;
     editable = twoEdits ? ~1L : ~0L;
@@ -52,31 +56,11 @@ public final class Typos {
     return new Typos(word, true, false);
   }
 
-  /** Gives the numbers of those terms, or only of those that have the word's first letter. */
-  public void scan(Dictionary terms, boolean sameStart, IntConsumer found) {
-    byte[] first = utf8(letters[0]);
-    int from = sameStart ? terms.ceiling(first) : 0;
-    int end = sameStart ? terms.pastPrefix(first, first.length, from) : terms.size();
-    var letter = new UnicodeUtil.UTF8CodePoint();
-    for (int t = terms.nextOfInterest(from); t < end; t = terms.nextOfInterest(t)) {
-      byte[] term = terms.term(t);
-      State state = start;
-      boolean alive = true;
-      int at = 0;
-      while (alive && at < term.length && !(unfinished && accepts(state))) {
-        State next = step(state, UnicodeUtil.codePointAt(term, at, letter).codePoint);
-        alive = reached(next) != 0;
-        state = alive ? next : state;
-        at += alive ? letter.numBytes : 0;
-      }
-      if (alive && accepts(state)) {
-        found.accept(t);
-      }
-      t = alive ? t + 1 : terms.ceiling(nextHope(term, at, state, letter.codePoint), t + 1);
+  /** The state after one more letter, which is given as in {@link #letters}. */
+  State step(State from, int letter) {
+    if (unfinished && accepts(from)) {
+      return new State(0, whole, 0, 0, 0);
     }
-  }
-
-  private State step(State from, int letter) {
     long same = 0;
     for (int i = 0; i < letters.length; i++) {
       same |= letters[i] == letter ? 2L << i : 0;
@@ -85,7 +69,7 @@ public final class Typos {
     long one = (from.one << 1 & same) | edited(from.exact, exact, from.swapFirst, same);
     long two = twoEdits ? (from.two << 1 & same) | edited(from.one, one, from.swapSecond, same) : 0;
     long swappable = same >>> 2 & editable;
-    return new State(exact, one, two, from.exact & swappable, from.one & swappable);
+    return new State(exact, one, two, from.exact & swappable, twoEdits ? from.one & swappable : 0);
   }
 
   /**
@@ -101,28 +85,19 @@ public final class Typos {
     return twoEdits ? state.two : state.one;
   }
 
-  private boolean accepts(State state) {
+  boolean isAlive(State state) {
+    return reached(state) != 0;
+  }
+
+  boolean accepts(State state) {
     return (reached(state) & whole) != 0;
   }
 
-  /**
-   * The least that a later term must be, once the letter at {@code at} has led nowhere. No edit is
-   * left then, so only one of the word's own letters can lead on.
-   */
-  private byte[] nextHope(byte[] term, int at, State state, int failed) {
-    int least = Integer.MAX_VALUE;
-    long swaps = twoEdits ? state.swapSecond : state.swapFirst;
-    for (long left = (reached(state) | swaps) & (whole - 1); left != 0; left &= left - 1) {
-      int next = letters[Long.numberOfTrailingZeros(left)];
-      least = next > failed ? Math.min(least, next) : least;
+  private static int packed(int codePoint) {
+    int letter = 0;
+    for (byte each : Character.toString(codePoint).getBytes(StandardCharsets.UTF_8)) {
+      letter = letter << Byte.SIZE | Byte.toUnsignedInt(each);
     }
-    byte[] letter = least == Integer.MAX_VALUE ? new byte[] {Dictionary.PAST_ALL} : utf8(least);
-    byte[] key = Arrays.copyOf(term, at + letter.length);
-    System.arraycopy(letter, 0, key, at, letter.length);
-    return key;
-  }
-
-  private static byte[] utf8(int letter) {
-    return Character.toString(letter).getBytes(StandardCharsets.UTF_8);
+    return letter;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import java.util.function.Consumer;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
@@ -28,7 +29,7 @@ final class QueryPlan {
    *
    * @param keeps whether the field's analyzer keeps the query's stop words
    */
-  record Postings(RowSource rows, Closeness closeness, float factor, boolean keeps) {}
+  record Postings(PostingList rows, Closeness closeness, float factor, boolean keeps) {}
 
   /**
    * Postings that stand for one thing in the query.
@@ -95,6 +96,17 @@ final class QueryPlan {
     return (words & needed) == needed;
   }
 
+  /** A bit for each word that a row can lack. */
+  long needed() {
+    return needed;
+  }
+
+  /** The first level that a row can have with these words, and any stop words passed over. */
+  int bestLevel(long words) {
+    long had = words | passedOver(words, 0);
+    return isAll(had) ? Matches.ALL_WORDS : relaxedLevel(had);
+  }
+
   boolean hasStopWords() {
     return stopWords != 0;
   }
@@ -126,18 +138,17 @@ final class QueryPlan {
     return sum;
   }
 
-  /** Those clauses that have any rows in a segment. */
-  List<Clause> open(OpenSegment segment, SearchContext context) {
+  /** Those clauses that have any rows in a segment. Those of the last one must not be used again. */
+  List<Clause> open(OpenSegment segment, SearchContext context, FieldPostings.Scratch scratch) {
+ scratch.release();
     var opened = new ArrayList<Clause>();
     clauses.forEach(
         (sought, fields) -> {
           var postings = new ArrayList<Postings>();
+          var guesses = new ArrayList<Postings>();
           for (InField each : fields) {
-            open(each, segment, context, postings);
+            open(each, segment, context, scratch, found -> (found.closeness.isGuess() ? guesses : postings).add(found));
           }
-          var guesses = new ArrayList<>(postings);
-          guesses.removeIf(each -> !each.closeness.isGuess());
-          postings.removeIf(each -> each.closeness.isGuess());
           opened.add(new Clause(sought.words() & needed, false, postings));
           opened.add(new Clause(sought.words() & needed, true, guesses));
           context.checkDeadline();
@@ -147,7 +158,7 @@ final class QueryPlan {
   }
 
   private void open(
-      InField each, OpenSegment segment, SearchContext context, List<Postings> postings) {
+      InField each, OpenSegment segment, SearchContext context, FieldPostings.Scratch scratch, Consumer<Postings> found) {
     Searched searched = each.searched;
     TextIndex index = context.wordsOf(segment, searched.field(), searched.place());
     if (index == null) {
@@ -159,30 +170,19 @@ final class QueryPlan {
     Sought sought = each.wanted.sought();
     boolean keeps = isAll(kept.getOrDefault(segment.analyzerOf(searched.field()), 0L));
     float share = searched.weight() * sought.share();
+    var field = new FieldPostings(index, values, norms, context.recountOf(segment, index), scratch);
     if (sought.synonym()) {
-      TextMatcher rows = allOf(each.wanted.terms(), index);
-      if (rows != null) {
-        Closeness closeness = each.wanted.closeness();
-        float factor = share * closeness.share * synonymRarity(each.wanted);
-        add(
-            new Postings(RowSource.scoredAlike(rows), closeness, factor, keeps),
-            rows,
-            values,
-            postings);
-      }
+      Closeness closeness = each.wanted.closeness();
+      float factor = share * closeness.share * synonymRarity(each.wanted);
+      field.ofPhrase(each.wanted.terms(), rows -> found.accept(new Postings(rows, closeness, factor, keeps)));
       return;
     }
     Variants variants = each.wanted.terms().getFirst();
-    Recount recount = context.recountOf(segment, index);
-    variants.open(
-        index,
+    field.ofWord(
+        variants,
         (closeness, rows) -> {
           float factor = share * closeness.share * variants.rarity(closeness);
-          add(
-              new Postings(rows.scoredBy(norms, recount), closeness, factor, keeps),
-              rows,
-              values,
-              postings);
+          found.accept(new Postings(rows, closeness, factor, keeps));
         });
   }
 
@@ -195,33 +195,4 @@ final class QueryPlan {
     return Math.min(own, sum(rarities, wanted.sought().words() & needed));
   }
 
-  /** A keyword's index lists its values, each of which has rows of its own. */
-  private static void add(
-      Postings found, TextMatcher listed, @Nullable Column values, List<Postings> postings) {
-    if (values == null) {
-      postings.add(found);
-      return;
-    }
-    for (int v = listed.seek(0); v != RowSource.END; v = listed.seek(v + 1)) {
-      postings.add(
-          new Postings(
-              RowSource.scoredAlike(values.rowsOf(v + 1)),
-              found.closeness,
-              found.factor,
-              found.keeps));
-    }
-  }
-
-  private static @Nullable TextMatcher allOf(List<Variants> words, TextIndex index) {
-    var all = new ArrayList<TextMatcher>();
-    for (Variants word : words) {
-      var any = new ArrayList<TextMatcher>();
-      word.open(index, (_, rows) -> any.add(rows));
-      if (any.isEmpty()) {
-        return null;
-      }
-      all.add(TextMatcher.anyOf(any));
-    }
-    return TextMatcher.allOf(all);
-  }
 }

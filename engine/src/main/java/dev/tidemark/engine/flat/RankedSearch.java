@@ -1,5 +1,6 @@
 package dev.tidemark.engine.flat;
 
+import java.util.Objects;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
@@ -24,21 +25,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It has the levels of its {@link Loosening round}, and takes a census until it has enough rows.
  */
-final class RankedSearch implements SegmentSearch, Window.Grades {
+final class RankedSearch implements SegmentSearch {
+  /** No dead row is among the {@link Candidates}. */
+  private static final BitSet NONE_DEAD = new BitSet(0);
+
   private final SearchContext context;
   private final QueryWords words;
   private final List<Searched> fields;
   private final Map<String, QueryPlan> plans = new HashMap<>();
+  private final FieldPostings.Scratch scratch = new FieldPostings.Scratch();
+  private final Candidates candidates = new Candidates();
   private final Window window = new Window();
   private final @Nullable Booster booster;
   private final @Nullable Collector[] collectors = new Collector[QueryPlan.LEVELS];
   private final long[] unfiltered = new long[QueryPlan.LEVELS];
   private int lastLevel;
 
-  /** For {@code text} with weights: which rows match, and those of the present segment. */
+  /** For {@code text} with weights: which rows match. */
   private final @Nullable TextPlans text;
 
-  private @Nullable TextMatcher matching;
 
   /** For the census, while one is being taken. */
   private long @Nullable [] withWord;
@@ -48,7 +53,6 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
   /** The present segment. */
   private @Nullable OpenSegment segment;
 
-  private BitSet dead = new BitSet(0);
 
   /** Its rows that have the search's ids. The others only count towards a level's being enough. */
   private int @Nullable [] named;
@@ -87,26 +91,28 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     }
     QueryPlan plan =
         plans.computeIfAbsent(visited.indexed, _ -> new QueryPlan(words, fields, visited));
-    List<Clause> clauses = plan.open(visited, context);
-    matching = text == null ? null : text.matcher(visited, fields, context);
-    if (text == null ? isOfNoUse(plan, clauses) : matching == null) {
+    TextMatcher matching = text == null ? null : text.matcher(visited, fields, context);
+    if (text != null && matching == null) {
+      return;
+    }
+    List<Clause> clauses = plan.open(visited, context, scratch);
+    if (text == null && isOfNoUse(plan, clauses)) {
       return;
     }
     segment = visited;
-    dead = deadRows;
     if (booster != null) {
       booster.enter(visited.rows);
     }
-    if (found != null) {
-      for (int row : found) {
-        scan(plan, clauses, row, row + 1);
-      }
-    } else if (visited.isAllIn(shards)) {
-      scan(plan, clauses, 0, visited.rows.size());
+    candidates.enter(visited, shards, deadRows);
+    if (matching != null) {
+      collectAll(candidates.matching(matching, found), plan, clauses);
+    } else if (plan.hasStopWords() && withWord != null) {
+      // Only grading a row says whether a stop word is passed over, which counts as having it.
+      grade(candidates.upTo(QueryPlan.LEVELS, plan, clauses, null), plan, clauses, true);
+    } else if (plan.hasStopWords() || words.loosening().guesses()) {
+      grade(candidates.upTo(lastLevel, plan, clauses, withWord), plan, clauses, false);
     } else {
-      for (int shard = shards.first(); shard >= 0; shard = shards.next(shard + 1)) {
-        scan(plan, clauses, visited.rows.start(shard), visited.rows.start(shard + 1));
-      }
+      collectAll(candidates.upTo(lastLevel, plan, clauses, withWord), plan, clauses);
     }
     for (Collector collector : collectors) {
       if (collector != null) {
@@ -121,49 +127,65 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     for (Clause clause : clauses) {
       present |= clause.words();
     }
-    present |= plan.passedOver(present, 0);
-    return present == 0
-        || (withWord == null && !plan.isAll(present) && plan.relaxedLevel(present) > lastLevel);
+    return present == 0 || (withWord == null && plan.bestLevel(present) > lastLevel);
   }
 
-  private void scan(QueryPlan plan, List<Clause> clauses, int from, int to) {
-    for (int row = from; row < to; row += Window.ROWS) {
-      window.grade(plan, clauses, matching, row, Math.min(to, row + Window.ROWS), lastLevel, this);
-      settle();
-      context.checkDeadline();
-    }
-  }
-
-  @Override
-  public void add(int row, int level, int rank, float relevance) {
-    if (dead.get(row) || segment == null) {
-      return;
-    }
-    unfiltered[level]++;
-    Collector collector = collector(level);
-    if (named != null && context.filters.isEmpty() && Arrays.binarySearch(named, row) < 0) {
-      return;
-    }
-    collector.enter(segment, dead, named, nearRows);
-    float boosted = booster == null ? relevance : relevance * booster.factor(row);
-    // No relevance lifts a row past one with a closer match of all the words.
-    collector.block.add(row, rank + boosted / (1 + boosted));
-    if (collector.block.isFull()) {
-      try {
+  /** Takes rows that are known to have all the words. */
+  private void collectAll(RowSet rows, QueryPlan plan, List<Clause> clauses) throws IOException {
+    Batch batch = window.batch;
+    for (batch.start(rows); batch.advance(); ) {
+      float[] scores = score(plan, clauses, true);
+      unfiltered[Matches.ALL_WORDS] += batch.size;
+      Collector collector = collector(Matches.ALL_WORDS);
+      for (int at = 0; at < batch.size; at += Block.CAPACITY) {
+        Block block = collector.block;
+        block.size = Math.min(Block.CAPACITY, batch.size - at);
+        System.arraycopy(batch.rows, at, block.rows, 0, block.size);
+        System.arraycopy(scores, at, block.scores, 0, block.size);
         collector.flush();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
       }
+      settle();
     }
   }
 
-  @Override
-  public void count(int row, long had) {
-    if (withWord != null && !dead.get(row)) {
-      for (long left = had; left != 0; left &= left - 1) {
-        withWord[Long.numberOfTrailingZeros(left)]++;
+  /** Takes rows of any level, and if {@code counts} also adds their words to the census. */
+  private void grade(RowSet rows, QueryPlan plan, List<Clause> clauses, boolean counts)
+      throws IOException {
+    Batch batch = window.batch;
+    for (batch.start(rows); batch.advance(); ) {
+      float[] scores = score(plan, clauses, false);
+      for (int i = 0; i < batch.size; i++) {
+        for (long left = window.wordsOf(i); counts && withWord != null && left != 0; left &= left - 1) {
+          withWord[Long.numberOfTrailingZeros(left)]++;
+        }
+        int level = window.levelOf(i, plan);
+        if (level <= lastLevel) {
+          unfiltered[level]++;
+          Collector collector = collector(level);
+          collector.block.add(batch.rows[i], scores[i]);
+          if (collector.block.isFull()) {
+            collector.flush();
+          }
+        }
       }
+      settle();
     }
+  }
+
+  /** The scores of the window's batch. */
+  private float[] score(QueryPlan plan, List<Clause> clauses, boolean allMatch) {
+    context.checkDeadline();
+    window.grade(plan, clauses, allMatch);
+    Batch batch = window.batch;
+    float[] scores = window.relevance;
+    for (int i = 0; booster != null && i < batch.size; i++) {
+      scores[i] *= booster.factor(batch.rows[i]);
+    }
+    for (int i = 0; i < batch.size; i++) {
+      // No relevance lifts a row past one with a closer match of all the words.
+      scores[i] = window.ranks[i] + scores[i] / (1 + scores[i]);
+    }
+    return scores;
   }
 
   @Override
@@ -189,12 +211,14 @@ final class RankedSearch implements SegmentSearch, Window.Grades {
     return Census.NO_LEVEL;
   }
 
+  /** That of a level, in the present segment. */
   private Collector collector(int level) {
     Collector collector = collectors[level];
     if (collector == null) {
       collector = new Collector(context, level);
       collectors[level] = collector;
     }
+    collector.enter(Objects.requireNonNull(segment), NONE_DEAD, named, nearRows);
     return collector;
   }
 

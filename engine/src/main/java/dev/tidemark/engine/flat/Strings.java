@@ -131,6 +131,10 @@ final class Strings {
     return offset(index + 1) - offset(index);
   }
 
+  int byteAt(int index, int offset) {
+    return Byte.toUnsignedInt(bytes.get(offset(index) + offset));
+  }
+
   byte[] get(int index) {
     int from = offset(index);
     int to = offset(index + 1);

@@ -29,9 +29,6 @@ final class TermCounts implements Dictionary {
   /** The small part, stored as JSON. */
   record Head(long rows, Map<String, Double> meanLengths) {}
 
-  /** Stands for this table where a reference would keep its bytes from being collected. */
-  final Object identity = new Object();
-
   private final Head head;
   private final Strings terms;
   private final Numbers counts;
@@ -82,6 +79,11 @@ final class TermCounts implements Dictionary {
   @Override
   public int compare(int number, byte[] other) {
     return terms.compare(number, other);
+  }
+
+  @Override
+  public int byteAt(int number, int offset) {
+    return offset < terms.length(number) ? terms.byteAt(number, offset) : ENDED;
   }
 
   long count(int number) {

@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.analysis.EnglishForms;
+import java.util.function.IntConsumer;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.engine.analysis.Dictionary;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * on the row alone, so a score is a sum of whole numbers that no split of the rows can change.
  */
 final class TextIndex implements IndexObject, Dictionary {
+  /** The place of a term that it lacks. */
+  static final int ABSENT = -1;
+
   private static final int UNIT = 1000;
   private static final int TEXT_AT = Integer.BYTES + Character.BYTES;
 
@@ -61,7 +66,6 @@ final class TextIndex implements IndexObject, Dictionary {
   private final @Nullable Numbers lengths;
 
   private volatile @Nullable Numbers sorted;
-  private volatile @Nullable Unlisted unlisted;
 
   TextIndex(@Nullable IndexLabel label, int rows, ByteBuffer bytes, int at, boolean format2) {
     this.label = label;
@@ -113,17 +117,32 @@ final class TextIndex implements IndexObject, Dictionary {
 
   /** The rows that have a term, or null if none has. */
   @Nullable TextMatcher rowsOf(byte[] term) {
+    int place = find(term);
+    return place == ABSENT ? null : rowsAt(place);
+  }
+
+  /** A term's place, or {@link #ABSENT}. */
+  int find(byte[] term) {
     int slot = slotOf(term);
     int end = entries + bytes.getInt(slot + Integer.BYTES);
     for (int at = entries + bytes.getInt(slot); at < end; at = after(at)) {
-      if (Strings.compare(bytes, at + TEXT_AT, textLength(at), term) == 0) {
-        return rowsAt(at);
+      if (isAt(at, term)) {
+        return at;
       }
     }
-    return null;
+    return ABSENT;
   }
 
-  /** The same, and as having it once, the other rows that have it with a digit after it. */
+  private boolean isAt(int place, byte[] term) {
+    return Strings.compare(bytes, place + TEXT_AT, textLength(place), term) == 0;
+  }
+
+  /** Gives the places of the terms that may be among a word's forms, once each. */
+  void findCandidates(EnglishForms forms, IntConsumer found) {
+    forms.scanCandidates(this, t -> found.accept(placeOf(t)));
+  }
+
+  /** The rows of a term, and as having it once, the other rows that have it with a digit after it. */
   @Nullable TextMatcher rowsOfStart(byte[] term, @Nullable Recount recount) {
     var longer = new BitSet();
     scanDigitsAfter(term, t -> rowsOf(t).forEach(longer::set));
@@ -223,48 +242,13 @@ final class TextIndex implements IndexObject, Dictionary {
     return Strings.compare(bytes, at + TEXT_AT, textLength(at), other);
   }
 
-  /**
-   * Its terms that a table does not list, or null if there are none. A search looks for variants of
-   * its words once in the table, and in each segment only among these.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  @Nullable Dictionary unlistedIn(TermCounts table) {
-    Unlisted known = unlisted;
-    if (known == null || known.table != table.identity) {
-      var numbers = new BitSet(size());
-      for (int t = 0; t < size(); t++) {
-        numbers.set(t, table.count(term(t)) == 0);
-      }
-      known = new Unlisted(this, table.identity, numbers);
-      unlisted = known;
-    }
-    return known.numbers.isEmpty() ? null : known;
+  @Override
+  public int byteAt(int number, int offset) {
+    int at = placeOf(number);
+    return offset < textLength(at) ? Byte.toUnsignedInt(bytes.get(at + TEXT_AT + offset)) : ENDED;
   }
 
-  private record Unlisted(TextIndex index, Object table, BitSet numbers) implements Dictionary {
-    @Override
-    public int size() {
-      return index.size();
-    }
-
-    @Override
-    public byte[] term(int number) {
-      return index.term(number);
-    }
-
-    @Override
-    public int compare(int number, byte[] other) {
-      return index.compare(number, other);
-    }
-
-    @Override
-    public int nextOfInterest(int number) {
-      int next = numbers.nextSetBit(number);
-      return next < 0 ? size() : next;
-    }
-  }
-
-  private int placeOf(int number) {
+  int placeOf(int number) {
     Numbers places = sorted;
     if (places == null) {
       places = sortTerms();
@@ -284,7 +268,29 @@ final class TextIndex implements IndexObject, Dictionary {
     return new Numbers(heap, 0, Integer.BYTES);
   }
 
-  private TextMatcher rowsAt(int at) {
+  /** A term's rows, scored for a {@code query}, in an index that {@link #hasLengths}. */
+  PostingList postingsAt(int at, LengthNorms norms) {
+    int count = bytes.getInt(at);
+    var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
+    var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
+    return new ListedPostings(count, listed, repeats, lengths(), norms);
+  }
+
+  /** Each row's length, in an index that {@link #hasLengths}. */
+  Numbers lengths() {
+    return Objects.requireNonNull(lengths);
+  }
+
+  /** Whether a row may have the term at a place more than once. */
+  boolean isRepeated(int at) {
+    return repeatsWidth(at) > 0;
+  }
+
+  void markRowsAt(int at, RowSet into) {
+    into.addAll(new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth), bytes.getInt(at));
+  }
+
+  TextMatcher rowsAt(int at) {
     int count = bytes.getInt(at);
     var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
     var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));

@@ -68,13 +68,9 @@ abstract sealed class TextMatcher implements RowSource {
     return next;
   }
 
-  /**
-   * Its rows for empty blocks, scored for a {@code query}. Several terms count as a usual one.
-   *
-   * @param recount null unless its index has format 2
-   */
-  RowSource scoredBy(LengthNorms norms, @Nullable Recount recount) {
-    return RowSource.scoredAlike(this);
+  /** The rows of a term of format 2 for empty blocks, scored for a {@code query}. */
+  RowSource recounted(LengthNorms norms, Recount recount) {
+    throw new IllegalStateException("it is not one term");
   }
 
   /** The first match at or after {@code target}. */
@@ -141,22 +137,8 @@ abstract sealed class TextMatcher implements RowSource {
     }
 
     @Override
-    RowSource scoredBy(LengthNorms norms, @Nullable Recount recount) {
-      if (lengths == null) {
-        return recounted(norms, Objects.requireNonNull(recount), Objects.requireNonNull(text));
-      }
-      return (block, from, to) -> {
-        int next = rows.fill(block, from, to);
-        lengths.gather(block.rows, 0, block.size, block.scratch);
-        int place = rows.place() - block.size;
-        for (int i = 0; i < block.size; i++) {
-          block.scores[i] = norms.score(repeats.get(place + i), block.scratch[i]);
-        }
-        return next;
-      };
-    }
-
-    private RowSource recounted(LengthNorms norms, Recount recount, Supplier<byte[]> term) {
+    RowSource recounted(LengthNorms norms, Recount recount) {
+      Supplier<byte[]> term = Objects.requireNonNull(text);
       return (block, from, to) -> {
         int next = rows.fill(block, from, to);
         int place = rows.place() - block.size;

@@ -1,5 +1,7 @@
 package dev.tidemark.engine.flat;
 
+import dev.tidemark.engine.analysis.TypoAutomaton;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.engine.Matches;
@@ -22,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * them depends on that term alone. There is no cap on how many there are, since any cap would
  * depend on which terms share a segment.
  *
- * <p>The {@link TermCounts} say what a variant counts for. They also save work: the terms that they
- * list are tried once, and not in every segment. Both are tried by the very same tests.
+ * <p>The {@link TermCounts} say what a variant counts for.
  */
 final class Variants {
   private static final int ONE_TYPO_LETTERS = 4;
@@ -49,8 +50,8 @@ final class Variants {
   private final Analysis analysis;
   private final byte[] word;
 
-  /** What its completions start with, if it is unfinished. */
-  private final byte @Nullable [] start;
+  /** Null unless it is unfinished. */
+  final @Nullable Completions completions;
 
   private final boolean startsSizes;
   private final boolean skipsCodes;
@@ -58,6 +59,7 @@ final class Variants {
   private final @Nullable EnglishForms forms;
 
   private final List<Misspelt> misspelt = new ArrayList<>(0);
+  private @Nullable TypoAutomaton typos;
 
   /** About how many rows have the word in any form, or else finished, or else with typos too. */
   private long inForms;
@@ -82,9 +84,9 @@ final class Variants {
     this.analysis = analysis;
     this.word = term.getBytes(UTF_8);
     Analysis.Finished ends = unfinished == null ? null : analysis.finish(term, unfinished);
-    start = ends == null ? null : ends.start().getBytes(UTF_8);
+    completions = ends == null ? null : new Completions(ends.start().getBytes(UTF_8), analysis);
     startsSizes = analysis.startsSizes(term);
-    skipsCodes = analysis.splitsCodes() && lettersOf(word) == word.length;
+    skipsCodes = Completions.skipsCodes(word, analysis);
     listed.add(new Listed(word, Closeness.EXACT));
     String stem = analysis.stem(term);
     inForms = list(stem, Closeness.FORM);
@@ -92,12 +94,7 @@ final class Variants {
       inForms = Math.max(inForms, list(accentedStem, Closeness.FORM));
     }
     forms = reach == Reach.STRICT || analysis.stems() ? null : EnglishForms.of(term);
-    scanForms(
-        table,
-        t -> {
-          inForms += table.count(t);
-          listed.add(new Listed(table.term(t), Closeness.FORM));
-        });
+    scanForms(table, t -> inForms += table.count(t));
     inForms += reach == Reach.STRICT ? 0 : listIrregular(term, Closeness.FORM);
     finished = inForms;
     for (String other : ends == null ? List.<String>of() : ends.others()) {
@@ -120,7 +117,7 @@ final class Variants {
 
   private void allowTypos(String term, boolean ofForms) {
     int length = term.codePointCount(0, term.length());
-    boolean byStart = start != null && length >= UNFINISHED_TYPO_LETTERS;
+    boolean byStart = completions != null && length >= UNFINISHED_TYPO_LETTERS;
     List<String> others =
         ofForms ? otherForms(term).stream().filter(Variants::mayHaveTypos).toList() : List.of();
     misspelt.add(new Misspelt(Typos.one(term, byStart), Closeness.ONE_TYPO));
@@ -133,22 +130,22 @@ final class Variants {
       misspelt.add(new Misspelt(Typos.two(term), Closeness.TWO_TYPOS));
       others.forEach(form -> misspelt.add(new Misspelt(Typos.two(form), Closeness.TWO_TYPOS)));
     }
+    typos = new TypoAutomaton(misspelt.stream().map(Misspelt::typos).toList());
     if (ofForms) {
-      Dictionary irregular = Plurals.IRREGULAR;
-      misspelt
-          .getFirst()
-          .typos
-          .scan(
-              irregular,
-              true,
-              t -> listIrregular(new String(irregular.term(t), UTF_8), Closeness.ONE_TYPO));
+      typos.scan(
+          Plurals.IRREGULAR,
+          (kind, t) -> {
+            String meant = new String(Plurals.IRREGULAR.term(t), UTF_8);
+            if (kind == 0 && meant.codePointAt(0) == term.codePointAt(0)) {
+              listIrregular(meant, Closeness.ONE_TYPO);
+            }
+          });
     }
     scanTypos(
         table,
         (closeness, t) -> {
-          long count = list(new String(table.term(t), UTF_8), closeness);
           if (closeness == Closeness.ONE_TYPO || corrected < Matches.ENOUGH_ROWS) {
-            corrected = Math.max(corrected, count);
+            corrected = Math.max(corrected, table.count(t));
           }
         });
   }
@@ -194,20 +191,27 @@ final class Variants {
     return table.rarity(closeness.addsUp() ? inForms : closeness.isTypo() ? corrected : finished);
   }
 
-  /** Gives the rows of each variant that an index has. */
-  void open(TextIndex index, BiConsumer<Closeness, TextMatcher> found) {
+  /** Gives the place of each variant that an index has, other than its {@link #completions}. */
+  void find(TextIndex index, ObjIntConsumer<Closeness> found) {
     for (Listed each : listed) {
-      TextMatcher rows = index.rowsOf(each.term);
-      if (rows != null) {
-        found.accept(each.closeness, rows);
+      int place = index.find(each.term);
+      if (place != TextIndex.ABSENT) {
+        found.accept(each.closeness, place);
       }
     }
-    scanCompletions(index, t -> found.accept(Closeness.COMPLETION, index.rowsOf(t)));
-    Dictionary others = forms == null && misspelt.isEmpty() ? null : index.unlistedIn(table);
-    if (others != null) {
-      scanForms(others, t -> found.accept(Closeness.FORM, index.rowsOf(t)));
-      scanTypos(others, (closeness, t) -> found.accept(closeness, index.rowsOf(t)));
+    if (completions == null && startsSizes) {
+      index.scanDigitsAfter(word, t -> found.accept(Closeness.COMPLETION, index.placeOf(t)));
     }
+    if (forms != null) {
+      index.findCandidates(
+          forms,
+          place -> {
+            if (isOtherForm(index.textAt(place))) {
+              found.accept(Closeness.FORM, place);
+            }
+          });
+    }
+    scanTypos(index, (closeness, t) -> found.accept(closeness, index.placeOf(t)));
   }
 
   boolean includes(byte[] term) {
@@ -221,73 +225,47 @@ final class Variants {
 
   /** Gives the numbers of the terms that the word is the start of, or a misspelling of. */
   void scanGuesses(Dictionary terms, ObjIntConsumer<Closeness> found) {
-    scanCompletions(terms, t -> found.accept(Closeness.COMPLETION, t));
+    scanCompletions(terms, t -> {
+if (terms.compare(t, word) != 0) { found.accept(Closeness.COMPLETION, t); } });
     scanTypos(terms, found);
   }
 
   private void scanCompletions(Dictionary terms, IntConsumer found) {
-    if (start == null) {
-      if (startsSizes) {
-        terms.scanDigitsAfter(word, found);
-      }
-      return;
+    if (completions != null) {
+      completions.scan(terms, found);
+    } else if (startsSizes) {
+      terms.scanDigitsAfter(word, found);
     }
-    int from = terms.ceiling(start);
-    for (int t = from, end = terms.pastPrefix(start, start.length, from); t < end; ) {
-      byte[] term = terms.term(t);
-      int letters = lettersOfCode(term);
-      if (letters > 0) {
-        byte[] pastDigits = Arrays.copyOf(term, letters + 1);
-        pastDigits[letters] = '9' + 1;
-        t = terms.ceiling(pastDigits, t + 1);
-      } else {
-        if (!Arrays.equals(term, word)) {
-          found.accept(t);
-        }
-        t++;
-      }
-    }
-  }
-
-  /**
-   * How many letters come before the digits of a term such as {@code milk12oz}, if those letters
-   * stand for its rows already, and otherwise 0. One letter starts thousands of such terms.
-   */
-  private int lettersOfCode(byte[] term) {
-    int letters = skipsCodes ? lettersOf(term) : 0;
-    return letters > 1 && letters < term.length && isDigit(term[letters]) ? letters : 0;
-  }
-
-  private static int lettersOf(byte[] term) {
-    int letters = 0;
-    while (letters < term.length && term[letters] >= 'a') {
-      letters++;
-    }
-    return letters;
-  }
-
-  private static boolean isDigit(byte c) {
-    return c >= '0' && c <= '9';
   }
 
   private void scanForms(Dictionary terms, IntConsumer found) {
     if (forms != null) {
-      forms.scan(terms, others(terms, found));
+      forms.scanCandidates(
+          terms,
+          t -> {
+            if (isOtherForm(terms.term(t))) {
+              found.accept(t);
+            }
+          });
     }
   }
 
+  private boolean isOtherForm(byte[] term) {
+    return forms != null && !isListed(term) && forms.includes(term);
+  }
+
+  /** In the order of {@link #misspelt}, on which the count of the commonest correction depends. */
   private void scanTypos(Dictionary terms, ObjIntConsumer<Closeness> found) {
-    for (Misspelt each : misspelt) {
-      boolean sameStart = each.closeness == Closeness.TWO_TYPOS;
-      each.typos.scan(terms, sameStart, others(terms, t -> found.accept(each.closeness, t)));
+    if (typos == null) {
+      return;
     }
-  }
-
-  private IntConsumer others(Dictionary terms, IntConsumer found) {
-    return t -> {
-      if (terms.compare(t, word) != 0 && lettersOfCode(terms.term(t)) == 0) {
-        found.accept(t);
+    var accepted = new LongArrayList();
+    terms.scanTypos(typos, (kind, t) -> accepted.add((long) kind << Integer.SIZE | t));
+    for (long each : accepted.sort().toArray()) {
+      int t = (int) each;
+      if (terms.compare(t, word) != 0 && !(skipsCodes && Completions.lettersOfCode(terms, t, 0) > 0)) {
+        found.accept(misspelt.get((int) (each >>> Integer.SIZE)).closeness, t);
       }
-    };
+    }
   }
 }

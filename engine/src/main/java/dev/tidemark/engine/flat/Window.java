@@ -5,17 +5,12 @@ import dev.tidemark.engine.flat.QueryPlan.Clause;
 import dev.tidemark.engine.flat.QueryPlan.Postings;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Grades a run of a segment's rows against a query, a term at a time, so that a thousand
- * completions cost only their rows. Scores are added as whole numbers, since the order of terms
- * differs from one segment to another.
+ * Grades a {@link Batch} of candidates against a query, a term at a time. Scores are added as whole
+ * numbers, since the order of terms differs from one segment to another.
  */
 final class Window {
-  /** Few enough for the arrays to stay in the CPU's cache. */
-  static final int ROWS = 2_048;
-
   private static final int UNIT = 4_096;
 
   /** What a word's other places in a row add to its best, and to how many times that at most. */
@@ -23,183 +18,170 @@ final class Window {
 
   private static final int MOST_PLACES = 4;
 
-  /** Takes the rows that have any word, in order. */
-  interface Grades {
-    /**
-     * Takes one row.
-     *
-     * @param rank 3 for all words as typed, 2 for all without typos, 1 for all, and otherwise 0
-     * @param relevance BM25 over the query's own rarity, so about 1 for a row with all words
-     */
-    void add(int row, int level, int rank, float relevance);
+  final Batch batch = new Batch();
 
-    /** Takes a row of any level, with a bit for each word that it has. */
-    void count(int row, long words);
-  }
+  /** By place in the batch: 3 for all words as typed, 2 for all without typos, 1 for all, or 0. */
+  final int[] ranks = new int[Batch.CAPACITY];
 
-  private final Block block = new Block();
+  /** BM25 over the query's own rarity, so about 1 for a row with all words. */
+  final float[] relevance = new float[Batch.CAPACITY];
 
   /** For the present clause. */
-  private final long[] inClause = new long[ROWS / Long.SIZE];
+  private final int[] best = new int[Batch.CAPACITY];
 
-  private final int[] best = new int[ROWS];
-  private final int[] sum = new int[ROWS];
+  private final int[] sum = new int[Batch.CAPACITY];
 
-  /** For all clauses: the score, and the words that a row has at all, without typos, as typed. */
-  private final long[] inAny = new long[ROWS / Long.SIZE];
+  /** For all clauses: the score, and the words that a row has as typed. */
+  private final int[] scores = new int[Batch.CAPACITY];
 
-  private final int[] scores = new int[ROWS];
-  private final long[] words = new long[ROWS];
-  private final long[] spelt = new long[ROWS];
-  private final long[] typed = new long[ROWS];
-
-  /** The words that a row has in fields that keep stop words. Empty until a plan has any. */
-  private long[] kept = {};
+  private final long[] typed = new long[Batch.CAPACITY];
 
   /**
-   * Grades at most {@link #ROWS} rows, and leaves out those of a level after {@code lastLevel}.
-   *
-   * @param only if given, just these rows match, and the clauses only score them
+   * The words that a row has at all, without typos, and in fields that keep stop words. They are
+   * empty until they are needed.
    */
-  void grade(
-      QueryPlan plan,
-      List<Clause> clauses,
-      @Nullable TextMatcher only,
-      int from,
-      int to,
-      int lastLevel,
-      Grades grades) {
-    if (plan.hasStopWords() && kept.length == 0) {
-      kept = new long[ROWS];
-    }
-    add(clauses, false, from, to);
+  private long[] words = {};
+
+  private long[] spelt = {};
+  private long[] kept = {};
+  private boolean tracksWords;
+
+  /**
+   * Gives the batch's rows their {@link #ranks} and {@link #relevance}.
+   *
+   * @param allMatch whether each is known to have all the words, without a guess
+   */
+  void grade(QueryPlan plan, List<Clause> clauses, boolean allMatch) {
+    tracksWords = !allMatch || plan.hasStopWords();
+    clear();
+    add(clauses, false);
     passOverStopWords(plan);
-    if (add(clauses, true, from, to)) {
+    if (add(clauses, true)) {
       passOverStopWords(plan);
     }
-    if (only != null) {
-      admit(only, from, to);
+    float usual = UNIT * plan.allRarity();
+    for (int i = 0; i < batch.size; i++) {
+      relevance[i] = scores[i] / usual;
     }
-    finish(plan, from, lastLevel, grades);
+    for (int i = 0; i < batch.size; i++) {
+      ranks[i] = plan.isAll(typed[i]) ? 3 : 2;
+    }
+    for (int i = 0; !allMatch && i < batch.size; i++) {
+      ranks[i] = plan.isAll(spelt[i]) ? ranks[i] : plan.isAll(words[i]) ? 1 : 0;
+    }
   }
 
-  /** Adds the guesses, or the other clauses, and says whether there were any. */
-  private boolean add(List<Clause> clauses, boolean guesses, int from, int to) {
+  /** A bit for each word that a row has, unless all were known to match. */
+  long wordsOf(int place) {
+    return words[place];
+  }
+
+  int levelOf(int place, QueryPlan plan) {
+    return switch (ranks[place]) {
+      case 0 -> plan.relaxedLevel(words[place]);
+      case 1 -> Matches.WITH_TYPOS;
+      default -> Matches.ALL_WORDS;
+    };
+  }
+
+  private void clear() {
+    Arrays.fill(scores, 0, batch.size, 0);
+    Arrays.fill(typed, 0, batch.size, 0);
+    if (tracksWords) {
+      words = cleared(words);
+      spelt = cleared(spelt);
+      kept = cleared(kept);
+    }
+  }
+
+  private long[] cleared(long[] used) {
+    long[] array = used.length == 0 ? new long[Batch.CAPACITY] : used;
+    Arrays.fill(array, 0, batch.size, 0);
+    return array;
+  }
+
+  /** Adds the guesses, or the other clauses, and says whether any row has one. */
+  private boolean add(List<Clause> clauses, boolean guesses) {
     boolean any = false;
     for (Clause clause : clauses) {
-      if (clause.guess() != guesses) {
-        continue;
+      if (clause.guess() == guesses && add(clause)) {
+        endClause();
+        any = true;
       }
-      any = true;
-      for (Postings postings : clause.postings()) {
-        for (int next = from; next < to; block.size = 0) {
-          next = postings.rows().fill(block, next, to);
-          if (block.size > 0) {
-            if (clause.guess()) {
-              dropRowsWith(clause.words(), from);
-            }
-            add(postings, clause.words(), from);
-          }
-        }
+    }
+    return any;
+  }
+
+  private boolean add(Clause clause) {
+    boolean any = false;
+    for (Postings postings : clause.postings()) {
+      postings.rows().score(batch);
+      if (clause.guess()) {
+        dropRowsWith(clause.words());
       }
-      endClause();
+      if (batch.found > 0) {
+        add(postings, clause.words());
+        any = true;
+      }
     }
     return any;
   }
 
   private void passOverStopWords(QueryPlan plan) {
-    for (int r = 0; plan.hasStopWords() && r < ROWS; r++) {
-      long spared = plan.passedOver(words[r], kept[r]);
-      words[r] |= spared;
-      spelt[r] |= spared;
-      typed[r] |= spared;
-    }
-  }
-
-  /** Gives these rows every word, and the others none. */
-  private void admit(TextMatcher only, int from, int to) {
-    Arrays.fill(words, 0, to - from, 0);
-    for (int row = only.seek(from); row < to; row = only.seek(row + 1)) {
-      int r = row - from;
-      inAny[r / Long.SIZE] |= 1L << r;
-      words[r] = -1;
-      spelt[r] = -1;
-    }
-  }
-
-  private void finish(QueryPlan plan, int from, int lastLevel, Grades grades) {
-    Arrays.fill(kept, 0);
-    for (int w = 0; w < inAny.length; w++) {
-      for (long left = inAny[w]; left != 0; left &= left - 1) {
-        int r = w * Long.SIZE + Long.numberOfTrailingZeros(left);
-        grades.count(from + r, words[r]);
-        int rank =
-            plan.isAll(words[r]) ? plan.isAll(spelt[r]) ? plan.isAll(typed[r]) ? 3 : 2 : 1 : 0;
-        if (words[r] != 0 && (rank > 0 || lastLevel > Matches.WITH_TYPOS)) {
-          int level =
-              switch (rank) {
-                case 0 -> plan.relaxedLevel(words[r]);
-                case 1 -> Matches.WITH_TYPOS;
-                default -> Matches.ALL_WORDS;
-              };
-          if (level <= lastLevel) {
-            grades.add(from + r, level, rank, scores[r] / (UNIT * plan.allRarity()));
-          }
-        }
-        scores[r] = 0;
-        words[r] = 0;
-        spelt[r] = 0;
-        typed[r] = 0;
-      }
-      inAny[w] = 0;
+    for (int i = 0; plan.hasStopWords() && i < batch.size; i++) {
+      long spared = plan.passedOver(words[i], kept[i]);
+      words[i] |= spared;
+      spelt[i] |= spared;
+      typed[i] |= spared;
     }
   }
 
   /**
    * A row that has a word gains nothing by a guess at it, so its score is the same in any round.
    */
-  private void dropRowsWith(long had, int from) {
-    int kept = 0;
-    for (int i = 0; i < block.size; i++) {
-      int lacks = (spelt[block.rows[i] - from] & had) == had ? 0 : 1;
-      block.move(i, kept);
-      kept += lacks;
+  private void dropRowsWith(long had) {
+    int left = 0;
+    for (int i = 0; i < batch.found; i++) {
+      int lacks = (spelt[batch.places[i]] & had) == had ? 0 : 1;
+      batch.places[left] = batch.places[i];
+      batch.scores[left] = batch.scores[i];
+      left += lacks;
     }
-    block.size = kept;
+    batch.found = left;
   }
 
-  private void add(Postings postings, long has, int from) {
+  private void add(Postings postings, long has) {
     Closeness closeness = postings.closeness();
     float factor = UNIT * postings.factor();
-    long hasSpelt = closeness.isTypo() ? 0 : has;
-    long hasTyped = closeness == Closeness.EXACT ? has : 0;
     int summed = closeness.addsUp() ? -1 : 0;
-    for (int i = 0; i < block.size; i++) {
-      int r = block.rows[i] - from;
-      int score = (int) (factor * block.scores[i]);
-      inClause[r / Long.SIZE] |= 1L << r;
-      best[r] = Math.max(best[r], score);
-      sum[r] += score & summed;
-      words[r] |= has;
-      spelt[r] |= hasSpelt;
-      typed[r] |= hasTyped;
+    for (int i = 0; i < batch.found; i++) {
+      int place = batch.places[i];
+      int score = (int) (factor * batch.scores[i]);
+      best[place] = Math.max(best[place], score);
+      sum[place] += score & summed;
     }
-    for (int i = 0; kept.length > 0 && postings.keeps() && i < block.size; i++) {
-      kept[block.rows[i] - from] |= has;
+    if (closeness == Closeness.EXACT) {
+      note(typed, has);
+    }
+    if (tracksWords) {
+      note(words, has);
+      note(spelt, closeness.isTypo() ? 0 : has);
+      note(kept, postings.keeps() ? has : 0);
+    }
+  }
+
+  private void note(long[] byPlace, long has) {
+    for (int i = 0; i < batch.found; i++) {
+      byPlace[batch.places[i]] |= has;
     }
   }
 
   private void endClause() {
-    for (int w = 0; w < inClause.length; w++) {
-      for (long left = inClause[w]; left != 0; left &= left - 1) {
-        int r = w * Long.SIZE + Long.numberOfTrailingZeros(left);
-        int others = Math.min(Math.max(0, sum[r] - best[r]), (MOST_PLACES - 1) * best[r]);
-        scores[r] += best[r] + (int) (OTHER_PLACES * others);
-        best[r] = 0;
-        sum[r] = 0;
-      }
-      inAny[w] |= inClause[w];
-      inClause[w] = 0;
+    for (int i = 0; i < batch.size; i++) {
+      int others = Math.min(Math.max(0, sum[i] - best[i]), (MOST_PLACES - 1) * best[i]);
+      scores[i] += best[i] + (int) (OTHER_PLACES * others);
     }
+    Arrays.fill(best, 0, batch.size, 0);
+    Arrays.fill(sum, 0, batch.size, 0);
   }
 }

@@ -36,7 +36,7 @@ class TyposTest {
 
   private List<String> scan(Typos typos) {
     var found = new ArrayList<String>();
-    typos.scan(dictionary, false, t -> found.add(terms.get(t)));
+    new TypoAutomaton(List.of(typos)).scan(dictionary, (_, t) -> found.add(terms.get(t)));
     return found;
   }
 
@@ -51,7 +51,7 @@ class TyposTest {
 
   private String word() {
     var word = new StringBuilder();
-    random.ints(1 + random.nextInt(8), 0, 4).forEach(letter -> word.append("abcé".charAt(letter)));
+    random.ints(1 + random.nextInt(8), 0, 5).forEach(letter -> word.append("abéè機".charAt(letter)));
     return word.toString();
   }
 }

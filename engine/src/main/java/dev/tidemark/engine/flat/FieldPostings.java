@@ -1,0 +1,142 @@
+package dev.tidemark.engine.flat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the {@link PostingList}s of a query's words in one field of one segment.
+ *
+ * @param values a keyword's column. Its index lists values, each of which has rows of its own.
+ * @param recount null unless the index has format 2
+ */
+record FieldPostings(
+    TextIndex index,
+    @Nullable Column values,
+    LengthNorms norms,
+    @Nullable Recount recount,
+    Scratch scratch) {
+  /** Fewer completions are read sooner one by one than joined. */
+  private static final int FEWEST_JOINED = 8;
+
+  /** What a search's lists use again in each segment. */
+  static final class Scratch {
+    private final Block block = new Block();
+    private final IntArrayList places = new IntArrayList();
+    private final List<RowSet> sets = new ArrayList<>();
+    private int used;
+
+    /** Ends the use of all the lists so far. */
+    void release() {
+      used = 0;
+    }
+
+    private RowSet emptySet(int rows) {
+      if (used == sets.size()) {
+        sets.add(new RowSet());
+      }
+      return sets.get(used++).reset(rows);
+    }
+  }
+
+  void ofWord(Variants word, BiConsumer<Closeness, PostingList> found) {
+    word.find(index, (closeness, place) -> ofTerm(place, rows -> found.accept(closeness, rows)));
+    if (word.completions != null) {
+      ofCompletions(word.completions, rows -> found.accept(Closeness.COMPLETION, rows));
+    }
+  }
+
+  /** The rows that have all these words, each scored as a usual row with one term. */
+  void ofPhrase(List<Variants> words, Consumer<PostingList> found) {
+    var places = new ArrayList<List<Integer>>();
+    for (Variants word : words) {
+      var any = new ArrayList<Integer>();
+      word.find(index, (_, place) -> any.add(place));
+      if (any.isEmpty()) {
+        return;
+      }
+      places.add(any);
+    }
+    scoredAlike(
+        () -> {
+          var all = new ArrayList<TextMatcher>();
+          for (List<Integer> any : places) {
+            all.add(TextMatcher.anyOf(any.stream().map(index::rowsAt).toList()));
+          }
+          return TextMatcher.allOf(all);
+        },
+        found);
+  }
+
+  private void ofTerm(int place, Consumer<PostingList> found) {
+    if (values != null) {
+      scoredAlike(() -> index.rowsAt(place), found);
+    } else if (recount != null) {
+      long size = index.rowsAt(place).cost();
+      found.accept(streamed(size, () -> index.rowsAt(place).recounted(norms, recount)));
+    } else {
+      found.accept(index.postingsAt(place, norms));
+    }
+  }
+
+  /**
+   * Only a row's best completion counts, and all that it has once score alike. So thousands of
+   * terms come down to one set of rows, and lists for the rows that repeat one.
+   */
+  private void ofCompletions(Completions completions, Consumer<PostingList> found) {
+    IntArrayList once = scratch.places;
+    once.elementsCount = 0;
+    completions.scan(
+        index,
+        t -> {
+          int place = index.placeOf(t);
+          if (values == null && index.isRepeated(place)) {
+            ofTerm(place, found);
+          } else {
+            once.add(place);
+          }
+        });
+    if (once.size() < FEWEST_JOINED) {
+      once.forEach(place -> ofTerm(place.value, found));
+      return;
+    }
+    RowSet joined = scratch.emptySet(index.rows());
+    for (int i = 0; i < once.size(); i++) {
+      index.markRowsAt(once.get(i), joined);
+    }
+    found.accept(
+        values == null
+            ? new MarkedPostings(joined, index.lengths(), norms)
+            : new MarkedPostings(rowsWith(joined, values), null, norms));
+  }
+
+  private RowSet rowsWith(RowSet some, Column column) {
+    RowSet rows = scratch.emptySet(column.rows());
+    for (int value = some.next(0); value != RowSource.END; value = some.next(value + 1)) {
+      rows.addAll(column.rowsOf(value + 1), scratch.block);
+    }
+    return rows;
+  }
+
+  private void scoredAlike(Supplier<TextMatcher> matches, Consumer<PostingList> found) {
+    if (values == null) {
+      found.accept(streamed(matches.get().cost(), () -> RowSource.scoredAlike(matches.get())));
+      return;
+    }
+    matches
+        .get()
+        .forEach(
+            value -> {
+              int size = values.start(value + 2) - values.start(value + 1);
+              found.accept(streamed(size, () -> RowSource.scoredAlike(values.rowsOf(value + 1))));
+            });
+  }
+
+  private PostingList streamed(long size, Supplier<RowSource> rows) {
+    return new StreamedPostings((int) Math.min(size, Integer.MAX_VALUE), scratch.block, rows);
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tidemark.engine.flat;
+
+/** A stored list of rows, with how often each repeats the term. */
+final class ListedPostings implements PostingList {
+  /** Seeking a row costs as much as reading this many. */
+  private static final int SEEK_COST = 24;
+
+  private final int count;
+  private final Numbers rows;
+  private final Numbers repeats;
+  private final Numbers lengths;
+  private final LengthNorms norms;
+  private final RowList unscored;
+
+  ListedPostings(int count, Numbers rows, Numbers repeats, Numbers lengths, LengthNorms norms) {
+    this.count = count;
+    this.rows = rows;
+    this.repeats = repeats;
+    this.lengths = lengths;
+    this.norms = norms;
+    unscored = new RowList(rows, 0, count);
+  }
+
+  @Override
+  public int size() {
+    return count;
+  }
+
+  @Override
+  public void markAll(RowSet into) {
+    into.addAll(rows, count);
+  }
+
+  @Override
+  public void mark(RowSet wanted, int wantedCount, RowSet into) {
+    if (count <= (long) SEEK_COST * wantedCount + wanted.length / 2) {
+      markAll(into);
+      return;
+    }
+    var list = new RowList(rows, 0, count);
+    for (int row = wanted.next(0); row != RowSource.END; row = wanted.next(row + 1)) {
+      if (list.seek(row) == row) {
+        into.add(row);
+      }
+    }
+  }
+
+  @Override
+  public void score(Batch batch) {
+    batch.found = unscored.seek(batch.rows[0]) < batch.end() ? find(batch) : 0;
+    for (int i = 0; i < batch.found; i++) {
+      int row = rows.get(batch.scratch[i]);
+      batch.places[i] = batch.placeOf(row);
+      batch.scores[i] = norms.score(repeats.get(batch.scratch[i]), lengths.get(row));
+    }
+  }
+
+  /** Puts the places in this list of a batch's rows into its scratch space, and counts them. */
+  private int find(Batch batch) {
+    int from = unscored.place();
+    int to = unscored.placeOf(batch.end());
+    int found = 0;
+    if (to - from > SEEK_COST * batch.size) {
+      for (int i = 0; i < batch.size; i++) {
+        if (unscored.seek(batch.rows[i]) == batch.rows[i]) {
+          batch.scratch[found++] = unscored.place();
+        }
+      }
+    } else {
+      // Whether a row is a candidate is hard to predict, so nothing branches on it.
+      for (int place = from; place < to; place++) {
+        batch.scratch[found] = place;
+        found += batch.count(rows.get(place));
+      }
+    }
+    return found;
+  }
+}
