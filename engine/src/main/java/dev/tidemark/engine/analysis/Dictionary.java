@@ -3,6 +3,7 @@ package dev.tidemark.engine.analysis;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Distinct terms as UTF-8, numbered in order of their bytes. */
@@ -59,11 +60,24 @@ public interface Dictionary {
     return ceiling(key, low, Math.min(size(), low + step - 1));
   }
 
-  private int ceiling(byte[] key, int from, int to) {
+  /**
+   * In a range of terms that share their first {@code depth} bytes, the first whose next byte is at
+   * least {@code value}.
+   */
+  default int firstWith(int from, int to, int depth, int value) {
+    return firstNot(from, to, number -> byteAt(number, depth) < value);
+  }
+
+  /** As {@link #ceiling(byte[])}, in a range. */
+  default int ceiling(byte[] key, int from, int to) {
+    return firstNot(from, to, number -> compare(number, key) < 0);
+  }
+
+  private static int firstNot(int from, int to, IntPredicate isBefore) {
     int low = from;
     for (int high = to; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (compare(middle, key) < 0) {
+      if (isBefore.test(middle)) {
         low = middle + 1;
       } else {
         high = middle;

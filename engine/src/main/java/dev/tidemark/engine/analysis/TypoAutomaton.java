@@ -69,6 +69,10 @@ public final class TypoAutomaton {
     return next == UNKNOWN ? build(state, value) : next;
   }
 
+  public boolean accepts(int state) {
+    return accepted[state] >= 0;
+  }
+
   public void scan(Dictionary terms, Found found) {
     scan(terms, 0, terms.size(), 0, START, found);
   }
@@ -93,7 +97,7 @@ public final class TypoAutomaton {
       while (next == DEAD && hope <= last && next(state, hope) == DEAD) {
         hope++;
       }
-      int end = hope > last ? to : firstWith(terms, t + 1, to, depth, hope);
+      int end = hope > last ? to : terms.firstWith(t + 1, to, depth, hope);
       if (next != DEAD) {
         scan(terms, t, end, depth + 1, next, found);
       }
@@ -105,27 +109,13 @@ public final class TypoAutomaton {
     for (int at = depth, state = from; state != DEAD; at++) {
       int value = terms.byteAt(number, at);
       if (value == Dictionary.ENDED) {
-        if (accepted[state] >= 0) {
+        if (accepts(state)) {
           found.accept(accepted[state], number);
         }
         return;
       }
       state = next(state, value);
     }
-  }
-
-  /** The first term of such a range whose next byte is at least {@code value}. */
-  private static int firstWith(Dictionary terms, int from, int to, int depth, int value) {
-    int low = from;
-    for (int high = to; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (terms.byteAt(middle, depth) < value) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   private int build(int state, int value) {

@@ -1,9 +1,6 @@
 package dev.tidemark.engine.analysis;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
-import org.apache.lucene.util.UnicodeUtil;
 
 /**
  * The terms that a word could be a misspelling of. An edit adds, drops or changes a letter, or

@@ -28,8 +28,13 @@ record Completions(byte[] start, boolean skipsCodes) {
 
   /** Gives their numbers, with that of the start itself. */
   void scan(Dictionary terms, IntConsumer found) {
-    int from = terms.ceiling(start);
-    for (int t = from, end = terms.pastPrefix(start, start.length, from); t < end; ) {
+    scan(terms, TermRun.all(terms), found);
+  }
+
+  /** The same, given a run that has them all. */
+  void scan(Dictionary terms, TermRun among, IntConsumer found) {
+    TermRun run = among.narrowedTo(start, terms);
+    for (int t = run.from(); t < run.to(); ) {
       int letters = skipsCodes ? lettersOfCode(terms, t, start.length) : 0;
       if (letters > 0) {
         byte[] pastDigits = Arrays.copyOf(terms.term(t), letters + 1);

@@ -25,6 +25,7 @@ record FieldPostings(
 
   /** What a search's lists use again in each segment. */
   static final class Scratch {
+    final Prefetch prefetch = new Prefetch();
     private final Block block = new Block();
     private final IntArrayList places = new IntArrayList();
     private final List<RowSet> sets = new ArrayList<>();
@@ -88,12 +89,23 @@ record FieldPostings(
    * terms come down to one set of rows, and lists for the rows that repeat one.
    */
   private void ofCompletions(Completions completions, Consumer<PostingList> found) {
+    PrefixLists stored = index.prefixLists();
+    int list = stored == null ? -1 : stored.find(completions);
+    if (stored == null || list < 0) {
+      join(completions, found);
+      return;
+    }
+    RowSet rows = scratch.emptySet(index.rows());
+    found.accept(stored.read(list, rows, index.lengths(), norms));
+    found.accept(new MarkedPostings(rows, index.lengths(), norms));
+  }
+
+  private void join(Completions completions, Consumer<PostingList> found) {
     IntArrayList once = scratch.places;
     once.elementsCount = 0;
-    completions.scan(
-        index,
-        t -> {
-          int place = index.placeOf(t);
+    index.findAll(
+        completions,
+        place -> {
           if (values == null && index.isRepeated(place)) {
             ofTerm(place, found);
           } else {

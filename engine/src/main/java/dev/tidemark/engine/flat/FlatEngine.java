@@ -79,12 +79,13 @@ public final class FlatEngine implements Engine {
 
   @Override
   public byte[] writeIndex(IndexLabel label, List<@Nullable Object> values, boolean urgent) {
-    return IndexObject.write(label, values, urgent, IndexObject.FORMAT);
+    return IndexObject.write(label, values, urgent, IndexObject.formatFor(label, urgent));
   }
 
   @Override
   public Function<IndexLabel, byte[]> beginIndex(IndexLabel early, List<@Nullable Object> values) {
-    return IndexObject.begin(early, values, EarlierIndexes.NONE, true, IndexObject.FORMAT);
+    return IndexObject.begin(
+        early, values, EarlierIndexes.NONE, true, IndexObject.formatFor(early, true));
   }
 
   @Override
@@ -94,7 +95,8 @@ public final class FlatEngine implements Engine {
       boolean urgent,
       List<SealedRow> rows,
       EarlierIndexes earlier) {
-    return IndexObject.begin(label, values, earlier, urgent, IndexObject.FORMAT).apply(label);
+    return IndexObject.begin(label, values, earlier, urgent, IndexObject.formatFor(label, urgent))
+        .apply(label);
   }
 
   /** Rows of format 2 have no floats for a vector index to read, so theirs brings its own. */
@@ -104,7 +106,10 @@ public final class FlatEngine implements Engine {
         label.field().type() == FieldType.VECTOR
             && RowsHeader.read(rows).format() == RowsHeader.FORMAT_2;
     return IndexObject.write(
-        label, values, false, ownFloats ? IndexObject.FORMAT_2 : IndexObject.FORMAT);
+        label,
+        values,
+        false,
+        ownFloats ? IndexObject.FORMAT_2 : IndexObject.formatFor(label, false));
   }
 
   @Override

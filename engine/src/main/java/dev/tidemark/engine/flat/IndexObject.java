@@ -26,6 +26,9 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
   int FORMAT = 3;
   int FORMAT_2 = 2;
 
+  /** Formats 4 and 5 changed only rows objects. */
+  int FORMAT_6 = 6;
+
   IndexLabel label();
 
   default void checkLabel(IndexLabel wanted) {
@@ -34,6 +37,14 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
           "an index was built for other rows or settings: for %s, not %s"
               .formatted(label(), wanted));
     }
+  }
+
+  /** The format that a new index is to have. */
+  static int formatFor(IndexLabel label, boolean urgent) {
+    return label.settings() instanceof IndexSettings.Text
+            && TextIndexWriter.wantsGuides(label, urgent)
+        ? FORMAT_6
+        : FORMAT;
   }
 
   static byte[] write(IndexLabel label, List<@Nullable Object> values, boolean urgent, int format) {
@@ -52,7 +63,7 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
       switch (label.settings()) {
         case IndexSettings.Opaque _ -> throw new InvalidObjectException("an opaque index");
         case IndexSettings.Text text ->
-            TextIndexWriter.write(out, text.fullName(), values, earlier, format == FORMAT_2);
+            TextIndexWriter.write(out, text.fullName(), values, earlier, format);
         case IndexSettings.Vector vector when format == FORMAT_2 ->
             LuceneVectorIndex.write(out, vector, values, VectorIndex.wantsGraph(label, urgent));
         case IndexSettings.Vector vector ->
@@ -92,17 +103,17 @@ sealed interface IndexObject permits TextIndex, VectorIndex {
       require(in.readInt() == MAGIC, "not an index object");
       int format = in.readInt();
       require(
-          format == FORMAT || format == FORMAT_2,
-          "an index object has format %d, and this release reads %d and %d",
+          format == FORMAT_6 || format == FORMAT || format == FORMAT_2,
+          "an index object has format %d, and this release reads %d, %d and %d",
           format,
           FORMAT_2,
-          FORMAT);
+          FORMAT,
+          FORMAT_6);
       IndexLabel label = readLabel(in);
       int body = (int) in.getFilePointer();
       return switch (label.settings()) {
         case IndexSettings.Opaque _ -> throw new InvalidObjectException("an opaque index");
-        case IndexSettings.Text _ ->
-            new TextIndex(label, label.rowCount(), bytes, body, format == FORMAT_2);
+        case IndexSettings.Text _ -> new TextIndex(label, label.rowCount(), bytes, body, format);
         case IndexSettings.Vector _ when format == FORMAT_2 -> new LuceneVectorIndex(label, in);
         case IndexSettings.Vector _ -> new FlatVectorIndex(label, bytes, body);
       };

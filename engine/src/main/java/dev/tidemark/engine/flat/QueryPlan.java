@@ -1,6 +1,5 @@
 package dev.tidemark.engine.flat;
 
-import java.util.function.Consumer;
 import dev.tidemark.engine.Matches;
 import dev.tidemark.engine.analysis.Analysis.Role;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +38,11 @@ final class QueryPlan {
    */
   record Clause(long words, boolean guess, List<Postings> postings) {}
 
-  private record InField(Searched searched, Wanted wanted) {}
+  /** {@code field} is a place in {@link #fields}. */
+  private record InField(int field, String analyzer, Wanted wanted) {}
 
   private final TermCounts table;
+  private final List<Searched> fields;
   private final Map<Sought, List<InField>> clauses = new LinkedHashMap<>();
 
   /** A bit for each word that some analyzer keeps. */
@@ -66,12 +68,15 @@ final class QueryPlan {
     table = words.table();
     rarities = new float[words.size()];
     Arrays.fill(rarities, Float.MAX_VALUE);
-    for (Searched searched : fields) {
-      String analyzer = segment.analyzerOf(searched.field());
+    this.fields = fields;
+    for (int field = 0; field < fields.size(); field++) {
+      String analyzer = segment.analyzerOf(fields.get(field).field());
       kept.putIfAbsent(analyzer, 0L);
       for (Wanted wanted : words.wanted(analyzer)) {
         Sought sought = wanted.sought();
-        clauses.computeIfAbsent(sought, _ -> new ArrayList<>()).add(new InField(searched, wanted));
+        clauses
+            .computeIfAbsent(sought, _ -> new ArrayList<>())
+            .add(new InField(field, analyzer, wanted));
         if (sought.role() == Role.WORD && wanted.closeness() == Closeness.EXACT) {
           needed |= sought.words();
           kept.merge(analyzer, sought.words(), (a, b) -> a | b);
@@ -138,16 +143,30 @@ final class QueryPlan {
     return sum;
   }
 
-  /** Those clauses that have any rows in a segment. Those of the last one must not be used again. */
+  /**
+   * Those clauses that have any rows in a segment. Those of the last one must not be used again.
+   */
   List<Clause> open(OpenSegment segment, SearchContext context, FieldPostings.Scratch scratch) {
- scratch.release();
+    scratch.release();
+    @Nullable FieldPostings[] indexes = new FieldPostings[fields.size()];
+    for (int field = 0; field < indexes.length; field++) {
+      indexes[field] = open(fields.get(field), segment, context, scratch);
+    }
+    prefetch(indexes, false, scratch.prefetch);
+    prefetch(indexes, true, scratch.prefetch);
     var opened = new ArrayList<Clause>();
     clauses.forEach(
-        (sought, fields) -> {
+        (sought, ways) -> {
           var postings = new ArrayList<Postings>();
           var guesses = new ArrayList<Postings>();
-          for (InField each : fields) {
-            open(each, segment, context, scratch, found -> (found.closeness.isGuess() ? guesses : postings).add(found));
+          for (InField each : ways) {
+            FieldPostings field = indexes[each.field];
+            if (field != null) {
+              open(
+                  each,
+                  field,
+                  found -> (found.closeness.isGuess() ? guesses : postings).add(found));
+            }
           }
           opened.add(new Clause(sought.words() & needed, false, postings));
           opened.add(new Clause(sought.words() & needed, true, guesses));
@@ -157,24 +176,30 @@ final class QueryPlan {
     return opened;
   }
 
-  private void open(
-      InField each, OpenSegment segment, SearchContext context, FieldPostings.Scratch scratch, Consumer<Postings> found) {
-    Searched searched = each.searched;
+  private @Nullable FieldPostings open(
+      Searched searched,
+      OpenSegment segment,
+      SearchContext context,
+      FieldPostings.Scratch scratch) {
     TextIndex index = context.wordsOf(segment, searched.field(), searched.place());
     if (index == null) {
-      return;
+      return null;
     }
     Column values =
         searched.field().type() == FieldType.KEYWORD ? segment.rows.column(searched.place()) : null;
     LengthNorms norms = table.norms(searched.field().name());
+    return new FieldPostings(index, values, norms, context.recountOf(segment, index), scratch);
+  }
+
+  private void open(InField each, FieldPostings field, Consumer<Postings> found) {
     Sought sought = each.wanted.sought();
-    boolean keeps = isAll(kept.getOrDefault(segment.analyzerOf(searched.field()), 0L));
-    float share = searched.weight() * sought.share();
-    var field = new FieldPostings(index, values, norms, context.recountOf(segment, index), scratch);
+    boolean keeps = isAll(kept.getOrDefault(each.analyzer, 0L));
+    float share = fields.get(each.field).weight() * sought.share();
     if (sought.synonym()) {
       Closeness closeness = each.wanted.closeness();
       float factor = share * closeness.share * synonymRarity(each.wanted);
-      field.ofPhrase(each.wanted.terms(), rows -> found.accept(new Postings(rows, closeness, factor, keeps)));
+      field.ofPhrase(
+          each.wanted.terms(), rows -> found.accept(new Postings(rows, closeness, factor, keeps)));
       return;
     }
     Variants variants = each.wanted.terms().getFirst();
@@ -186,6 +211,19 @@ final class QueryPlan {
         });
   }
 
+  /** Has the words wait for their terms together. An index without guides is too small to gain. */
+  private void prefetch(@Nullable FieldPostings[] indexes, boolean beyond, Prefetch batch) {
+    for (List<InField> ways : clauses.values()) {
+      for (InField each : ways) {
+        FieldPostings field = indexes[each.field];
+        if (field != null && field.index().prefixLists() != null) {
+          each.wanted.terms().getFirst().prefetch(field.index(), beyond, batch);
+        }
+      }
+    }
+    batch.flush();
+  }
+
   /** A synonym counts for no more than the words that were typed. */
   private float synonymRarity(Wanted wanted) {
     float own = 0;
@@ -194,5 +232,4 @@ final class QueryPlan {
     }
     return Math.min(own, sum(rarities, wanted.sought().words() & needed));
   }
-
 }

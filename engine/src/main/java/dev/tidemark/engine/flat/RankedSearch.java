@@ -1,6 +1,5 @@
 package dev.tidemark.engine.flat;
 
-import java.util.Objects;
 import dev.tidemark.engine.Census;
 import dev.tidemark.engine.Loosening;
 import dev.tidemark.engine.Matches;
@@ -10,13 +9,13 @@ import dev.tidemark.engine.flat.QueryPlan.Clause;
 import dev.tidemark.engine.flat.SearchedFields.Searched;
 import dev.tidemark.model.ShardSet;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +43,6 @@ final class RankedSearch implements SegmentSearch {
   /** For {@code text} with weights: which rows match. */
   private final @Nullable TextPlans text;
 
-
   /** For the census, while one is being taken. */
   private long @Nullable [] withWord;
 
@@ -52,7 +50,6 @@ final class RankedSearch implements SegmentSearch {
 
   /** The present segment. */
   private @Nullable OpenSegment segment;
-
 
   /** Its rows that have the search's ids. The others only count towards a level's being enough. */
   private int @Nullable [] named;
@@ -155,7 +152,9 @@ final class RankedSearch implements SegmentSearch {
     for (batch.start(rows); batch.advance(); ) {
       float[] scores = score(plan, clauses, false);
       for (int i = 0; i < batch.size; i++) {
-        for (long left = window.wordsOf(i); counts && withWord != null && left != 0; left &= left - 1) {
+        for (long left = window.wordsOf(i);
+            counts && withWord != null && left != 0;
+            left &= left - 1) {
           withWord[Long.numberOfTrailingZeros(left)]++;
         }
         int level = window.levelOf(i, plan);

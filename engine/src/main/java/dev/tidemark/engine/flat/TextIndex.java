@@ -1,24 +1,30 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.analysis.EnglishForms;
-import java.util.function.IntConsumer;
 import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.engine.analysis.Dictionary;
+import dev.tidemark.engine.analysis.EnglishForms;
+import dev.tidemark.engine.analysis.TypoAutomaton;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.apache.lucene.internal.hppc.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of each term of one field. Terms are in hash buckets, and each is followed by its rows,
- * so finding them takes two reads from memory. After them come the terms' places in order of their
- * bytes, and each row's length. A term's <em>weight</em> in a row follows from that length and from
- * how often the row has it, which is stored only for a term that some row repeats.
+ * The rows of each term of one field. Terms are found by their hashes, and each is followed by its
+ * rows, so finding them takes two reads from memory. After them come the terms' places in order of
+ * their bytes, and each row's length. A term's <em>weight</em> in a row follows from that length
+ * and from how often the row has it, which is stored only for a term that some row repeats.
+ *
+ * <p>In formats 2 and 3 the terms stand in hash buckets. Format 6, which is for larger segments,
+ * has them in order, so that a word's completions are neighbours, and adds the {@link Guides}.
  *
  * <p>A weight is BM25's term-frequency part with a fixed average length, in thousandths. It depends
  * on the row alone, so a score is a sum of whole numbers that no split of the rows can change.
@@ -56,8 +62,11 @@ final class TextIndex implements IndexObject, Dictionary {
 
   private final ByteBuffer bytes;
   private final int rows;
-  private final int buckets;
+  private final int size;
+
+  /** Where the offsets of its buckets start, if it has no {@link #guides}. */
   private final int offsets;
+
   private final int entries;
   private final int entriesLength;
   private final int rowWidth;
@@ -67,18 +76,44 @@ final class TextIndex implements IndexObject, Dictionary {
 
   private volatile @Nullable Numbers sorted;
 
-  TextIndex(@Nullable IndexLabel label, int rows, ByteBuffer bytes, int at, boolean format2) {
+  /** What spares a {@code query} from reading terms that it does not want. */
+  private record Guides(TermSlots slots, TermTrie trie, PrefixLists prefixes) {}
+
+  private final @Nullable Guides guides;
+
+  TextIndex(@Nullable IndexLabel label, int rows, ByteBuffer bytes, int at, int format) {
     this.label = label;
     this.rows = rows;
     this.bytes = bytes;
-    buckets = bytes.getInt(at);
+    boolean format2 = format == FORMAT_2;
+    int buckets = format == FORMAT_6 ? 0 : bytes.getInt(at);
     offsets = at + Integer.BYTES;
     entries = offsets + Integer.BYTES * (buckets + 1);
     entriesLength = bytes.getInt(entries - Integer.BYTES);
+    size = entriesLength == 0 ? 0 : bytes.getInt(at);
     rowWidth = rowWidth(rows, format2);
-    var places = new Numbers(bytes, entries + entriesLength, Numbers.widthOf(entriesLength));
+    var places = new Numbers(bytes, entries + entriesLength, placeWidth(entriesLength, format));
     sorted = format2 ? null : places;
-    lengths = format2 ? null : Numbers.readWithWidth(bytes, places.end(size()));
+    lengths = format2 ? null : Numbers.readWithWidth(bytes, places.end(size));
+    guides = format == FORMAT_6 ? guidesAt(lengths().end(rows)) : null;
+  }
+
+  /** Null while they are being written, from the rest. */
+  private @Nullable Guides guidesAt(int at) {
+    if (label == null) {
+      return null;
+    }
+    var slots = new TermSlots(bytes, at, entriesLength);
+    var trie = new TermTrie(bytes, slots.end(), size);
+    return new Guides(slots, trie, new PrefixLists(bytes, trie.end()));
+  }
+
+  @Nullable PrefixLists prefixLists() {
+    return guides == null ? null : guides.prefixes;
+  }
+
+  int termsLength() {
+    return entriesLength;
   }
 
   int byteSize() {
@@ -123,6 +158,10 @@ final class TextIndex implements IndexObject, Dictionary {
 
   /** A term's place, or {@link #ABSENT}. */
   int find(byte[] term) {
+    if (guides != null) {
+      int offset = guides.slots.find(term, at -> isAt(entries + at, term));
+      return offset < 0 ? ABSENT : entries + offset;
+    }
     int slot = slotOf(term);
     int end = entries + bytes.getInt(slot + Integer.BYTES);
     for (int at = entries + bytes.getInt(slot); at < end; at = after(at)) {
@@ -139,10 +178,41 @@ final class TextIndex implements IndexObject, Dictionary {
 
   /** Gives the places of the terms that may be among a word's forms, once each. */
   void findCandidates(EnglishForms forms, IntConsumer found) {
-    forms.scanCandidates(this, t -> found.accept(placeOf(t)));
+    if (guides == null) {
+      forms.scanCandidates(this, t -> found.accept(placeOf(t)));
+      return;
+    }
+    // A term's slot under its own text may pass for the one under its stem.
+    var seen = new IntArrayList(4);
+    guides.slots.find(
+        forms.stem(),
+        at -> {
+          if (!seen.contains(at)) {
+            seen.add(at);
+            found.accept(entries + at);
+          }
+          return false;
+        });
   }
 
-  /** The rows of a term, and as having it once, the other rows that have it with a digit after it. */
+  /** Gives the places of a word's completions. */
+  void findAll(Completions completions, IntConsumer found) {
+    TermRun run = guides == null ? TermRun.all(this) : guides.trie.runWith(completions.start());
+    completions.scan(this, run, t -> found.accept(placeOf(t)));
+  }
+
+  @Override
+  public void scanTypos(TypoAutomaton typos, TypoAutomaton.Found found) {
+    if (guides == null) {
+      typos.scan(this, found);
+    } else {
+      guides.trie.scan(this, typos, found);
+    }
+  }
+
+  /**
+   * The rows of a term, and as having it once, the other rows that have it with a digit after it.
+   */
   @Nullable TextMatcher rowsOfStart(byte[] term, @Nullable Recount recount) {
     var longer = new BitSet();
     scanDigitsAfter(term, t -> rowsOf(t).forEach(longer::set));
@@ -161,13 +231,20 @@ final class TextIndex implements IndexObject, Dictionary {
     return TextMatcher.anyOf(parts);
   }
 
-  /** Asks for a term's slot, or once that is there for its bucket, which may be empty and last. */
-  void prefetch(byte[] term, boolean bucket, Prefetch batch) {
-    batch.add(bytes, bucket ? entries + bytes.getInt(slotOf(term)) - 1 : slotOf(term));
+  /** Asks for a term's slot, or once that is there for where it leads. */
+  void prefetch(byte[] term, boolean beyond, Prefetch batch) {
+    if (guides == null) {
+      // The bucket may be empty and last.
+      batch.add(bytes, beyond ? entries + bytes.getInt(slotOf(term)) - 1 : slotOf(term));
+    } else if (beyond) {
+      batch.add(bytes, entries + guides.slots.find(term, _ -> true));
+    } else {
+      guides.slots.prefetch(term, batch);
+    }
   }
 
   private int slotOf(byte[] term) {
-    return offsets + Integer.BYTES * ShardHash.shard(term, buckets);
+    return offsets + Integer.BYTES * ShardHash.shard(term, Math.max(1, size));
   }
 
   TextMatcher rowsOf(int number) {
@@ -189,17 +266,17 @@ final class TextIndex implements IndexObject, Dictionary {
   /** Goes through the postings of some rows, in an index that {@link #hasLengths}. */
   void forEachPosting(BitSet wanted, Postings each) {
     for (int at = entries; at < entries + entriesLength; at = after(at)) {
-      forEachPosting(at, wanted, each);
+      forEachPosting(at, wanted::get, each);
     }
   }
 
-  private void forEachPosting(int at, BitSet wanted, Postings each) {
+  void forEachPosting(int at, IntPredicate wanted, Postings each) {
     int count = bytes.getInt(at);
     var listed = new Numbers(bytes, at + TEXT_AT + textLength(at), rowWidth);
     var repeats = new Numbers(bytes, listed.end(count), repeatsWidth(at));
     for (int i = 0; i < count; i++) {
       int row = listed.get(i);
-      if (wanted.get(row)) {
+      if (wanted.test(row)) {
         each.accept(at, row, repeats.get(i));
       }
     }
@@ -228,7 +305,7 @@ final class TextIndex implements IndexObject, Dictionary {
 
   @Override
   public int size() {
-    return entriesLength == 0 ? 0 : buckets;
+    return size;
   }
 
   @Override
@@ -332,6 +409,10 @@ final class TextIndex implements IndexObject, Dictionary {
 
   static int rowWidth(int rows, boolean format2) {
     return rows <= 1 << 16 ? 2 : rows <= 1 << 24 && !format2 ? 3 : 4;
+  }
+
+  static int placeWidth(int entriesLength, int format) {
+    return format == FORMAT_6 ? rowWidth(entriesLength, false) : Numbers.widthOf(entriesLength);
   }
 
   static int entryLength(int termLength, int count, int postingWidth) {

@@ -2,8 +2,10 @@ package dev.tidemark.engine.flat;
 
 import dev.tidemark.engine.Engine;
 import dev.tidemark.engine.FieldValues;
+import dev.tidemark.engine.IndexLabel;
 import dev.tidemark.engine.ShardHash;
 import dev.tidemark.engine.analysis.Analysis;
+import dev.tidemark.engine.analysis.EnglishForms;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -19,7 +21,15 @@ import org.jspecify.annotations.Nullable;
  * one term in one row: all are noted in order of row, and then each goes straight to its place.
  */
 final class TextIndexWriter {
+  private static final int FEWEST_GUIDED_ROWS = 1_024;
+  private static final int FEWEST_URGENT_GUIDED_ROWS = 16_384;
+
+  /** The guides of format 6 stop short of adding one part in this many to what format 3 takes. */
+  private static final int GUIDES_SHARE = 4;
+
+  private final Analysis analysis;
   private final TextTerms analysed;
+  private final int format;
   private final boolean format2;
   private final int rowWidth;
   private final Distinct terms;
@@ -44,13 +54,23 @@ final class TextIndexWriter {
   private final long[] lengths;
   private int row;
 
-  private TextIndexWriter(Analysis analysis, int rows, boolean format2) {
+  private TextIndexWriter(Analysis analysis, int rows, int format) {
+    this.analysis = analysis;
     analysed = new TextTerms(analysis, this::count);
     terms = analysed.terms;
-    this.format2 = format2;
+    this.format = format;
+    format2 = format == IndexObject.FORMAT_2;
     rowWidth = TextIndex.rowWidth(rows, format2);
     starts = new int[rows + 1];
     lengths = new long[rows];
+  }
+
+  /**
+   * Guides pay only among many terms. A writer waits for an urgent build, and unless it is large, a
+   * compaction soon replaces it.
+   */
+  static boolean wantsGuides(IndexLabel label, boolean urgent) {
+    return label.rowCount() >= (urgent ? FEWEST_URGENT_GUIDED_ROWS : FEWEST_GUIDED_ROWS);
   }
 
   /** Each of {@code texts} is a string, a list of them, or null. */
@@ -59,8 +79,8 @@ final class TextIndexWriter {
       String analyzer,
       List<@Nullable Object> texts,
       Engine.EarlierIndexes earlier,
-      boolean format2) {
-    var writer = new TextIndexWriter(Analysis.named(analyzer), texts.size(), format2);
+      int format) {
+    var writer = new TextIndexWriter(Analysis.named(analyzer), texts.size(), format);
     if (texts instanceof FieldValues field) {
       writer.addRows(new Origins(field.rows), field.place, earlier);
     } else {
@@ -70,12 +90,16 @@ final class TextIndexWriter {
       }
     }
     writer.write(out);
+    if (format == IndexObject.FORMAT_6) {
+      writer.addGuides(out);
+    }
   }
 
   /** An index on the heap of the words of a keyword's values, whose row 0 is ordinal 1. */
   static TextIndex ofValues(Column column, IntPredicate wanted) {
     var writer =
-        new TextIndexWriter(Analysis.named(OpenSegment.KEYWORD_ANALYZER), column.distinct(), false);
+        new TextIndexWriter(
+            Analysis.named(OpenSegment.KEYWORD_ANALYZER), column.distinct(), IndexObject.FORMAT);
     for (int value = 0; value < column.distinct(); value++) {
       if (wanted.test(value)) {
         column.values().append(value, writer.text);
@@ -84,8 +108,12 @@ final class TextIndexWriter {
     }
     var out = new ByteBuffersDataOutput();
     writer.write(out);
-    ByteBuffer bytes = ByteBuffer.wrap(out.toArrayCopy()).order(ByteOrder.LITTLE_ENDIAN);
-    return new TextIndex(null, column.distinct(), bytes, 0, false);
+    return writer.read(out);
+  }
+
+  private TextIndex read(ByteBuffersDataOutput written) {
+    ByteBuffer bytes = ByteBuffer.wrap(written.toArrayCopy()).order(ByteOrder.LITTLE_ENDIAN);
+    return new TextIndex(null, lengths.length, bytes, 0, format);
   }
 
   private void addRows(Origins rows, int place, Engine.EarlierIndexes earlier) {
@@ -157,7 +185,8 @@ final class TextIndexWriter {
   }
 
   private void write(ByteBuffersDataOutput out) {
-    int buckets = Math.max(1, terms.size());
+    boolean inOrder = format == IndexObject.FORMAT_6;
+    int buckets = inOrder ? 1 : Math.max(1, terms.size());
     var bucketOf = new int[terms.size()];
     var offsets = new int[buckets + 1];
     for (int term = 0; term < terms.size(); term++) {
@@ -169,8 +198,8 @@ final class TextIndexWriter {
     for (int bucket = 0; bucket < buckets; bucket++) {
       offsets[bucket + 1] = Math.addExact(offsets[bucket + 1], offsets[bucket]);
     }
-    out.writeInt(buckets);
-    Numbers.write(out, offsets, Integer.BYTES);
+    out.writeInt(inOrder ? terms.size() : buckets);
+    Numbers.write(out, inOrder ? new int[] {offsets[buckets]} : offsets, Integer.BYTES);
 
     var entries = ByteBuffer.allocate(offsets[buckets]).order(ByteOrder.LITTLE_ENDIAN);
     var nextRow = new int[terms.size()];
@@ -190,9 +219,28 @@ final class TextIndexWriter {
     }
     out.writeBytes(entries.array());
     if (!format2) {
-      Numbers.write(out, places, Numbers.widthOf(entries.capacity()));
+      Numbers.write(out, places, TextIndex.placeWidth(entries.capacity(), format));
       Numbers.writeWithWidth(out, lengths);
     }
+  }
+
+  private void addGuides(ByteBuffersDataOutput out) {
+    TextIndex index = read(out);
+    long inFormat3 = out.size() + (long) Integer.BYTES * index.size();
+    long most = inFormat3 + inFormat3 / GUIDES_SHARE;
+    var slots = new TermSlots.Writer();
+    for (int t = 0; t < index.size(); t++) {
+      byte[] term = index.term(t);
+      byte[] stem = analysis.stems() ? null : EnglishForms.stemOf(term);
+      int offset = index.placeOf(t) - index.placeOf(0);
+      slots.add(term, offset);
+      if (stem != null && !Arrays.equals(stem, term)) {
+        slots.add(stem, offset);
+      }
+    }
+    slots.write(out, index.termsLength());
+    TermTrie.write(out, index, (most - out.size()) * 3 / 4);
+    PrefixLists.write(out, index, analysis, most - out.size());
   }
 
   /** Puts a term's count and text, and returns where they end. */

@@ -1,7 +1,5 @@
 package dev.tidemark.engine.flat;
 
-import dev.tidemark.engine.analysis.TypoAutomaton;
-import org.apache.lucene.internal.hppc.LongArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.engine.Matches;
@@ -9,14 +7,15 @@ import dev.tidemark.engine.analysis.Analysis;
 import dev.tidemark.engine.analysis.Dictionary;
 import dev.tidemark.engine.analysis.EnglishForms;
 import dev.tidemark.engine.analysis.Plurals;
+import dev.tidemark.engine.analysis.TypoAutomaton;
 import dev.tidemark.engine.analysis.Typos;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Pattern;
+import org.apache.lucene.internal.hppc.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,6 +190,14 @@ final class Variants {
     return table.rarity(closeness.addsUp() ? inForms : closeness.isTypo() ? corrected : finished);
   }
 
+  /** As {@link TextIndex#prefetch}, for what {@link #find} looks up. */
+  void prefetch(TextIndex index, boolean beyond, Prefetch batch) {
+    index.prefetch(word, beyond, batch);
+    if (forms != null && !Arrays.equals(forms.stem(), word)) {
+      index.prefetch(forms.stem(), beyond, batch);
+    }
+  }
+
   /** Gives the place of each variant that an index has, other than its {@link #completions}. */
   void find(TextIndex index, ObjIntConsumer<Closeness> found) {
     for (Listed each : listed) {
@@ -225,8 +232,13 @@ final class Variants {
 
   /** Gives the numbers of the terms that the word is the start of, or a misspelling of. */
   void scanGuesses(Dictionary terms, ObjIntConsumer<Closeness> found) {
-    scanCompletions(terms, t -> {
-if (terms.compare(t, word) != 0) { found.accept(Closeness.COMPLETION, t); } });
+    scanCompletions(
+        terms,
+        t -> {
+          if (terms.compare(t, word) != 0) {
+            found.accept(Closeness.COMPLETION, t);
+          }
+        });
     scanTypos(terms, found);
   }
 
@@ -263,7 +275,8 @@ if (terms.compare(t, word) != 0) { found.accept(Closeness.COMPLETION, t); } });
     terms.scanTypos(typos, (kind, t) -> accepted.add((long) kind << Integer.SIZE | t));
     for (long each : accepted.sort().toArray()) {
       int t = (int) each;
-      if (terms.compare(t, word) != 0 && !(skipsCodes && Completions.lettersOfCode(terms, t, 0) > 0)) {
+      if (terms.compare(t, word) != 0
+          && !(skipsCodes && Completions.lettersOfCode(terms, t, 0) > 0)) {
         found.accept(misspelt.get((int) (each >>> Integer.SIZE)).closeness, t);
       }
     }
